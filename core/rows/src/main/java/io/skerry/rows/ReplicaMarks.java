@@ -51,6 +51,11 @@ public final class ReplicaMarks {
     return mark.length() > 0 && mark.array()[mark.end() - 1] == LAST_OF_CLAIM;
   }
 
+  /** What a replica's mark has in common with that of its claims. */
+  public static Slice replicaOf(Slice mark) {
+    return mark.slice(0, mark.length() - 1);
+  }
+
   /** The length of a key without its mark, if it has one. That much names the series. */
   public static int seriesLength(byte[] key, int offset, int length) {
     int end = offset + length;

@@ -512,9 +512,7 @@ final class PairReadsTest {
       } else {
         write("a", 15 * scrape, scrape);
       }
-      if (scrape >= 5 || !withClaims) {
-        write("b", 15 * scrape + 3, scrape);
-      }
+      write("b", 15 * scrape + 3, scrape);
     }
     assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(10));
   }
@@ -527,6 +525,99 @@ final class PairReadsTest {
       write(scrape % gateways == 0 ? "a" : "", 15 * scrape, scrape);
     }
     assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(40));
+  }
+
+  /** One sender's scrapes reach old and new gateways by chance, at even or uneven times. */
+  @ParameterizedTest
+  @CsvSource({"0, 2", "300, 2", "300, 5", "14000, 2", "14000, 5"})
+  void aLoneReplicaLosesNothingAmongOldAndNewGateways(int jitterMillis, int gateways) {
+    withClaims = true;
+    Random random = new Random(gateways);
+    for (int scrape = 0; scrape < 5000; scrape++) {
+      long nanos = 15 * SECOND * scrape + random.nextInt(jitterMillis + 1) * 1_000_000L;
+      writeAt(METER, random.nextInt(gateways) == 0 ? "a" : "", nanos, (double) scrape);
+    }
+    assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(5000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-20, -6, 3, 20})
+  void aBacklogShowsOnlyInTheGapsOfWhatTheLastReleaseStored(int skew) throws IOException {
+    for (int scrape = 0; scrape < 60; scrape++) {
+      if (scrape < 25 || scrape > 34) {
+        write("", 15 * scrape, 1000 + scrape);
+      }
+    }
+    flush();
+    for (int scrape = 0; scrape < 60; scrape++) {
+      write("b", 15 * scrape + skew, 1000 + scrape);
+    }
+    SeriesSnapshot view = view();
+    var whole = read(view, Selection.of(), SMALL).get(nameOf("m1"));
+    assertThat(List.copyOf(whole.values())).isSorted().hasSizeBetween(59, 61);
+    for (long from = 0; from < 900 * SECOND; from += 7 * SECOND) {
+      assertThatARangeAgrees(view, whole, from, from + 10 * SECOND);
+    }
+  }
+
+  /** Each bit of the number puts a flush after one of the three rounds of writes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aCorrectionOfTheSecondReplicaOutlastsTheFirstsBacklog(int flushes) throws IOException {
+    List<Runnable> rounds =
+        List.of(
+            () -> IntStream.range(0, 20).forEach(scrape -> write("b", 15 * scrape + 3, 9999)),
+            () -> write("", 15 * 15 + 3, 231),
+            () -> IntStream.range(0, 20).forEach(scrape -> write("a", 15 * scrape, 9999)));
+    for (int round = 0; round < rounds.size(); round++) {
+      rounds.get(round).run();
+      if ((flushes >> round & 1) == 1) {
+        flush();
+      }
+    }
+    NavigableMap<Long, Double> expected = new TreeMap<>(Map.of(228 * SECOND, 231.0));
+    IntStream.range(0, 20)
+        .filter(scrape -> scrape != 15)
+        .forEach(scrape -> expected.put(15 * SECOND * scrape, 9999.0));
+    BatchBuilder unflushed = batch;
+    assertThat(shown()).isEqualTo(expected);
+    batch = unflushed;
+    flush();
+    assertThat(shown()).isEqualTo(expected);
+    while (files.size() > 1) {
+      merge(files.size() - 2);
+      assertThat(shown()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aReplicaCorrectsItsOwnSampleAfterAnUpgrade() throws IOException {
+    for (int scrape = 0; scrape < 20; scrape++) {
+      write("a", 15 * scrape, 9999);
+      write("b", 15 * scrape + 3, 9999);
+    }
+    flush();
+    withClaims = false;
+    write("a", 225, 231);
+    flush();
+    assertThat(shown()).hasSize(20).containsEntry(225 * SECOND, 231.0);
+    merge(0);
+    assertThat(shown()).hasSize(20).containsEntry(225 * SECOND, 231.0);
+  }
+
+  /** The other replica's next sample has a mark, or comes through an old gateway. */
+  @ParameterizedTest
+  @ValueSource(strings = {"b", ""})
+  void aStaleMarkerEndsNothingThatGoesOnInAnotherForm(String goesOnAs) {
+    for (int scrape = 0; scrape < 10; scrape++) {
+      write("a", 15 * scrape, scrape);
+      write("b", 15 * scrape + 3, scrape);
+    }
+    write("a", 150, STALE);
+    withClaims = false;
+    IntStream.range(10, 20).forEach(scrape -> write(goesOnAs, 15 * scrape + 3, scrape));
+    var instants = read(view(), Selection.of().withUse(Selection.Use.INSTANTS), SMALL);
+    assertThat(instants.get(nameOf("m1")).values()).map(Double::intValue).isEqualTo(upTo(20));
   }
 
   /** The replicas' gateways learn of it apart, and each replica sends its last scrapes again. */

@@ -7,9 +7,9 @@ import io.skerry.rows.Values;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -18,43 +18,81 @@ import java.util.stream.LongStream;
  *
  * <p>The last release would take a void for a sample. So a delete <i>withdraws</i> a claimed
  * {@linkplain Twins twin} instead, with a stale marker over both the sample and its claim.
+ *
+ * <p>A later write with no claim <i>overrules</i> the claims at its time. It is then both unclaimed
+ * and in their replicas' copies, like any correction. A file does not know the order of its writes,
+ * so flushes and merges give such a claim a text that is not empty.
  */
 final class Claims {
+  private static final byte[] OVERRULED = {'-'};
+
+  /** Gives the ascending times in a range at which a claim stands. */
+  interface Standing {
+    long[] within(long minNanos, long maxNanos);
+  }
+
   private final List<Stretch> unmarked;
   private final Map<Slice, List<Stretch>> byMark;
+  private final Standing standing;
   private final ScanGuard guard;
 
-  Claims(List<Stretch> unmarked, Map<Slice, List<Stretch>> byMark, ScanGuard guard) {
+  Claims(
+      List<Stretch> unmarked,
+      Map<Slice, List<Stretch>> byMark,
+      Standing standing,
+      ScanGuard guard) {
     this.unmarked = unmarked;
     this.byMark = byMark;
+    this.standing = standing;
     this.guard = guard;
   }
 
-  /** The points that no replica claims or has withdrawn. */
+  /** Whether a stored claim says neither that it is withdrawn nor that it is overruled. */
+  static boolean isAsWritten(Column claims, int at) {
+    return claims.tags()[at] == Values.STRING && Column.textLength(claims.numbers()[at]) == 0;
+  }
+
+  static void overrule(Column claims, int from, LongPredicate isOverruled) {
+    for (int at = from; at < claims.size(); at++) {
+      if (isOverruled.test(claims.times()[at])) {
+        claims.numbers()[at] = Column.textSpan(claims.text().size(), OVERRULED.length);
+        claims.text().write(OVERRULED, 0, OVERRULED.length);
+      }
+    }
+  }
+
+  /** The points that no replica has a standing claim to, or has withdrawn. */
   List<Stretch> unclaimed() {
     return sifted(
-        (points, first) -> {
-          long[] taken = times(byMark.values(), points, first, true);
-          points.erase(first, nanos -> Arrays.binarySearch(taken, nanos) >= 0);
+        (minNanos, maxNanos) -> {
+          LongStream withdrawn =
+              byMark.values().stream()
+                  .flatMapToLong(each -> times(Stretch.within(each, minNanos, maxNanos), true));
+          long[] taken =
+              LongStream.concat(Arrays.stream(standing.within(minNanos, maxNanos)), withdrawn)
+                  .sorted()
+                  .toArray();
+          return nanos -> Arrays.binarySearch(taken, nanos) >= 0;
         });
   }
 
-  /** One replica's points. */
+  /** One replica's points, and their corrections. */
   List<Stretch> claimedBy(Slice mark) {
+    List<Stretch> claims = byMark.getOrDefault(mark, List.of());
     return sifted(
-        (points, first) -> {
-          long[] own = times(List.of(byMark.getOrDefault(mark, List.of())), points, first, false);
-          points.erase(first, nanos -> Arrays.binarySearch(own, nanos) < 0);
+        (minNanos, maxNanos) -> {
+          long[] own = times(Stretch.within(claims, minNanos, maxNanos), false).toArray();
+          return nanos -> Arrays.binarySearch(own, nanos) < 0;
         });
   }
 
   /** Of some claims, the times of those that are withdrawn. */
   long[] withdrawn(List<Stretch> claims) {
-    return times(claims, false, true).toArray();
+    return times(claims, true).toArray();
   }
 
   private interface Sieve {
-    void sift(Column points, int first);
+    LongPredicate goneWithin(long minNanos, long maxNanos);
   }
 
   private List<Stretch> sifted(Sieve sieve) {
@@ -69,32 +107,24 @@ final class Claims {
                       // A reader narrows its window by the times of a read that was too heavy.
                       boolean complete = stretch.reader().read(fromNanos, toNanos, weightMax, into);
                       if (complete && into.size() > first) {
-                        sieve.sift(into, first);
+                        var span =
+                            Arrays.stream(into.times(), first, into.size()).summaryStatistics();
+                        into.erase(first, sieve.goneWithin(span.getMin(), span.getMax()));
                       }
                       return complete;
                     }))
         .toList();
   }
 
-  /** The ascending times of the claims that span a column's points from an index on. */
-  private long[] times(
-      Collection<List<Stretch>> claims, Column points, int first, boolean withdrawnToo) {
-    var span = Arrays.stream(points.times(), first, points.size()).summaryStatistics();
-    return claims.stream()
-        .map(each -> Stretch.within(each, span.getMin(), span.getMax()))
-        .flatMapToLong(each -> times(each, true, withdrawnToo))
-        .sorted()
-        .toArray();
-  }
-
-  private LongStream times(List<Stretch> claims, boolean standing, boolean withdrawn) {
+  /** The ascending times of the claims that are withdrawn, or else of those that are not. */
+  private LongStream times(List<Stretch> claims, boolean withdrawn) {
     LongStream.Builder times = LongStream.builder();
     Windows windows = new Windows(claims, Copies.WINDOW_POINTS, guard);
     Column column = new Column(false);
     while (windows.next(column)) {
       for (int at = 0; at < column.size(); at++) {
         long nanos = column.times()[at];
-        if (column.tags()[at] == Values.STRING ? standing : withdrawn && !isWrittenAgain(nanos)) {
+        if (column.tags()[at] == Values.STRING ? !withdrawn : withdrawn && !isWrittenAgain(nanos)) {
           times.add(nanos);
         }
       }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * One series' pieces in a scan, by the replica that sent them.
@@ -78,7 +81,7 @@ final class Copies {
           .computeIfAbsent(piece.mark, _ -> new ArrayList<>())
           .addAll(surviving(piece));
     }
-    claims = new Claims(unmarked, storedClaims, guard);
+    claims = new Claims(unmarked, storedClaims, this::standingClaims, guard);
     if (!storedClaims.isEmpty()) {
       byMark.put(Slice.EMPTY, claims.unclaimed());
       storedClaims.keySet().forEach(mark -> byMark.put(mark, claims.claimedBy(mark)));
@@ -121,16 +124,21 @@ final class Copies {
         byMark.tailMap(Slice.EMPTY, false).values().stream()
             .filter(copy -> !copy.isEmpty())
             .count();
-    long whole = mixed || replicas > 2 ? ReplicaChoice.REACH_NANOS : 0;
+    List<Stretch> unmarked = byMark.firstEntry().getValue();
+    boolean unmarkedBear =
+        mixed
+            || (!storedClaims.isEmpty()
+                && (margins.hasSampleBeside(unmarked, minNanos, maxNanos, reachNanos)
+                    || hasSample(unmarked, minNanos, maxNanos, 0)));
+    long whole = unmarkedBear || replicas > 2 ? ReplicaChoice.REACH_NANOS : 0;
     long from = ReplicaChoice.before(minNanos, whole);
     long to = ReplicaChoice.after(maxNanos, whole);
     List<Parts> copies = new ArrayList<>();
     byMark.forEach(
         (mark, copy) ->
-            // Unclaimed points bear only on marked ones.
             copies.add(
                 reader.apply(
-                    mark.length() == 0 && !mixed
+                    mark.length() == 0 && !unmarkedBear
                         ? Stretch.within(copy, from, to)
                         : margins.narrow(copy, from, to, reachNanos - whole))));
     return new ChosenParts(copies, held -> choose(held, asked.use()), minNanos, maxNanos, guard);
@@ -138,9 +146,41 @@ final class Copies {
 
   /** What shows of each copy's points, which come in the order of {@link #around}. */
   Points choose(List<Points> held, Selection.Use use) {
-    int marked = 1 + storedClaims.size();
-    return ReplicaChoice.of(
-        held.getFirst(), held.subList(1, marked), held.subList(marked, held.size()), use);
+    Map<Slice, ReplicaChoice.Replica> replicas = new TreeMap<>(Slice::compare);
+    Iterator<Points> points = held.listIterator(1);
+    for (Slice mark : byMark.tailMap(Slice.EMPTY, false).keySet()) {
+      replicas.merge(
+          ReplicaMarks.replicaOf(mark),
+          ReplicaMarks.isClaim(mark)
+              ? new ReplicaChoice.Replica(points.next(), new Points())
+              : new ReplicaChoice.Replica(new Points(), points.next()),
+          (earlier, later) -> new ReplicaChoice.Replica(earlier.claimed(), later.marked()));
+    }
+    return ReplicaChoice.of(held.getFirst(), List.copyOf(replicas.values()), use);
+  }
+
+  /**
+   * The ascending times in a range whose unmarked point was last written with a claim. A claim is
+   * written after its sample, so a point that is later than all its claims is a correction.
+   */
+  long[] standingClaims(long minNanos, long maxNanos) {
+    LongStream.Builder standing = LongStream.builder();
+    Column column = new Column();
+    for (Piece piece : pieces.stream().filter(Piece::isClaim).toList()) {
+      List<Piece> rivals = mayFollow(piece).filter(other -> !other.isMarked()).toList();
+      Windows windows =
+          new Windows(Stretch.within(piece.stretches, minNanos, maxNanos), WINDOW_POINTS, guard);
+      while (windows.next(column)) {
+        long[] times = Arrays.copyOf(column.times(), column.size());
+        BitSet lost = replaced(piece, rivals, times);
+        for (int at = 0; at < times.length; at++) {
+          if (!lost.get(at) && Claims.isAsWritten(column, at)) {
+            standing.add(times[at]);
+          }
+        }
+      }
+    }
+    return standing.build().sorted().toArray();
   }
 
   /** The times beside another at which a delete has withdrawn a sample, by the claim's mark. */
@@ -183,17 +223,17 @@ final class Copies {
     return byMark.headMap(mark).values().stream()
         .anyMatch(
             earlier ->
-                !hasSample(earlier, nanos, ReplicaChoice.REACH_NANOS)
-                    && hasSample(earlier, nanos, ReplicaChoice.SLOW_REACH_NANOS));
+                !hasSample(earlier, nanos, nanos, ReplicaChoice.REACH_NANOS)
+                    && hasSample(earlier, nanos, nanos, ReplicaChoice.SLOW_REACH_NANOS));
   }
 
-  private boolean hasSample(List<Stretch> copy, long nanos, long reachNanos) {
+  private boolean hasSample(List<Stretch> copy, long minNanos, long maxNanos, long reachNanos) {
     Windows windows =
         new Windows(
             Stretch.within(
                 copy,
-                ReplicaChoice.before(nanos, reachNanos),
-                ReplicaChoice.after(nanos, reachNanos)),
+                ReplicaChoice.before(minNanos, reachNanos),
+                ReplicaChoice.after(maxNanos, reachNanos)),
             WINDOW_POINTS,
             guard);
     Column column = new Column();
@@ -289,13 +329,18 @@ final class Copies {
     if (!mixed || piece.isClaim()) {
       return List.of();
     }
-    return pieces.stream()
+    return mayFollow(piece)
         .filter(other -> !other.isClaim() && other.isMarked() != piece.isMarked())
+        .toList();
+  }
+
+  /** The pieces that may be known to have later writes than this one. */
+  private Stream<Piece> mayFollow(Piece piece) {
+    return pieces.stream()
         .filter(
             other ->
                 other.source > piece.source
-                    || (other.source == piece.source && piece.scan.ordersWrites()))
-        .toList();
+                    || (other.source == piece.source && piece.scan.ordersWrites()));
   }
 
   /** The places, as a binary search finds them, of the ascending times that a rival wrote later. */

@@ -7,6 +7,7 @@ import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongBinaryOperator;
 
 /**
@@ -33,12 +34,40 @@ final class Margins {
   }
 
   List<Stretch> narrow(List<Stretch> copy, long minNanos, long maxNanos, long reachNanos) {
+    return narrow(copy, minNanos, maxNanos, reachNanos, (from, to) -> samples(copy, from, to));
+  }
+
+  private List<Stretch> narrow(
+      List<Stretch> copy,
+      long minNanos,
+      long maxNanos,
+      long reachNanos,
+      LongBinaryOperator samples) {
     long before = minNanos - ReplicaChoice.before(minNanos, reachNanos);
     long after = ReplicaChoice.after(maxNanos, reachNanos) - maxNanos;
     return Stretch.within(
         copy,
-        minNanos - width(before, (near, far) -> samples(copy, minNanos - far, minNanos - near)),
-        maxNanos + width(after, (near, far) -> samples(copy, maxNanos + near, maxNanos + far)));
+        minNanos
+            - width(before, (near, far) -> samples.applyAsLong(minNanos - far, minNanos - near)),
+        maxNanos
+            + width(after, (near, far) -> samples.applyAsLong(maxNanos + near, maxNanos + far)));
+  }
+
+  /** Whether a copy has a sample outside a range, but within a reach of it. */
+  boolean hasSampleBeside(List<Stretch> copy, long minNanos, long maxNanos, long reachNanos) {
+    LongAdder found = new LongAdder();
+    var _ =
+        narrow(
+            copy,
+            minNanos,
+            maxNanos,
+            reachNanos,
+            (fromNanos, toNanos) -> {
+              long samples = samples(copy, fromNanos, toNanos);
+              found.add(Math.max(samples, 0));
+              return samples;
+            });
+    return found.sum() > 0;
   }
 
   /** Widens a margin until it has enough samples. A slice that proves too heavy is halved. */

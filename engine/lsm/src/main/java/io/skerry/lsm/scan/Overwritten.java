@@ -2,6 +2,7 @@ package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Values;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -21,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * The points of one source that a later write to another of their series' {@link Copies} replaces.
- * A flush or a merge writes voids in their place, since the order of the writes ends with it.
+ * A flush or a merge writes voids in their place, since the order of the writes ends with it. It
+ * likewise overrules their {@link Claims}.
  */
 public final class Overwritten {
   public static final Overwritten NONE = new Overwritten();
@@ -68,14 +70,15 @@ public final class Overwritten {
 
   private void add(SeriesKey series, Copies copies, Copies.Piece piece) {
     List<Copies.Piece> rivals = copies.rivalsOf(piece);
-    if (rivals.isEmpty()) {
+    if (rivals.isEmpty() && !piece.isClaim()) {
       return;
     }
     Windows windows = new Windows(piece.stretches(), Copies.WINDOW_POINTS, ScanGuard.NONE);
     Column column = new Column();
     while (windows.next(column)) {
       long[] times = Arrays.copyOf(column.times(), column.size());
-      BitSet lost = copies.replaced(piece, rivals, times);
+      BitSet lost =
+          piece.isClaim() ? overruled(copies, column) : copies.replaced(piece, rivals, times);
       for (int first = lost.nextSetBit(0); first >= 0; ) {
         int end = lost.nextClearBit(first);
         runs.computeIfAbsent(
@@ -86,6 +89,17 @@ public final class Overwritten {
     }
   }
 
+  /** The places of the claims that no longer stand, and have yet to say so. */
+  private static BitSet overruled(Copies copies, Column claims) {
+    long[] times = claims.times();
+    long[] standing = copies.standingClaims(times[0], times[claims.size() - 1]);
+    BitSet lost = new BitSet();
+    for (int at = 0; at < claims.size(); at++) {
+      lost.set(at, Claims.isAsWritten(claims, at) && Arrays.binarySearch(standing, times[at]) < 0);
+    }
+    return lost;
+  }
+
   public boolean isEmpty() {
     return runs.isEmpty();
   }
@@ -94,14 +108,19 @@ public final class Overwritten {
   public void takeOut(SeriesKey stored, Column points, int from) {
     Slice key = new Slice(stored.bytes(), stored.offset(), stored.length());
     NavigableMap<Long, Long> ofCopy = runs.get(new Copy(stored.metric(), key));
-    if (ofCopy != null) {
-      takeOut(
-          points,
-          from,
-          nanos -> {
-            Map.Entry<Long, Long> run = ofCopy.floorEntry(nanos);
-            return run != null && nanos <= run.getValue();
-          });
+    if (ofCopy == null) {
+      return;
+    }
+    LongPredicate isLost =
+        nanos -> {
+          Map.Entry<Long, Long> run = ofCopy.floorEntry(nanos);
+          return run != null && nanos <= run.getValue();
+        };
+    int series = ReplicaMarks.seriesOf(key).length();
+    if (ReplicaMarks.isClaim(key.slice(series, key.length() - series))) {
+      Claims.overrule(points, from, isLost);
+    } else {
+      takeOut(points, from, isLost);
     }
   }
 

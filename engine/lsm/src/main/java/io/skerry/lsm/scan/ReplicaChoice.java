@@ -26,7 +26,7 @@ final class ReplicaChoice {
   static final long FAR = 8 * RARE_REACH_NANOS;
 
   /** How many of its neighbours on each side tell a point's interval and trend. */
-  private static final int NEIGHBOURS = 2;
+  static final int NEIGHBOURS = 2;
 
   /** Between two copies, no more of each one's samples on either side of a point bear on it. */
   static final int REACH_SAMPLES = NEIGHBOURS + 2;
@@ -39,27 +39,63 @@ final class ReplicaChoice {
 
   private ReplicaChoice() {}
 
-  /**
-   * Chooses among copies, which come in the order of preference.
-   *
-   * @param unclaimed what was written with no replica, all of which is shown
-   * @param claimed the replicas' points that were stored with {@link Claims}. The unclaimed hide
-   *     none of them, since they may be the same replica's other scrapes, through an old gateway.
-   */
-  static Points of(Points unclaimed, List<Points> claimed, List<Points> marked, Selection.Use use) {
-    return of(union(unclaimed, of(new Points(), claimed, use)), marked, use);
+  /** One replica's points: those that were stored with {@link Claims}, and those with its mark. */
+  record Replica(Points claimed, Points marked) {
+    /** A time that was written in both forms has a void in the earlier. */
+    private Points all() {
+      return claimed.size() == 0
+          ? marked
+          : union(only(claimed, at -> !isVoid(claimed, at)), union(marked, claimed));
+    }
   }
 
-  private static Points of(Points withVoids, List<Points> copies, Selection.Use use) {
-    Points unmarked = corrected(withVoids, copies);
+  /**
+   * Chooses among replicas, which come in the order of preference.
+   *
+   * @param unclaimed what was written with no replica, all of which is shown
+   */
+  static Points of(Points unclaimed, List<Replica> replicas, Selection.Use use) {
+    List<Points> copies = replicas.stream().map(Replica::all).toList();
+    Points unmarked = corrected(unclaimed, copies);
     List<Points> sent = copies.stream().map(copy -> corrected(copy, List.of(unmarked))).toList();
     Points shown = samplesOf(unmarked);
+    Points strays = strays(shown, sent);
     Points ends = new Points();
-    for (Points copy : sent) {
-      shown = union(shown, inGaps(samplesOf(copy), withoutCorrections(shown, unmarked, copy), use));
+    for (int index = 0; index < sent.size(); index++) {
+      Points copy = sent.get(index);
+      Points rivals = withoutCorrections(shown, unmarked, copy);
+      Points claimed = replicas.get(index).claimed;
+      shown = union(shown, filling(samplesOf(copy), claimed, rivals, strays, use));
       ends = union(ends, Ends.of(copy, unmarked, sent, use));
     }
     return union(unmarked, union(shown, ends));
+  }
+
+  /** The unmarked samples that correct none of a replica's. */
+  private static Points strays(Points unmarked, List<Points> copies) {
+    return only(
+        unmarked,
+        at -> copies.stream().allMatch(copy -> find(copy, unmarked.timestamps()[at]) < 0));
+  }
+
+  /**
+   * What shows of a copy. Beside its claimed samples, strays may be its own other scrapes, through
+   * an old gateway. So they hide one only where the {@link Beats} show them to be another's.
+   */
+  private static Points filling(
+      Points copy, Points claimed, Points shown, Points strays, Selection.Use use) {
+    Points filling = inGaps(copy, shown, use);
+    if (claimed.size() == 0 || strays.size() == 0) {
+      return filling;
+    }
+    Points lenient = inGaps(copy, only(shown, at -> find(strays, shown.timestamps()[at]) < 0), use);
+    return only(
+        copy,
+        at -> {
+          long nanos = copy.timestamps()[at];
+          boolean yields = find(claimed, nanos) < 0 || Beats.areOfTwoSenders(copy, at, strays);
+          return find(yields ? filling : lenient, nanos) >= 0;
+        });
   }
 
   /** A copy with, in place of each void, the point by which it was {@link Overwritten}, if any. */
