@@ -15,9 +15,9 @@ labels, so flushes, merges, deletes, retention and backups carry them with no co
 On real processes, a pair of 32 devices in four regions went through an upgrade, a rollback of the storage node and then of all, splits by both releases, a second upgrade and `--finalize`. Every stage had the right sum and every scrape.
 
 **Cost.** Until finalizing, a pair sends twice the rows, and a read of that stretch decodes the series once for each replica and once more. Neither was measured. Two samples of the same time share one place, so the last write wins, as it did.
-A later write with no label, at the very time of a hidden sample, is hidden as that was. After a rollback [0.5.0 lists the claims](bug-rollback_shows_pair_claims.md).
+A later write with no label, at the very time of a hidden sample, was hidden as that was, [until 1becb845](bug-pair_claim_hides_correction.md). After a rollback [0.5.0 lists the claims](bug-rollback_shows_pair_claims.md).
 
-**What is left.** The minutes in which [gateways of both releases run](bug-pair_counted_twice_by_old_gateway.md).
+**What is left.** The minutes in which [gateways of both releases run](bug-pair_counted_twice_by_old_gateway.md), and [samples of the same time](bug-pair_same_time_overwrites_before_finalize.md).
 
 **What failed.**
 
