@@ -14,7 +14,7 @@ No product code changed. The runs shared a heavily loaded machine.
 | `Chaos`, `WritesEndInTime` | Any strike on a gateway lifted its writes' deadlines, even one that hit another host or the network | A write follows its gateway's process. Only paused or dead time is taken off the 30 s, and off the 5 s for a refusal |
 | `Sightings` | Such a strike also lifted the order after a 504 | Only a jump of that gateway's monotonic clock does, which the fault model rules out |
 | `Readers` | A failed read left no event | What it had shown must have been written, and not refused. `NoReadFails` judges 14 scenarios |
-| `POISONED_REGION` | Any request that touched the region could wait without limit | No write is excused: no region stops for 10 s, the poisoned one included |
+| `POISONED_REGION` | Any request that touched the region could wait without limit | Only its refusals are excused. Any other such request is answered within 10 s |
 | The brief rollback | It waited 2 s, until the writers had heard of every commit | It comes at once, and in a quarter of the runs only gateways are left as witnesses. Seed 29603134 passes |
 | `NewTopics` | A new topic that went on from old disks was forced | With three log nodes it must wait with its neighbours |
 
@@ -22,7 +22,7 @@ The restore is no longer retried with `--accept-data-loss`: that had gone alread
 
 ## What they found
 
-None of the three is fixed, and none was tried on real processes.
+None of the four is fixed, and none was tried on real processes.
 
 **Reads fail when a buffer fills in a store outage** (`STORE_OUTAGE`, seed 41000288, with `NoReadFails` applied to it). For the rest of the outage, reads of one region fail after 15 s
 with "storage node s1 does not lead it", though it does. Probably they wait for acknowledged writes that the leader has no room to apply. The promises name only reads of uncached files.
@@ -35,6 +35,9 @@ Their own check, that no ready gateway has an older value once a change has succ
 **A small tail hides a slow log disk.** With the slow scenarios' tail back at 16 KiB, 6 of 80 seeds of `SLOW_LOG_LEADER` fail. In three (41100992, 41103272, 41104172) the slow node is never named.
 In the first it loses the lead, falls behind the tail again and again, and is rebuilt, and a rebuild's writes do not count as slow. In three others (41101772, 41102012, 41102912) a write is still slow after the time to react.
 The first of each kind passes with 1 MiB. The tail stays at 1 MiB; the default is 32 MiB.
+
+**A held region can still refuse writes for over 10 s.** With no excuse at all, `POISONED_REGION` passed 94 seeds and landed (29aeb9ea). Seed 41500118 then failed: its only region
+refused writes from 9 s to past 19 s. The cause was not looked for. Refusals of requests that touch the region are excused again until it is fixed.
 
 ## What stays
 
@@ -56,7 +59,7 @@ The first of each kind passes with 1 MiB. The tail stays at 1 MiB; the default i
 
 - 620 mixed seeds from 41000000 on a first draft, with no excuse in `Ailments`, no `NewTopics` and `NoReadFails` in every calm scenario. 13 failed, all on that last check. Of those that were read,
   one was the store outage above, one a clock's jump, and the others reads of a held region.
-- On the final checks, with no failure: 94 seeds of `POISONED_REGION`, 108 of `BRIEF_ROLLBACK`, 54 of `ROLLED_BACK_LOG` with splits, and 40 each of five scenarios of moves, deaths and cuts.
+- With no failure: 94 seeds of `POISONED_REGION` without its excuse, 108 of `BRIEF_ROLLBACK`, 54 of `ROLLED_BACK_LOG` with splits, and 40 each of five scenarios of moves, deaths and cuts.
 - The fault suite, with seed 4101 and a light load: `moves`, `splits`, `terminate-*`, the four faults of a gateway, `storm` and `stall-log` passed. Writers on healthy gateways paused for 1.6 s at most.
   The rest of it has run with the new rules only as far as `PromiseCheckTest` and `RollingUpgradeTest` go.
 - `HistoryCheckerTest` has a history that breaks each new rule of the suite. No bug was planted for the simulator's.

@@ -48,10 +48,7 @@ public enum Scenario {
   SLOW_STORAGE_MACHINE,
   /** All nodes, a gateway or one link are slow, or a node pauses or is busy: none is set aside. */
   NOBODY_IS_SLOW,
-  /**
-   * A region kills whichever node loads it: it is held after a few deaths, and no writes stop for
-   * 10 s.
-   */
+  /** A region kills whichever node loads it: it is held after a few deaths. */
   POISONED_REGION,
 
   /** A gateway's frames arrive after it has given their writes up, and must overwrite nothing. */

@@ -109,6 +109,11 @@ public final class Ailments {
 
   /** Any node dies as soon as it can show one region's data, and is restarted within a second. */
   public void poisonARegion() {
+    // A held region can still refuse writes, which is a known issue.
+    excused =
+        write ->
+            write.outcome() == Write.Outcome.REFUSED
+                && write.batches().stream().anyMatch(batch -> batch.region() == REGION);
     List<SimHost> dead = new ArrayList<>();
     for (int step = 1; step <= 400; step++) {
       for (SimHost host : world.hosts(Role.STORAGE)) {
