@@ -149,4 +149,6 @@ Each bug has a file, `bug-NAME.md`, named after the script that showed it: who f
 The README lists those that are [still open](../README.md#known-issues).
 
 - [HA pairs: store both replicas, and choose when reading](ha-pairs-at-read-time.md)
+- [Checks that had been eased](stricter-checks.md)
+- [The promises against the manual](promises-against-the-manual.md)
 - [What 0.6.0's fixes cost on the write path](write-path-cost-of-0.6.0.md)

@@ -5,7 +5,7 @@ Every log disk goes back by a few writes and a restart, of which the store has n
 and flushes, in a lower epoch than the lost history had reached. Then the latest disks are put back, and forced on.
 The control has no restart in the lost history, so that both use the same epoch.
 """
-import glob, os, shutil, time
+import glob, os, shutil
 from lib import CONTROL, Cluster, ms, until, verdict
 
 logs = ['l1', 'l2', 'l3']

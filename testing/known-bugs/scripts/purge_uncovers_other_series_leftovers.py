@@ -5,7 +5,7 @@ Happens: the default is raised to the rule's period, and the rule, now needless,
 so it hides nothing. A sum over series that the rule never matched gives nothing before the purge, and 100 for 200 after it.
 The control keeps the rule.
 """
-import os, time
+import os
 from urllib.parse import urlencode
 from lib import CONTROL, Cluster, ms, until, verdict
 

@@ -5,7 +5,7 @@ Happens: one delete covers the region's only file. After the next flush, another
 `TwinPurge.nextInputs` rewrites both files together, under the higher number. A sum gives 100 for 200.
 The control leaves out the first delete.
 """
-import os, time
+import os
 from urllib.parse import urlencode
 from lib import CONTROL, Cluster, ms, until, verdict
 
