@@ -7,7 +7,7 @@
 **Attempt.** A claim's text repeated its sample's tag and number, in up to 15 bytes. A read took each replica's value from its standing claims, and [the order of writes](bug-pair_claim_hides_correction.md) still told a correction.
 The script held with and without its control. So did those for corrections, markers and backlogs in an upgrade, and a run through a rollback. It was dropped as not shown to be safe:
 
-- `PairReadsTest`, which takes a minute, had not ended when its run was stopped after 200 s. The cause was not found. A text for each sample, where all were empty, is the suspect.
+- `PairReadsTest`, which takes a minute, had not ended when its run was stopped after 200 s. In a second run, one look at its stack found it in the short reads of a 100 Hz pair, working out the order of claims in a buffer. Why the texts slow that was not found.
 - A claim's value grows from 1 byte to as many as 17. But for OTLP, a request's size is checked against the limit of a log entry before claims are added, and what happens past that limit was not tried.
 - Two texts of the same time would still share one place.
 
