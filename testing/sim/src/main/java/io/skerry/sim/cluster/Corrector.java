@@ -1,5 +1,6 @@
 package io.skerry.sim.cluster;
 
+import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.series.Matcher;
@@ -8,6 +9,7 @@ import io.skerry.series.retention.Selector;
 import io.skerry.sim.history.Cell;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Write;
+import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +23,9 @@ import java.util.stream.IntStream;
  * Corrects old points in a few flushes of different sizes, lets them expire past their grace, and
  * lengthens retention again. None of them may show, since some may be gone. Those that are then
  * written again must, through flushes, merges and moves, until they too have lapsed.
+ *
+ * <p>In half the runs the controllers record no lapse, as before an upgrade is finalized. Each
+ * point may then be gone, but none may show a value that was corrected.
  */
 public final class Corrector {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
@@ -48,6 +53,10 @@ public final class Corrector {
   public void run() {
     Optional<Selector> rule =
         Optional.of(Selector.of(List.of(Matcher.metric("c_old")))).filter(_ -> world.chance(0.5));
+    if (world.chance(0.5)) {
+      runWithoutLapses(rule);
+      return;
+    }
     retain(Optional.empty(), LONG_PERIOD);
     for (int round = 0; round < 2; round++) {
       writeOld();
@@ -57,6 +66,31 @@ public final class Corrector {
     }
     writeOld();
     check();
+  }
+
+  private void runWithoutLapses(Optional<Selector> rule) {
+    for (SimHost controller : world.hosts(Role.CONTROLLER)) {
+      controller.setFormatLevel(2);
+      controller.kill();
+      cluster.start(controller);
+    }
+    cluster.awaitReady(PATIENCE);
+    retain(Optional.empty(), LONG_PERIOD);
+    for (int flushes = world.random().nextInt(2, 6); flushes > 0; flushes--) {
+      write(true);
+      operator.flush(PATIENCE);
+    }
+    retain(rule, SHORT_PERIOD);
+    world.runFor(Duration.ofSeconds(3));
+    for (int flushes = world.random().nextInt(1, 4); flushes > 0; flushes--) {
+      write(false);
+      operator.flush(PATIENCE);
+    }
+    world.runFor(Duration.ofMillis(world.random().nextInt(2_000)));
+    retain(rule, LONG_PERIOD);
+    Map<Cell, Integer> shown = read();
+    latest.keySet().removeIf(cell -> cell.metric().equals("c_old") && !shown.containsKey(cell));
+    check(shown);
   }
 
   /** The last of them may stay in buffers. */
@@ -119,12 +153,20 @@ public final class Corrector {
   }
 
   private void check() {
+    check(read());
+  }
+
+  private Map<Cell, Integer> read() {
     int earlier = history.reads().size();
     Readers readers = new Readers(cluster, fleet, "c_.*", history);
     Clients.untilSuccess(
         world, "a read of corrections", PATIENCE, done -> readers.read(everyRegion(), true, done));
     Map<Cell, Integer> shown = new HashMap<>();
     history.reads().stream().skip(earlier).forEach(read -> shown.putAll(read.points()));
+    return shown;
+  }
+
+  private void check(Map<Cell, Integer> shown) {
     latest.forEach(
         (cell, write) -> {
           if (!write.equals(shown.get(cell))) {
