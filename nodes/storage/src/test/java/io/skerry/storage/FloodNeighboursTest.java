@@ -70,6 +70,26 @@ class FloodNeighboursTest {
   }
 
   @Test
+  void aRegionThatIsStuckInItsReplayLeavesRoomForALaterOne() {
+    Rig rig = new Rig(4, 5, SETTINGS);
+    rig.move(4, "s3");
+    rig.world.store().failPuts(key -> key.startsWith(ObjectKeys.prefix(0)));
+    rig.write(1, 1, 0);
+    fill(rig, 0, 45);
+    rig.runMillis(3_000);
+    writeShuffled(rig, "s1", 300);
+    rig.host("s1").losePower();
+    IntStream.range(0, 4).forEach(region -> rig.lead("s2", region));
+    rig.runMillis(5_000);
+
+    rig.write(4, 1, 0);
+    rig.host("s3").losePower();
+    rig.lead("s2", 4);
+    rig.runMillis(1_000);
+    assertThat(rig.read("s2", 4, false)).contains(rig.sender.written(4));
+  }
+
+  @Test
   void inAnOutageOfTheStoreAFullRegionIsClosedToAllAndStaysReadable() {
     Rig rig = new Rig(3, 4, SETTINGS);
     rig.write(1, 1, 0);

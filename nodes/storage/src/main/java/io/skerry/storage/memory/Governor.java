@@ -182,7 +182,9 @@ public final class Governor {
     if (!(region.role() instanceof Leader leader)) {
       return memory.moveLevel();
     }
-    return leader.replaying() ? memory.failoverLevel() : memory.closeLevel();
+    // One that cannot flush would keep it all, so a large one leaves some for later failovers.
+    long kept = region.data().bytes() > memory.chunkBytes() ? memory.chunkBytes() / 2 : 0;
+    return leader.replaying() ? memory.failoverLevel() - kept : memory.closeLevel();
   }
 
   private List<Room.Limit> limits() {
