@@ -170,10 +170,9 @@ final class Admission {
     }
     for (Map.Entry<Integer, RegionLimit.Share> share : shares.entrySet()) {
       int region = share.getKey();
-      RegionLimit limit = Objects.requireNonNull(limitOf(region));
-      if (holdsHeavy(region) && limit.holdsBack(share.getValue())) {
-        write.heavyBytesPerSecond = limit.heavyBytesPerSecond();
-        write.heavyWhileStuck = limit.stuck();
+      if (holdsHeavy(region)
+          && Objects.requireNonNull(limitOf(region)).holdsBack(share.getValue())) {
+        write.heavyBytesPerSecond = Objects.requireNonNull(limitOf(region)).heavyBytesPerSecond();
         return block(write, region, true);
       }
     }
@@ -211,7 +210,6 @@ final class Admission {
     RegionLimit limit = write.heavy ? limitOf(write.blocker) : null;
     return limit != null
         && limit.heavyBytesPerSecond() <= write.heavyBytesPerSecond
-        && limit.stuck() == write.heavyWhileStuck
         && holdsHeavy(write.blocker);
   }
 
@@ -282,8 +280,6 @@ final class Admission {
       return region + " is not taking writes at " + peer.address;
     } else if (peer.closes(write.blocker)) {
       return region + " " + Objects.requireNonNull(peer.limitOf(write.blocker)).closure().text();
-    } else if (write.heavy && write.heavyWhileStuck) {
-      return region + " is over its share of memory, since the store has refused its files";
     } else if (write.heavy) {
       return region + " is over its share of memory, and this sender is among its heaviest";
     }

@@ -100,7 +100,7 @@ final class Peer {
   /** Whether the region admits nothing. */
   boolean closes(int region) {
     RegionLimit limit = limits.get(region);
-    return isUnconfirmed(region) || (limit != null && limit.closed() && !limit.stuck());
+    return isUnconfirmed(region) || (limit != null && limit.closed());
   }
 
   @Nullable RegionLimit limitOf(int region) {

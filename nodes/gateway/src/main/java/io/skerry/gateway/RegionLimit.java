@@ -48,10 +48,6 @@ final class RegionLimit {
       bytes += rowBytes;
     }
 
-    private boolean servesOthers() {
-      return 4 * bytes <= 3L * write.rows.bodies().length;
-    }
-
     private FlowKey flow(long partition) {
       int sizeClass = partition < 0 ? Long.numberOfLeadingZeros(bytes) / 2 : 0;
       return new FlowKey(
@@ -131,11 +127,6 @@ final class RegionLimit {
     return limit.closed();
   }
 
-  /** Whether it spares requests that are also for other regions, even when it is closed. */
-  boolean stuck() {
-    return limit.creditBytes() == Room.Limit.STUCK;
-  }
-
   boolean isFlooded(long nowNanos) {
     return nowNanos - sinceNanos.orElse(nowNanos) >= FLOOD_NANOS;
   }
@@ -151,12 +142,8 @@ final class RegionLimit {
 
   /** Whether a request waits while heavy flows do. */
   boolean holdsBack(Share share) {
-    if (stuck() && share.servesOthers()) {
-      return false;
-    }
-    if (closed()
-        || share.bytesByPartition.keySet().stream()
-            .anyMatch(partition -> isHeavy(share.flow(Integer.toUnsignedLong(partition))))) {
+    if (share.bytesByPartition.keySet().stream()
+        .anyMatch(partition -> isHeavy(share.flow(Integer.toUnsignedLong(partition))))) {
       return true;
     }
     if (!isHeavy(share.flow(WHOLE_REGION))) {
@@ -191,9 +178,6 @@ final class RegionLimit {
   void charge(Share share, long nowNanos) {
     if (sinceNanos.isEmpty()) {
       sinceNanos = OptionalLong.of(nowNanos);
-    }
-    if (stuck() && share.servesOthers()) {
-      return;
     }
     long rate = limit.heavyBytesPerSecond();
     if (share.returns) {

@@ -33,9 +33,6 @@ final class Write {
   /** The rate that made a flow heavy when that was judged. */
   long heavyBytesPerSecond;
 
-  /** Whether the region was stuck then. */
-  boolean heavyWhileStuck;
-
   /** Once admitted: the rows that are neither acknowledged nor abandoned. */
   int openRows;
 

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.gateway.Rig.Sent;
 import io.skerry.gateway.WriteResult.Refused;
 import io.skerry.gateway.WriteResult.Stored;
 import io.skerry.rows.BatchBuilder;
@@ -24,35 +23,6 @@ class FloodNeighboursTest {
           .filter(key -> rig.gateway.partitioner().regionOf(key) == 0)
           .limit(1_000)
           .toList();
-
-  @Test
-  void aStuckRegionRefusesOnlyRequestsThatAreForItAlone() {
-    announce(new Room.Limit(0, Room.Closure.MEMORY, 0, 0, Room.Limit.STUCK));
-    Sent aimed = rig.writeMany(0, 10);
-    for (int request = 0; request < 20; request++) {
-      assertThat(rig.await(rig.write(0, 1, 2, 3))).isInstanceOf(Stored.class);
-    }
-    assertThat(rig.await(aimed)).isInstanceOf(Refused.class);
-    assertThat(rig.rowsStored(aimed, 0)).isZero();
-
-    announce(Room.Limit.closing(0, Room.Closure.MEMORY));
-    assertThat(rig.await(rig.write(0, 1, 2, 3))).isInstanceOf(Refused.class);
-  }
-
-  @Test
-  void aShuffledSenderIsNotHeavyForAStuckRegion() {
-    announce(new Room.Limit(0, Room.Closure.NONE, 10, 10, 0));
-    IntStream.range(0, 2).forEach(_ -> rig.await(rig.write(0, 1, 2, 3)));
-    Sent waiting = rig.write(0, 1, 2, 3);
-    rig.world.runFor(ofSeconds(1));
-    assertThat(waiting.result).isNull();
-
-    announce(new Room.Limit(0, Room.Closure.NONE, 10, 10, Room.Limit.STUCK));
-    assertThat(rig.await(waiting)).isInstanceOf(Stored.class);
-    for (int request = 0; request < 20; request++) {
-      assertThat(rig.await(rig.write(0, 1, 2, 3))).isInstanceOf(Stored.class);
-    }
-  }
 
   @Test
   void aWriterThatReturnsToItsKeyGetsPastAFloodOverManyKeys() {

@@ -8,7 +8,6 @@ import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.write.Room;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,40 +43,11 @@ class FloodNeighboursTest {
   }
 
   @Test
-  void aRegionThatAloneCannotFlushLeavesSharedRequestsInTheLog() {
-    Rig rig = new Rig(2, 4, SETTINGS);
-    rig.world.store().failPuts(key -> key.startsWith(ObjectKeys.prefix(0)));
-    rig.write(1, 1, 0);
-    fill(rig, 0, 45);
-    rig.runMillis(3_000);
-    writeShuffled(rig, "s1", 300);
-    assertThat(rig.memory("s1").used()).isLessThan(BUDGET);
-    rig.assertWhole(1);
-
-    rig.host("s1").losePower();
-    IntStream.range(0, 4).forEach(region -> rig.lead("s2", region));
-    rig.write(1, 1, 0);
-    rig.write(0, 1, 0);
-    rig.runMillis(5_000);
-    writeShuffled(rig, "s2", 100);
-
-    rig.world.store().failPuts(_ -> false);
-    rig.await("the backlog", () -> data(rig, 0).applied() == rig.sender.written(0));
-    IntStream.range(0, 4).forEach(rig::assertWhole);
-    rig.runMillis(10_000);
-    rig.write(0, 1, 0);
-    assertThat(rig.sender.limitsAtLeaderOf(0)).isEmpty();
-  }
-
-  @Test
   void aRegionThatIsStuckInItsReplayLeavesRoomForALaterOne() {
     Rig rig = new Rig(4, 5, SETTINGS);
     rig.move(4, "s3");
     rig.world.store().failPuts(key -> key.startsWith(ObjectKeys.prefix(0)));
-    rig.write(1, 1, 0);
-    fill(rig, 0, 45);
-    rig.runMillis(3_000);
-    writeShuffled(rig, "s1", 300);
+    rig.write(0, 300, 10_000);
     rig.host("s1").losePower();
     IntStream.range(0, 4).forEach(region -> rig.lead("s2", region));
     rig.runMillis(5_000);
@@ -105,30 +75,6 @@ class FloodNeighboursTest {
     assertThat(rig.sender.limitsAtLeaderOf(0))
         .containsExactly(Room.Limit.closing(0, Room.Closure.MEMORY));
     rig.assertWhole(0);
-
-    // When the store is back, a region whose first upload takes long is not stuck.
-    rig.world.store().limitUploads("s1", 50_000);
-    rig.world.store().failPuts(_ -> false);
-    for (int step = 0; step < 100; step++) {
-      rig.write(1, 1, 0);
-      rig.runMillis(50);
-      assertThat(rig.sender.limitsAtLeaderOf(0))
-          .noneMatch(limit -> limit.creditBytes() == Room.Limit.STUCK);
-    }
-  }
-
-  /** Gives region 0 a 100th of the budget at each step, as a gateway may. */
-  private static void writeShuffled(Rig rig, String node, int steps) {
-    for (int step = 0; step < steps; step++) {
-      for (int region : List.of(0, 1, 2, 3)) {
-        rig.write(region, 1, region == 0 ? 10_000 : 1_000);
-      }
-      rig.runMillis(50);
-      assertThat(rig.memory(node).creditBytes()).as("step " + step).isPositive();
-      assertThat(rig.sender.limitsAtLeaderOf(0))
-          .as("step " + step)
-          .allMatch(limit -> limit.region() == 0 && limit.creditBytes() == Room.Limit.STUCK);
-    }
   }
 
   private static void fill(Rig rig, int region, int percent) {

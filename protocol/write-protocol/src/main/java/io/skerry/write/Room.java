@@ -29,19 +29,12 @@ public record Room(long incarnation, long version, long creditBytes, List<Limit>
    * @param heavyBytesPerSecond a sender that gives the region more than this is heavy
    * @param burstBytes by how much a sender must pass that rate
    * @param creditBytes a heavy sender is admitted while the gateway holds less than this for the
-   *     region, so that stalled requests come in a few at a time when there is room again; or
-   *     {@link #STUCK}
+   *     region, so that stalled requests come in a few at a time when there is room again
    */
   public record Limit(
       int region, Closure closure, long heavyBytesPerSecond, long burstBytes, int creditBytes) {
     /** Requests that had to wait count as spread over their wait, at up to this many bursts. */
     public static final int BURSTS_PER_SECOND = 8;
-
-    /**
-     * No credit is to come, since the region cannot flush. The limit then spares requests that are
-     * also for other regions. To a gateway before 0.6.0 this is just no credit.
-     */
-    public static final int STUCK = -1;
 
     public static Limit closing(int region, Closure cause) {
       return new Limit(region, cause, 0, 0, 0);

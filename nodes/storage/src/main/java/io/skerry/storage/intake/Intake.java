@@ -71,7 +71,6 @@ public final class Intake {
   /** While the manifest is not loaded: the gateways whose parts may be logged all the same. */
   private @Nullable Set<GatewayIdentity> vouched = Set.of();
 
-  private boolean leavesInLog;
   private long logged;
   private long committed;
   private long uncheckedThrough;
@@ -147,11 +146,6 @@ public final class Intake {
   /** How much this epoch has added to the backlog since the region last had none. */
   public long deferredBytes() {
     return backlog == null ? 0 : backlog.addedBytes();
-  }
-
-  /** While set, new entries are not applied, however much room the node has. */
-  public void leaveInLog(boolean leave) {
-    leavesInLog = leave;
   }
 
   /** Counts no more than this of what is in the backlog now. */
@@ -401,7 +395,7 @@ public final class Intake {
     }
     gateways.onCommitted(region, part, receiptSent);
 
-    if (sequence == data.applied() + 1 && memory.mayApply() && hasBase() && !leavesInLog) {
+    if (sequence == data.applied() + 1 && memory.mayApply() && hasBase()) {
       data.applyNext(part);
     } else if (sequence > data.applied()) {
       if (backlog == null) {
@@ -418,7 +412,7 @@ public final class Intake {
 
   /** Applies the deferred entries that replay has reached. */
   public void applyRecent() {
-    if (backlog != null && hasBase() && !leavesInLog) {
+    if (backlog != null && hasBase()) {
       backlog.applyTo(data);
     }
     if (backlog != null && !behind()) {

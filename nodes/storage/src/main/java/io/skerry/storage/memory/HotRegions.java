@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Heavy senders also wait while they would pile up entries that the region's reads must wait
  * for, as after a failover or in a split.
- *
- * <p>A slowed region whose files alone the store refuses is <i>stuck</i>. No wait would help, so
- * requests that are also for other regions go on, and what does not fit in memory stays in the log.
  */
 final class HotRegions {
   /** A region that opens again is paced, or all that waited for it would hold up its neighbours. */
@@ -50,12 +47,6 @@ final class HotRegions {
     long pacedUntilNanos;
     boolean slowed;
     boolean closed;
-
-    /** What it held when it was last open. */
-    long openBytes;
-
-    /** How many entries it left in the log while it was stuck; 0 once that no longer counts. */
-    long overflowEntries;
 
     /** The least that it has held since it was slowed, or since its replay. */
     long leastBytes;
@@ -148,15 +139,8 @@ final class HotRegions {
       hot.put(leader, region);
     }
     Intake intake = leader.intake();
-    boolean stuck = slowed && flusher.failsAlone(leader.checkpointer());
     if (region != null) {
-      judge(region, leader, bytes, slowed, stuck);
-      intake.leaveInLog(stuck && region.closed && bytes - region.openBytes > memory.floodBytes());
-      if (overflows(region, leader, stuck) || (stuck && region.closed)) {
-        intake.capDeferred(0);
-        region.pacedUntilNanos = loop.nowNanos() + PACED_NANOS;
-        return new Room.Limit(leader.region(), Room.Closure.MEMORY, 0, 0, Room.Limit.STUCK);
-      }
+      judge(region, leader, bytes, slowed);
     }
     if ((region != null && region.closed) || intake.deferredBytes() > memory.limit() / 4) {
       return Room.Limit.closing(leader.region(), Room.Closure.MEMORY);
@@ -168,21 +152,7 @@ final class HotRegions {
             Room.Closure.NONE,
             region.heavyBytesPerSecond,
             memory.lightBytesPerSecond() / Room.Limit.BURSTS_PER_SECOND,
-            stuck ? Room.Limit.STUCK : slowed ? 0 : pacedCreditBytes());
-  }
-
-  /**
-   * Whether a region's backlog may stay in the log at no cost to other regions' writes. That lasts
-   * while it catches up after being stuck, unless its senders outrun it.
-   */
-  private static boolean overflows(Hot region, Leader leader, boolean stuck) {
-    long entries = leader.intake().committed() - leader.data().applied();
-    if (stuck) {
-      region.overflowEntries = entries;
-    } else if (entries == 0 || entries > 2 * region.overflowEntries) {
-      region.overflowEntries = 0;
-    }
-    return region.overflowEntries > 0;
+            slowed ? 0 : pacedCreditBytes());
   }
 
   /**
@@ -201,7 +171,7 @@ final class HotRegions {
     return Math.clamp(memory.lightBytesPerSecond() / gateways, 1, PACED_CREDIT_BYTES);
   }
 
-  private void judge(Hot region, Leader leader, long bytes, boolean slowed, boolean stuck) {
+  private void judge(Hot region, Leader leader, long bytes, boolean slowed) {
     Intake intake = leader.intake();
     long now = loop.nowNanos();
     if (slowed && !region.slowed) {
@@ -219,10 +189,7 @@ final class HotRegions {
     measure(region, intake, bytes, bytes > mostBytes, now);
     // A page that has just been begun is no growth yet, and closing would not give it back.
     boolean grows = keepsGrowing(region, bytes - leader.data().spareBytes());
-    region.closed = bytes > mostBytes && (grows || stuck);
-    if (!region.closed) {
-      region.openBytes = bytes;
-    }
+    region.closed = bytes > mostBytes && grows;
   }
 
   private boolean keepsGrowing(Hot region, long bytes) {
