@@ -17,6 +17,8 @@ public record Policy(long periodMillis, List<Rule> rules) {
   /** The period that never ends. */
   public static final long FOREVER = Long.MAX_VALUE;
 
+  public static final int RULES_MAX = 64;
+
   public static final Policy KEEP_ALL = new Policy(FOREVER, List.of());
 
   /** The period of some series. */

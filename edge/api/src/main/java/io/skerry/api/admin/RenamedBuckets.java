@@ -14,6 +14,7 @@ import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.Selector;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +70,7 @@ public final class RenamedBuckets {
   }
 
   private void addRules(Collection<String> buckets) {
-    add(buckets.stream().flatMap(bucket -> rulesFor(bucket, policy())).toList());
+    add(rulesFor(buckets, policy()));
   }
 
   private void add(List<Policy.Rule> rules) {
@@ -99,27 +100,86 @@ public final class RenamedBuckets {
         });
   }
 
-  /** The rules that keep the new name's series for as long as the old name's. None shortens. */
-  static Stream<Policy.Rule> rulesFor(String bucket, Policy policy) {
+  /**
+   * The rules that keep the new names' series for as long as the old names'. None shortens. Exact
+   * rules must leave room for the broad ones, which another gateway may be adding.
+   */
+  static List<Policy.Rule> rulesFor(Collection<String> buckets, Policy policy) {
+    List<Needs> needs = buckets.stream().map(bucket -> needsOf(bucket, policy)).toList();
+    List<Policy.Rule> exact = needs.stream().flatMap(each -> each.exact().stream()).toList();
+    List<Policy.Rule> broad = needs.stream().flatMap(each -> each.broad().stream()).toList();
+    return policy.rules().size() + exact.size() + broad.size() <= Policy.RULES_MAX ? exact : broad;
+  }
+
+  /** Either will do for a bucket. The broad rules are fewer, and keep more than is needed. */
+  private record Needs(List<Policy.Rule> exact, List<Policy.Rule> broad) {}
+
+  private static Needs needsOf(String bucket, Policy policy) {
     int slash = bucket.indexOf('/');
     var renamed = new Database(bucket.substring(0, slash), bucket.substring(slash + 1));
     List<Policy.Rule> before = within(policy, Map.of("db", bucket, "rp", ""));
     List<Policy.Rule> after =
         within(policy, Map.of("db", renamed.name(), "rp", renamed.policyLabel()));
-    if (before.equals(after)) {
-      return Stream.empty();
-    }
     long ordinary = ofWhole(after).orElse(policy.periodMillis());
     long shortest = ofWhole(after).orElse(new Policy(ordinary, after).shortestMillis());
     Stream<Policy.Rule> general =
-        ofWhole(before)
-            .map(period -> Stream.of(new Policy.Rule(new Selector(List.of()), period)))
-            .orElseGet(() -> copiesOfDefault(policy.periodMillis(), before, after));
-    return Stream.concat(general, before.stream().filter(rule -> !isWhole(rule)))
-        .filter(rule -> rule.periodMillis() >= ordinary && rule.periodMillis() > shortest)
-        .filter(rule -> !after.contains(rule))
-        .map(rule -> new Policy.Rule(narrowed(rule.selector(), renamed), rule.periodMillis()))
-        .filter(rule -> policy.periodOf(rule.selector()).isEmpty());
+        ofWhole(before).isPresent()
+            ? Stream.empty()
+            : copiesOfDefault(policy.periodMillis(), before, after);
+    Stream<Policy.Rule> wanted =
+        Stream.concat(general, before.stream())
+            .filter(rule -> rule.periodMillis() > shortest && !covers(after, rule))
+            .flatMap(
+                rule -> rule.periodMillis() >= ordinary ? Stream.of(rule) : overlaps(rule, after));
+    List<Policy.Rule> exact =
+        beyond(after, wanted).stream()
+            .map(rule -> new Policy.Rule(narrowed(rule.selector(), renamed), rule.periodMillis()))
+            .filter(rule -> policy.periodOf(rule.selector()).isEmpty())
+            .toList();
+    Selector whole = narrowed(new Selector(List.of()), renamed);
+    if (exact.size() <= 1 || policy.periodOf(whole).isPresent()) {
+      return new Needs(exact, exact);
+    }
+    long longest = exact.stream().mapToLong(Policy.Rule::periodMillis).reduce(ordinary, Math::max);
+    return new Needs(exact, List.of(new Policy.Rule(whole, longest)));
+  }
+
+  /**
+   * A rule that is shorter than the default, for the series that a still shorter one takes. A copy
+   * for any other would shorten its period.
+   */
+  private static Stream<Policy.Rule> overlaps(Policy.Rule rule, List<Policy.Rule> after) {
+    return after.stream()
+        .filter(other -> other.periodMillis() < rule.periodMillis())
+        .map(other -> both(rule.selector(), other.selector()))
+        .filter(RenamedBuckets::canMatch)
+        .map(selector -> new Policy.Rule(selector, rule.periodMillis()));
+  }
+
+  private static boolean canMatch(Selector selector) {
+    return selector.conditions().stream()
+        .filter(each -> each.type() == Matcher.Type.EQUAL)
+        .allMatch(each -> selector.isConfinedTo(each.label(), each.value()));
+  }
+
+  /** The wanted rules that neither one in force nor another of them makes needless. */
+  private static List<Policy.Rule> beyond(List<Policy.Rule> inForce, Stream<Policy.Rule> wanted) {
+    List<Policy.Rule> needed = new ArrayList<>();
+    for (Policy.Rule rule : wanted.toList()) {
+      if (!covers(inForce, rule) && !covers(needed, rule)) {
+        needed.removeIf(earlier -> covers(List.of(rule), earlier));
+        needed.add(rule);
+      }
+    }
+    return needed;
+  }
+
+  private static boolean covers(List<Policy.Rule> rules, Policy.Rule rule) {
+    return rules.stream()
+        .anyMatch(
+            other ->
+                other.periodMillis() >= rule.periodMillis()
+                    && rule.selector().conditions().containsAll(other.selector().conditions()));
   }
 
   /**
@@ -170,11 +230,16 @@ public final class RenamedBuckets {
   }
 
   private static Selector narrowed(Selector rest, Database name) {
+    return both(
+        rest,
+        Selector.of(
+            List.of(Matcher.equal("db", name.name()), Matcher.equal("rp", name.policyLabel()))));
+  }
+
+  private static Selector both(Selector one, Selector other) {
     return Selector.of(
-        Stream.concat(
-                Stream.of(
-                    Matcher.equal("db", name.name()), Matcher.equal("rp", name.policyLabel())),
-                rest.conditions().stream().map(Condition::compile))
+        Stream.concat(one.conditions().stream(), other.conditions().stream())
+            .map(Condition::compile)
             .toList());
   }
 }

@@ -9,6 +9,7 @@ import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
+import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RetentionGaps;
@@ -26,7 +27,6 @@ import org.slf4j.LoggerFactory;
 /** Advances the retention clock, and makes the changes of retention that operators ask for. */
 public final class RetentionKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(RetentionKeeper.class);
-  private static final int RULES_MAX = 64;
 
   /** A longer gap between two ticks is a pause or a jump, and counts as no more than this. */
   private static final long TICK_NANOS_MAX = 2 * Ticks.PERIOD.toNanos();
@@ -124,8 +124,8 @@ public final class RetentionKeeper {
     Retention next = request.change().applyTo(old, wallMillis);
     if (request.change().needsConfirming(old, next) && !request.confirmed()) {
       throw new SettingsKeeper.Refusal("retention was lengthened meanwhile; look at it again");
-    } else if (next.policy().rules().size() > RULES_MAX) {
-      throw new SettingsKeeper.Refusal("retention has its limit of " + RULES_MAX + " rules");
+    } else if (next.policy().rules().size() > Policy.RULES_MAX) {
+      throw new SettingsKeeper.Refusal("retention has its limit of " + Policy.RULES_MAX + " rules");
     }
     return RetentionGaps.withRetention(stored, next, around.context().formats());
   }
