@@ -99,6 +99,16 @@ class SalvageTest {
     awaitNoRemnant();
   }
 
+  @Test
+  void aRemnantHasANameThatAnEarlierReleaseDeletes() {
+    damage("l3", 3);
+    cluster.start("l3");
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.host("l3").disk().fileNames())
+        .contains("side-0-0.tmp")
+        .noneMatch(name -> name.startsWith("remnant-"));
+  }
+
   private static Slice entry(long sequence) {
     return History.entry(0, 1, sequence, 10);
   }
@@ -139,7 +149,7 @@ class SalvageTest {
         () ->
             cluster.ids().stream()
                 .flatMap(id -> cluster.host(id).disk().fileNames().stream())
-                .noneMatch(name -> name.startsWith("remnant-")));
+                .noneMatch(name -> name.startsWith("side-0-")));
   }
 
   private void damage(String id, int sequence) {

@@ -79,8 +79,13 @@ public final class DiskContents implements TopicLog.Recorder {
     if (contents.damaged) {
       contents.topics.values().forEach(log -> log.restore(log.term(), false));
     }
-    contents.remnants.settle(disk, contents.topics);
+    contents.remnants.settle(disk, contents.topics, contents::emptyLog);
     return contents;
+  }
+
+  /** It begins with the next segment, so no file that is here belongs to it. */
+  private TopicLog emptyLog(int topic) {
+    return TopicLog.empty(cluster, topic, files.getLast().generation + 1, this);
   }
 
   private void listFiles() throws IOException {
@@ -94,7 +99,9 @@ public final class DiskContents implements TopicLog.Recorder {
       }
       if (name.endsWith(Framed.UNFINISHED)) {
         String finished = name.substring(0, name.length() - Framed.UNFINISHED.length());
-        if (StoredFile.parse(finished).isPresent() && !Aside.isGuest(name, names)) {
+        if (StoredFile.parse(finished).isPresent()
+            && !Aside.isGuest(name, names)
+            && !name.startsWith(Remnant.PREFIX)) {
           disk.delete(name);
         }
       }

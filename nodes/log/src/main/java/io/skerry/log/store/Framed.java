@@ -36,11 +36,17 @@ final class Framed {
 
   /** Writes a file that is, after any crash, whole or absent, and returns its size. Blocks. */
   static long write(Disk disk, String name, Slice encoded, List<Slice> body) throws IOException {
+    return write(disk, name + UNFINISHED, name, encoded, body);
+  }
+
+  /** The same, with the name that the file has until it is whole. */
+  static long write(Disk disk, String draft, String name, Slice encoded, List<Slice> body)
+      throws IOException {
     ByteWriter out = new ByteWriter();
     out.writeInt(encoded.length());
     long size = 0;
     long syncedBytes = 0;
-    try (DiskFile file = disk.open(name + UNFINISHED)) {
+    try (DiskFile file = disk.open(draft)) {
       for (Slice part : Stream.concat(Stream.of(encoded), body.stream()).toList()) {
         if (out.size() >= WRITE_BYTES || part.length() > SYNC_BYTES) {
           size += drain(out, file, size);
@@ -59,10 +65,10 @@ final class Framed {
       size += drain(out, file, size);
       file.sync();
     } catch (IOException e) {
-      disk.delete(name + UNFINISHED);
+      disk.delete(draft);
       throw e;
     }
-    disk.rename(name + UNFINISHED, name);
+    disk.rename(draft, name);
     disk.syncDirectory();
     return size;
   }

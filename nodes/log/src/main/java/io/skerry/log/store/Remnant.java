@@ -15,17 +15,22 @@ import java.util.Optional;
  * a peer has the whole of that. They are kept until the replica has recovered, in case none does
  * and the topic is forced on. Calls block.
  *
+ * <p>The purge of an earlier release knows no remnant. So its file has the name of an unfinished
+ * one, which such a release deletes as it starts. No other file has generation 0 and these kinds.
+ *
  * @param last where the log would have ended
  */
 @Since(3)
 public record Remnant(Position last, List<Entry> entries) {
-  static final String PREFIX = "remnant-";
+  static final String PREFIX = "side-0-";
+
+  private static final String DRAFT_PREFIX = "copy-0-";
 
   private static final StoredFormat<Remnant> FORMAT =
       StoredFormat.of("skerry-log-remnant", 1, Remnant.class);
 
   static String nameOf(int topic) {
-    return PREFIX + topic;
+    return PREFIX + topic + Framed.UNFINISHED;
   }
 
   static Optional<Remnant> read(Disk disk, int topic) throws IOException {
@@ -35,6 +40,7 @@ public record Remnant(Position last, List<Entry> entries) {
   }
 
   void write(Disk disk, int topic) throws IOException {
-    var _ = Framed.write(disk, nameOf(topic), FORMAT.encode(this), List.of());
+    String draft = DRAFT_PREFIX + topic + Framed.UNFINISHED;
+    var _ = Framed.write(disk, draft, nameOf(topic), FORMAT.encode(this), List.of());
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,8 +56,12 @@ public final class Remnants {
     return next;
   }
 
-  /** Gives each log that is not whole the later of what was found and what a file has. Blocks. */
-  void settle(Disk disk, Map<Integer, TopicLog> topics) throws IOException {
+  /**
+   * Gives each log that is not whole the later of what was found and what a file has. A topic that
+   * began behind the damage gets an empty log, in the term that it had reached. Blocks.
+   */
+  void settle(Disk disk, Map<Integer, TopicLog> topics, IntFunction<TopicLog> emptyLog)
+      throws IOException {
     List<String> files = disk.list().stream().filter(it -> it.startsWith(Remnant.PREFIX)).toList();
     Map<String, TopicLog> wanting =
         topics.values().stream()
@@ -71,8 +76,15 @@ public final class Remnants {
       }
     }
     found.forEach(
-        (topic, entries) ->
-            Optional.ofNullable(topics.get(topic)).ifPresent(log -> keep(disk, log, entries)));
+        (topic, entries) -> {
+          TopicLog log = topics.get(topic);
+          if (log == null) {
+            log = emptyLog.apply(topic);
+            log.restore(entries.lastEntry().getValue().term(), false);
+            topics.put(topic, log);
+          }
+          keep(disk, log, entries);
+        });
   }
 
   private static void keep(Disk disk, TopicLog log, NavigableMap<Long, Entry> entries) {
