@@ -6,6 +6,6 @@ Found by an independent test.
 
 **Cause.** `Remnants.settle` keeps a remnant only for a topic that the start has a log of.
 
-**Attempt.** Give such a topic an empty log that is not whole, in the term of its last entry. A new test, of a replica that moves in behind the damage, failed without that and passed with it.
+**Fix** (dceda31f). Give such a topic an empty log that is not whole, in the term of its last entry. A new test, of a replica that moves in behind the damage, failed without that and passed with it.
 
-**Not landed.** The script held with the change, with and without `--control`, but the simulator had not finished its tests in time. The bug is open.
+**Cost.** None known. The script holds, with and without `--control`.

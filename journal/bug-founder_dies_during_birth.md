@@ -15,3 +15,5 @@ In the other run the split ended and the flush returned, but one log node was un
 It may have been taking over the dead founder's copy just then. That is a guess.
 
 **Cost.** None in formats or messages. Both surviving founders must run 0.6.0. The topics that a cluster is formatted with still wait for all three, and a founder that restarts at that moment is [an ordinary restart](bug-known_log_restart_soon_after_death.md).
+
+An independent test then ran it 8 times with no failure, and saw the stand-in catch up for half a second, about a second before the script's single look at `/ready`. So that run was very likely the script's own race.

@@ -74,3 +74,4 @@ a longer period, and take space until that ends. Each lengthening leaves a few f
 An independent test found three more: [a purge](bug-purge_uncovers_other_series_leftovers.md) also uncovers series that the removed rule never matched, [a pair's purge](bug-twin_purge_merges_across_lapse.md) merges across a lapse,
 and [clocks that go back](bug-clocks_set_back_show_leftovers.md) record none. It also found that the new `LENGTHENED_RETENTION` missed four planted bugs in the order of expiry, since lapses hid their effect.
 Half of its runs now have no lapses and the earlier check, and catch all four within three seeds.
+The runs with lapses wait 12 s before they lengthen, in place of 3, since leftovers that are still unflushed do show.

@@ -6,6 +6,6 @@ Found by an independent test. No release had it.
 
 **Cause.** 0.5.0 does not know that name.
 
-**Attempt.** Name the file `side-0-TOPIC.tmp`, which earlier releases delete at a start, as they do [copies set aside](bug-purge_misses_aside_after_rollback.md). A new case of `SalvageTest` failed without that and passed with it.
+**Fix** (dceda31f). Name the file `side-0-TOPIC.tmp`, which earlier releases delete at a start, as they do [copies set aside](bug-purge_misses_aside_after_rollback.md). A new case of `SalvageTest` failed without that and passed with it.
 
-**Not landed.** The script held with the change, with and without `--control`, but the simulator had not finished its tests in time. The bug is open.
+**Cost.** A rollback deletes the remnant. The script holds, with and without `--control`.

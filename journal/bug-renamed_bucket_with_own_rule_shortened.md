@@ -6,6 +6,6 @@ Found by an independent test.
 
 **Cause.** `RenamedBuckets` copies no period that is below the default, since the copy would shorten other series.
 
-**Attempt.** Copy such a rule only where it overlaps a still shorter one. Two new cases of `RenamedBucketsTest`, one a seeded property, failed without that and passed with it.
+**Fix** (b852723a). Copy such a rule only where it overlaps a still shorter one. Two new cases of `RenamedBucketsTest`, one a seeded property, failed without that and passed with it.
 
-**Not landed.** The script held with the change, with and without `--control`, but the simulator had not finished its tests in time. The bug is open.
+**Cost.** None known. The script holds, with and without `--control`.

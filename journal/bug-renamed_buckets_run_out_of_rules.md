@@ -6,6 +6,6 @@ Found by an independent test.
 
 **Cause.** `RenamedBuckets` adds a rule for each bucket and shorter rule, without counting them first.
 
-**Attempt.** If those do not fit, give each bucket one rule, with the longest period that it needs. A new case of `RenamedBucketsTest` failed without that and passed with it. More buckets than free rules would still run out.
+**Fix** (b852723a). If those do not fit, give each bucket one rule, with the longest period that it needs. A new case of `RenamedBucketsTest` failed without that and passed with it. More buckets than free rules would still run out.
 
-**Not landed.** The script held with the change, with and without `--control`, but the simulator had not finished its tests in time. The bug is open.
+**Cost.** At the limit a bucket keeps more than it needs to. The script holds, with and without `--control`.

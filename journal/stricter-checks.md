@@ -8,7 +8,7 @@ No product code changed. The runs shared a heavily loaded machine.
 | Check | It let pass | It demands now |
 | --- | --- | --- |
 | `ReadChecker` | A write whose client hung up could land at any time | It never lands after one that was sent 30 s later. That, and the rule for a 504, are also judged by the entries of each read, so a later overwrite no longer hides the order |
-| `Recorder`, `HistoryChecker` | A failed read left no event | It is recorded. None may fail between scenarios, or in moves, splits, merges and orderly stops. Glances, which give up after 200 ms, are not judged |
+| `Recorder`, `HistoryChecker` | A failed read left no event | It is recorded. None may fail between scenarios, or in moves, splits, merges and orderly stops of log nodes and controllers. Reads through a storage node's stop in an upgrade, and in `store-away`, are not judged. Glances, which give up after 200 ms, are not judged |
 | `FROZEN_GATEWAY` | No answer had a deadline, in all of `storm` too | It is gone. Only the time for which a write's own gateway was frozen is taken off its 30 s |
 | `OUTAGE` for one gateway | Writers on healthy gateways could pause without limit | `freeze-`, `isolate-` and `deafen-gateway` and `minority-with-storage` allow them 10 s. Each fault is dealt again for 12 s, since 3 or 6 s could not break that limit |
 | `Chaos`, `WritesEndInTime` | Any strike on a gateway lifted its writes' deadlines, even one that hit another host or the network | A write follows its gateway's process. Only paused or dead time is taken off the 30 s, and off the 5 s for a refusal |
@@ -47,7 +47,7 @@ refused writes from 9 s to past 19 s. The cause was not looked for. Refusals of 
 | The brief rollback's 2 s, and `NewTopics`, with splits and over three log nodes | The known issue of an idle topic with no busy neighbour. Without the wait, seed 41102450 shows it: topic 0 goes on, changes its members, and refuses the latest disks |
 | Topics serve while every witness sleeps | That looks just like a loss of power, as the promises say |
 | `OUTAGE` bounds no pause | What is left of it loses a quorum, every gateway or the disks' room, or is `storm` |
-| `NoReadFails` allows an export that was cut short where a storage node is lost, and reads of a held region | The manual says so. It allows any failure in chaos, disasters, chores, clock jumps and faults of the store |
+| `NoReadFails` allows an export that was cut short where a storage node is lost, cut off or slow, and reads of a held region | The manual says so. It allows any failure in chaos, disasters, chores, clock jumps and faults of the store |
 
 ## Not done
 

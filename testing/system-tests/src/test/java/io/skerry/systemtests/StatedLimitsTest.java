@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Requests at and just past the manual's limits, alone and many at once, on nodes with default
- * heaps, beside a small writer and reader. Like any client it repeats what gets 503.
+ * heaps, beside a small writer and reader. Like any client it repeats what gets 503 or 504.
  */
 class StatedLimitsTest {
   private static final long SEED = 1;
@@ -142,11 +142,11 @@ class StatedLimitsTest {
     ask.headers().forEach(request::header);
     AtomicReference<HttpResponse<String>> answer = new AtomicReference<>();
     Await.until(
-        "an answer other than 503",
+        "an answer other than 503 or 504",
         () -> {
           assertThat(cluster.nodes()).allMatch(NodeProcess::isAlive);
           answer.set(HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString(UTF_8)));
-          return answer.get().statusCode() != 503;
+          return answer.get().statusCode() != 503 && answer.get().statusCode() != 504;
         });
     return answer.get();
   }

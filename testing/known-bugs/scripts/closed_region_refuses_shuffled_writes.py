@@ -1,0 +1,21 @@
+"""W4 (P8), B9: one region's backlog must not starve the others.
+
+The store refuses one region's files, so it cannot flush, and closes. The other regions, the log and the other storage node have room, but
+every request with one row for it gets 503, which under shuffled traffic is every request. --control lets it flush.
+"""
+import os
+from lib import CONTROL, Cluster, ms, q, until, verdict
+
+c = Cluster(n=(3, 2, 1, 1), s3=True, init=['--partition-by', 'site'], opts=dict(s='--write-buffer 8MiB', c='--balance off'))
+stuck = {site for site in range(40) if c.get('/admin/locate?' + q(series=f'm_v{{site="{site}"}}'))['region'] == 0}
+c.proxy.rule = lambda method, path: 503 if method == 'PUT' and '/regions/0/' in path and not CONTROL else None
+rows = lambda sites, size=1: '\n'.join(f'm,site={site} v="{os.urandom(size).hex()}" {ms()}' for site in sites)
+for _ in range(40):
+    if c.write(rows(stuck, 10_000))[0] != 204:
+        break
+# It is slowed now, and a light sender grows it until it closes.
+until(lambda: c.write(rows(stuck, 500))[0] != 204 and c.write(rows([min(stuck)]))[0] != 204, 15 if CONTROL else 90, .15)
+others = [site for site in range(40) if site not in stuck]
+assert until(lambda: c.write(rows(others))[0] == 204, 10), 'the other regions take no writes either'
+answers = [c.write(rows([*others, min(stuck)])) for _ in range(3)]
+verdict(all(status != 204 for status, _ in answers), f'{len(others)} rows for healthy regions get 204, and with one row for region 0: {answers}')
