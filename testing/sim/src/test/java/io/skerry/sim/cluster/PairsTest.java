@@ -192,6 +192,32 @@ final class PairsTest {
     assertThat(read().values()).hasSize(DEVICES).containsOnly(upTo(12));
   }
 
+  /** Before the restart one replica is behind, or both are, and then they send their backlogs. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 20})
+  void aRestartOfEveryGatewayLosesNoScrapeAndTheBacklogsShowOnce(int scrapesOfTheSecond) {
+    startSplit();
+    for (int scrape = 0; scrape < scrapesOfTheSecond; scrape++) {
+      if (scrape < 4) {
+        assertThatItIsStoredAtOnce(gateway(0), 0, scrape);
+      }
+      assertThatItIsStoredAtOnce(gateway(1), 1, scrape);
+    }
+    world.hosts(Role.GATEWAY).forEach(SimHost::kill);
+    world.hosts(Role.GATEWAY).forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    world.runFor(ofSeconds(5));
+    assertThat(read().values()).hasSize(DEVICES).containsOnly(upTo(scrapesOfTheSecond));
+
+    for (int scrape = 4; scrape < SCRAPES; scrape++) {
+      assertThatItIsStoredAtOnce(gateway(1), 0, scrape);
+      if (scrape >= scrapesOfTheSecond) {
+        assertThatItIsStoredAtOnce(gateway(0), 1, scrape);
+      }
+    }
+    assertThat(read().values()).hasSize(DEVICES).containsOnly(upTo(SCRAPES));
+  }
+
   private void assertThatItIsStoredAtOnce(SimHost gateway, int replica, int scrape) {
     List<WriteResult> results = new ArrayList<>();
     send(gateway, "m", replica, scrape, results::add);
