@@ -1,6 +1,6 @@
 # Open: `old_rows_pass_series_limit`
 
-Found by an independent test. No fix has been tried. [Its script](../testing/known-bugs/scripts/old_rows_pass_series_limit.py) shows it, and the finder's note follows.
+Found by an independent test of [ac2fc930](bug-old_row_and_bad_file_block_known_series.md), which brought it and stays, since refusing or charging known series loses points. No fix has been tried. [Its script](../testing/known-bugs/scripts/old_rows_pass_series_limit.py) shows it, and the finder's note follows.
 
 - Kind: limit not enforced; no data lost. docs/limits.md does say that rows which no leader judges within 1.5 s pass uncounted.
 - Trigger: after a move and a live write, new series come with old timestamps while reads of data files take 4 s, or fail (--bad).
