@@ -1,6 +1,6 @@
 # A backup took an older manifest for the newest
 
-**Found by.** Reading, as what [an earlier fix](bug-backup_omits_region_without_manifest.md) had left. Its fixer then showed it on real processes.
+**Found by.** Reading, as what [an earlier fix](bug-backup_omits_region_without_manifest.md) had left. The author of that fix then showed it on real processes.
 
 **How it showed.** A region flushed twice, and the store lost the second manifest. `backup` exited with 0, and its restore had 20 of 40 series.
 

@@ -1,6 +1,6 @@
 # A standby that took over marked healthy nodes down
 
-Found in the logs of the fault suite's new `link-controller-and-controller`, by the fixer who added it. **Fixed in 0eb03d38.**
+Found in the logs of the fault suite's new `link-controller-and-controller`, by the author of that scenario. **Fixed in 0eb03d38.**
 
 **How it showed.** With the link between two controllers cut, they took turns about every 4 s. In two takeovers running, storage nodes were marked down within 0.3 s, and in one their regions failed over. Writes paused for up to 6.1 s, on an overloaded machine.
 
