@@ -24,3 +24,23 @@ Gzipped lines cost about 15% more, and the other two no more than the runs diffe
 
 Gzip's loss is as before. Remote write now gets 11% fewer points, with the gateway's share up by 12%. It was not profiled; the likeliest causes are the
 [bounds on what a write becomes](bug-empty_series_hold_large_parser.md) and [on long names](bug-frame_of_long_names.md). Fixes after 2713b24f were not measured.
+
+## At effa5469
+
+The same method, with no untimed round. All 18 checks passed.
+
+| M points per CPU-second | 835166c9 | effa5469 | Median p99, ms |
+| --- | --- | --- | --- |
+| Grouped lines | 3.44, 4.72, 4.88 | 4.67, 4.40, 4.09 | 27 and 28 |
+| `--shuffled --gzip` | 3.71, 3.72, 3.51 | 3.28, 3.24, 3.38 | 31 and 30 |
+| `--shuffled --remote-write` | 0.80, 0.89, 0.78 | 0.80, 0.76, 0.72 | 47 and 48 |
+
+| Medians | 835166c9 | effa5469 | Ratio | The runs' ranges |
+| --- | --- | --- | --- | --- |
+| Grouped lines | 4.725 | 4.399 | 0.93 | overlap |
+| `--shuffled --gzip` | 3.715 | 3.278 | 0.88 | do not overlap |
+| `--shuffled --remote-write` | 0.797 | 0.764 | 0.96 | overlap |
+
+Gzip gets 12% fewer points per CPU-second, and the gateway's median CPU per point rose by 25%. Remote write gets 4% fewer, with the gateway's CPU per point up by 8%.
+Its median is just below the start's range, but the gap is smaller than that range. Grouped lines differ by less than the runs do. However, the start's first
+grouped run (3.44) was the machine's first and was slow, as in both earlier measurements, and its other two beat all three of the candidate's. Nothing was profiled.
