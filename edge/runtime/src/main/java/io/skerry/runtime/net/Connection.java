@@ -78,15 +78,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf in = (ByteBuf) message;
-    if (established && peer != null) {
-      peer.onReceived(in.readableBytes());
-    }
+    int bytes = in.readableBytes();
     try {
       while (in.isReadable() && channel.isOpen()) {
         readSome(in);
       }
     } finally {
       in.release();
+    }
+    // Only now, since the read that ends the handshake may bring the start of a message.
+    if (established && peer != null) {
+      peer.onReceived(bytes);
     }
   }
 
