@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.ScanScope;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.retention.Cutoffs;
@@ -58,20 +59,23 @@ final class ExpiredSeries {
       return false;
     }
     Selection all = compiled.computeIfAbsent(selector, Selector::compile);
-    if (source.scan(all, guard).isEmpty()) {
-      if (unmatched.size() >= UNMATCHED_MAX) {
-        unmatched.clear();
+    try (ScanScope scope = new ScanScope(guard)) {
+      if (source.scan(all, scope).isEmpty()) {
+        if (unmatched.size() >= UNMATCHED_MAX) {
+          unmatched.clear();
+        }
+        unmatched.add(selector);
+        return false;
       }
-      unmatched.add(selector);
+      var expired =
+          new Selection(all.matchers(), Long.MIN_VALUE, cutoff - 1, Selection.Need.LABELS);
+      SeriesCursor series = MergingCursor.open(List.of(source), expired, scope);
+      while (series.next()) {
+        if (cutoffs.of(series.key()) >= cutoff) {
+          return true;
+        }
+      }
       return false;
     }
-    var expired = new Selection(all.matchers(), Long.MIN_VALUE, cutoff - 1, Selection.Need.LABELS);
-    SeriesCursor series = MergingCursor.open(List.of(source), expired, guard);
-    while (series.next()) {
-      if (cutoffs.of(series.key()) >= cutoff) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -8,6 +8,7 @@ import io.skerry.lsm.scan.Twins;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.ScanScope;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
@@ -17,6 +18,7 @@ import io.skerry.series.retention.Erasure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -68,18 +70,18 @@ record RegionView(
     listAll(
         selection,
         guard,
-        index -> {
+        (index, scope) -> {
           // Deletes may have left it no series.
           index.metrics(
-              guard,
+              scope,
               (_, _, _) -> {
                 names.accept(Labels.METRIC_NAME);
                 return false;
               });
           // An index lists a replica's mark as a label with no name.
-          index.labelNames(guard, (bytes, from, to) -> from == to || names.accept(bytes, from, to));
+          index.labelNames(scope, (bytes, from, to) -> from == to || names.accept(bytes, from, to));
         },
-        series -> series.labelNames(selection, guard, names));
+        (series, scope) -> series.labelNames(selection, scope, names));
   }
 
   @Override
@@ -94,14 +96,14 @@ record RegionView(
     listAll(
         selection,
         guard,
-        index -> {
+        (index, scope) -> {
           if (name.equals(Labels.METRIC_NAME)) {
-            index.metrics(guard, values);
+            index.metrics(scope, values);
           } else {
-            index.labelValues(name.getBytes(StandardCharsets.UTF_8), guard, values);
+            index.labelValues(name.getBytes(StandardCharsets.UTF_8), scope, values);
           }
         },
-        series -> series.labelValues(name, selection, guard, values));
+        (series, scope) -> series.labelValues(name, selection, scope, values));
   }
 
   /**
@@ -111,19 +113,21 @@ record RegionView(
   private void listAll(
       Selection selection,
       ScanGuard guard,
-      Consumer<Source> byIndex,
-      Consumer<SeriesSnapshot> byScan) {
+      BiConsumer<Source, ScanGuard> byIndex,
+      BiConsumer<SeriesSnapshot, ScanGuard> byScan) {
     ExpiredSeries expired = new ExpiredSeries(erasures.cutoffs());
     for (Part part : parts(selection.withNeed(Selection.Need.LABELS))) {
       guard.check();
-      if (part.beginsBefore.test(retainFromNanos)
-          || (part.beginsBefore.test(erasures.cutoffs().latestNanos())
-              && expired.anyIn(part.stored, guard))
-          || part.lapsed.stream()
-              .anyMatch(each -> new ExpiredSeries(each).anyIn(part.stored, guard))) {
-        byScan.accept(only(part.shown));
-      } else {
-        byIndex.accept(part.shown);
+      try (ScanScope scope = new ScanScope(guard)) {
+        if (part.beginsBefore.test(retainFromNanos)
+            || (part.beginsBefore.test(erasures.cutoffs().latestNanos())
+                && expired.anyIn(part.stored, guard))
+            || part.lapsed.stream()
+                .anyMatch(each -> new ExpiredSeries(each).anyIn(part.stored, guard))) {
+          byScan.accept(only(part.shown), scope);
+        } else {
+          byIndex.accept(part.shown, scope);
+        }
       }
     }
   }

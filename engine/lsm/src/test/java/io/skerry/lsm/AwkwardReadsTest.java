@@ -1,5 +1,6 @@
 package io.skerry.lsm;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import io.skerry.lsm.scan.SourceScan;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
+import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
@@ -14,6 +16,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,7 +24,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +47,7 @@ final class AwkwardReadsTest {
   private FileStore store = fixtures.start(LsmSettings.defaults());
   private BatchBuilder batch = new BatchBuilder();
   private Tombstones tombstones = Tombstones.NONE;
+  private Cutoffs cutoffs = Cutoffs.NONE;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -98,6 +105,56 @@ final class AwkwardReadsTest {
       assertThat(cursor.next()).isTrue();
       assertThat(cursor.next()).isFalse();
     }
+  }
+
+  /** A delete of a tenth of the series, or of so many that only a scan can list the rest. */
+  @ParameterizedTest
+  @ValueSource(strings = {".*3", ".*[1-9]"})
+  void aListingPaysForOneFileAtATime(String hidden) throws IOException {
+    String padding = "x".repeat(600);
+    for (int day = 0; day < 60; day++) {
+      for (int site = 0; site < 2000; site++) {
+        put("v", Map.of("site", padding + site), day, 1L);
+      }
+      flush();
+    }
+    Matcher matcher = new Matcher(Matcher.Type.REGEX, "site", hidden);
+    Selector selector = Selector.of(List.of(matcher));
+    tombstones = tombstones.with(1, new Deletion(List.of(selector), 0, 100), files.size());
+    LimitedGuard guard = LimitedGuard.promQl(MEMORY);
+    assertThat(listed(sink -> view().labelNames(Selection.of(), guard, sink)))
+        .containsExactly("__name__", "site");
+    assertThat(listed(sink -> view().labelValues("__name__", Selection.of(), guard, sink)))
+        .containsExactly("v");
+    assertThat(listed(sink -> view().labelValues("site", Selection.of(), guard, sink)))
+        .hasSize(hidden.equals(".*3") ? 1800 : 200);
+  }
+
+  @Test
+  void aListingPaysForOneRuleAtATime() throws IOException {
+    for (int site = 0; site < 60_000; site++) {
+      put("v", Map.of("site", "s" + site), 0, 1L);
+    }
+    flush();
+    // The longest period counts, so none of these rules has expired anything.
+    Policy policy = Policy.KEEP_ALL.withRule(Selector.of(V.matchers()), Policy.FOREVER);
+    for (int rule = 1; rule < Policy.RULES_MAX; rule++) {
+      Matcher most = new Matcher(Matcher.Type.NOT_EQUAL, "site", "s" + rule);
+      policy = policy.withRule(Selector.of(List.of(Matcher.metric("v"), most)), 1);
+    }
+    cutoffs = new Cutoffs(List.of(policy), 1000);
+    assertThat(listed(sink -> view().labelNames(Selection.of(), LimitedGuard.promQl(MEMORY), sink)))
+        .containsExactly("__name__", "site");
+  }
+
+  private static Set<String> listed(Consumer<LabelSink> listing) {
+    Set<String> texts = new TreeSet<>();
+    listing.accept(
+        (bytes, from, to) -> {
+          texts.add(new String(bytes, from, to - from, UTF_8));
+          return true;
+        });
+    return texts;
   }
 
   @ParameterizedTest
@@ -263,7 +320,7 @@ final class AwkwardReadsTest {
         files,
         List.of(Fixtures.buffer(batch.build())),
         Long.MIN_VALUE,
-        new Erasures(Cutoffs.NONE, tombstones),
+        new Erasures(cutoffs, tombstones),
         () -> {});
   }
 }

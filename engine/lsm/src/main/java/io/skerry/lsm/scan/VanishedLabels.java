@@ -8,6 +8,7 @@ import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.ScanScope;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
@@ -76,10 +77,12 @@ final class VanishedLabels {
           return true;
         };
     for (Selection covering : deleted.index().covering()) {
-      if (label.equals(Labels.METRIC_NAME)) {
-        doubtMetrics(covering, doubt);
-      } else {
-        doubtKeys(covering, doubt);
+      try (ScanScope scope = new ScanScope(guard)) {
+        if (label.equals(Labels.METRIC_NAME)) {
+          doubtMetrics(covering, scope, doubt);
+        } else {
+          doubtKeys(covering, scope, doubt);
+        }
       }
     }
     return !tooManyDoubted();
@@ -89,9 +92,9 @@ final class VanishedLabels {
     return doubted.heapBytes() > DOUBTED_BYTES_MAX;
   }
 
-  private void doubtMetrics(Selection covering, LabelSink doubt) {
+  private void doubtMetrics(Selection covering, ScanGuard scope, LabelSink doubt) {
     int steps = deleted.index().stepsPerKey();
-    SeriesCursor series = open(source, covering);
+    SeriesCursor series = open(source, covering, scope);
     while (!tooManyDoubted() && series.next()) {
       guard.admitKeys(steps);
       if (!deleted.addTo(TimeRanges.NONE, series.key()).isEmpty()) {
@@ -103,11 +106,11 @@ final class VanishedLabels {
   /**
    * It goes by keys, since a merge's output may list keys whose series are in the other outputs.
    */
-  private void doubtKeys(Selection covering, LabelSink doubt) {
+  private void doubtKeys(Selection covering, ScanGuard scope, LabelSink doubt) {
     SelectorIndex index = deleted.index();
     int steps = index.stepsPerKey();
     List<Matcher> onKeys = covering.matchers().stream().filter(m -> !m.onMetricName()).toList();
-    SourceScan scan = source.scan(covering.withMatchers(onKeys), guard).orElse(null);
+    SourceScan scan = source.scan(covering.withMatchers(onKeys), scope).orElse(null);
     var key = new SeriesKey();
     for (int number = 0; scan != null && number < scan.keyCount() && !tooManyDoubted(); number++) {
       guard.admitKeys(1 + steps);
@@ -138,7 +141,8 @@ final class VanishedLabels {
     SeriesCursor series =
         open(
             new ErasingSource(source, new Erasure(Cutoffs.NONE, deleted, null)),
-            label.equals(NAMES) ? Selection.of() : Selection.of(Matcher.anyOf(label, texts)));
+            label.equals(NAMES) ? Selection.of() : Selection.of(Matcher.anyOf(label, texts)),
+            guard);
     while (!left.isEmpty() && series.next()) {
       guard.check();
       report(series.key(), clear);
@@ -148,7 +152,7 @@ final class VanishedLabels {
     return vanished;
   }
 
-  private SeriesCursor open(Source of, Selection selection) {
+  private static SeriesCursor open(Source of, Selection selection, ScanGuard guard) {
     return MergingCursor.open(List.of(of), selection.withNeed(Selection.Need.LABELS), guard);
   }
 
