@@ -7,4 +7,4 @@ Found by an independent test of [b0df2935](bug-backfill_counted_new_after_move.m
 **Fix** (ac2fc930). A write asks only for the time that it needs, and a failed read goes back to what the table had. A row that the table does not reach yet is not judged, so it is
 [not charged again](bug-slow_store_charges_backlog_again.md) either.
 
-**Test.** `SeriesCensusTest.anOldRowThatCannotBeJudgedIsNotChargedAndStopsNoLaterOne`, seen to fail without the fix. **Cost.** Such rows pass uncounted, as others do that no leader judges.
+**Test.** `SeriesCensusTest.anOldRowThatCannotBeJudgedIsNotChargedAndStopsNoLaterOne`, seen to fail without the fix. **Cost.** Such rows passed uncounted, which is [since narrowed](bug-old_rows_pass_series_limit.md) to reads that fail or hang.

@@ -1,12 +1,20 @@
-# Open: `old_rows_pass_series_limit`
+# Old rows passed the limit on new series while the store was slow
 
-Found by an independent test of [ac2fc930](bug-old_row_and_bad_file_block_known_series.md), which brought it and stays, since refusing or charging known series loses points. No fix has been tried. [Its script](../testing/known-bugs/scripts/old_rows_pass_series_limit.py) shows it, and the finder's note follows.
+**Found by** an independent test of [ac2fc930](bug-old_row_and_bad_file_block_known_series.md), which brought it. With 101 of 250 series used and reads of data files taking 4 s,
+8 of 10 writes of 100 new series, three days old, were stored. Only one fitted.
 
-- Kind: limit not enforced; no data lost. docs/limits.md does say that rows which no leader judges within 1.5 s pass uncounted.
-- Trigger: after a move and a live write, new series come with old timestamps while reads of data files take 4 s, or fail (--bad).
-- Expected: with 101 of 250 used, one write of 100 passes, then 400.
-- Got: slow, 8 of 10 pass and 201 are charged; --bad, 10 of 10 pass and none of them is charged.
-- Runs: slow 2 of 2, --bad 2 of 2; the control holds (1). 0.5.0 holds with --bad (1).
-- Cause, by reading: since ac2fc930 SeriesCensus.answer leaves a row unchecked while its table does not cover the write's oldest row. With an unreadable file it never does. Unchecked rows are never charged, so the token never goes over.
-- Before the change (9b362931), --bad: holds: with 101 series stored of 250, writes of 100 new ones got [204, 503, 503, 503, 503, 503, 503, 503, 503, 503]; ['skerry_gateway_new_series_total{token="anonymous"} 201.0']
-- Before the change, slow: holds: with 101 series stored of 250, writes of 100 new ones got [204, 503, 503, 400, 400, 400, 400, 400, 400, 400]; ['skerry_gateway_new_series_total{token="anonymous"} 201.0']
+**Cause.** A leader left a row unchecked while it read the older files that it needed, and gateways pass unchecked rows without end.
+
+**Fix.** The leader says how many series wait for such a read. A gateway passes them up to a tenth of the limit an hour, so that a stray old row holds nothing up.
+Past that the write gets 503 until the leader can judge it. None of them gets 400 or is charged before then. The wait ends if the read fails or takes over a minute, which [leaves a bug](bug-unreadable_file_lets_old_rows_pass.md).
+
+**Cost.** A large backlog can get 503 for as long as that read takes, though its series are known. `Counted` has one more field, which leaders of 0.5.0 do not send. Tokens without the limit are not touched.
+
+**Test.** `SeriesLimitTest.oldRowsOfNewSeriesKeepToTheLimitWhileOldFilesAreSlow`, seen to fail without the fix. `oldFilesThatFailOrHangStopNoKnownSeries` checks that the wait ends.
+Their first drafts used the simulated store's `delayGets` and `failGets`, which do not reach ranged reads.
+
+| Not chosen | Why |
+| --- | --- |
+| Charge later, once the leader can judge | Any number pass meanwhile. And a read that begins after they are stored finds them, so they look known |
+| Charge at once, or keep room for them | Known series would take the room of new ones that fit |
+| Make every such write wait | One device with a wrong clock would hold up its agent, however far under the limit |

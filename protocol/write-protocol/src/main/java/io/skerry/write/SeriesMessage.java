@@ -36,6 +36,7 @@ public sealed interface SeriesMessage {
    *     Format level 1 leaves it empty
    * @param unsure whether some that it calls new may be stored after all, since their region could
    *     not be read in time
+   * @param pendingSeries those in unchecked rows that may be new, and that it expects to tell soon
    */
   @Tag(2)
   record Counted(
@@ -45,7 +46,8 @@ public sealed interface SeriesMessage {
       int exampleField,
       int uncheckedRows,
       long[] newFields,
-      boolean unsure)
+      boolean unsure,
+      int pendingSeries)
       implements SeriesMessage {}
 
   /**

@@ -19,6 +19,9 @@ final class Account {
   private static final long WRITE_LIFE_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int METRICS_KEPT = 16;
 
+  /** The share of an hour's new series that need not wait for leaders to read older files. */
+  private static final double PENDING_SHARE = 0.1;
+
   /** A metric's growth, until it has had none for an hour. */
   private record Growing(Growth growth, long lastNanos) {}
 
@@ -33,6 +36,7 @@ final class Account {
   private final Map<Limit, Metrics.Counter> refusedHere = new EnumMap<>(Limit.class);
   private final RecentCount pointsLastMinute;
   private final RecentCount newSeriesLastHour;
+  private final RecentCount pendingSeriesLastHour;
   private final RecentCount refusedLastHour;
   private final RecentCount refusedSeriesLastMinute;
   private final Map<String, Growing> growing = new LinkedHashMap<>();
@@ -52,6 +56,7 @@ final class Account {
     pointsLastMinute = new RecentCount(Duration.ofMinutes(1), nowNanos);
     newSeriesLastHour = new RecentCount(HOUR, nowNanos);
     refusedSeriesLastMinute = new RecentCount(Duration.ofMinutes(1), nowNanos);
+    pendingSeriesLastHour = new RecentCount(HOUR, nowNanos);
     refusedLastHour = new RecentCount(HOUR, nowNanos);
     pointsStoredHere =
         metrics.counter(
@@ -111,6 +116,17 @@ final class Account {
 
   void refuseSeries(long count, long nowNanos) {
     refusedSeriesLastMinute.add(count, nowNanos);
+  }
+
+  /** Whether series that are yet to be judged may pass. They may be known, so none is charged. */
+  boolean tryPassPending(long count, long nowNanos) {
+    if (count == 0 || !newSeries.isSet()) {
+      return true;
+    } else if (pendingSeriesLastHour.sum(nowNanos) + count > PENDING_SHARE * newSeries.limit()) {
+      return false;
+    }
+    pendingSeriesLastHour.add(count, nowNanos);
+    return true;
   }
 
   /** Whether it has lately begun more series than its limit allows, or tried to through here. */

@@ -99,6 +99,8 @@ public final class Limiter {
           new WriteResult.Refused(
               "the token %s is at its limit of new series, and some regions cannot yet tell which are new"
                   .formatted(account.token)));
+    } else if (!account.tryPassPending(check.pendingSeries(), now)) {
+      countAgain(check, write, arrivedNanos);
     } else if (growth == null) {
       gateway.write(check.rows(), arrivedNanos, write);
     } else if (growth.newSeries() + account.reservedSeries(now) <= room) {

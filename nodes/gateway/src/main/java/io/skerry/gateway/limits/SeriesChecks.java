@@ -54,6 +54,7 @@ final class SeriesChecks {
     private final long bytes;
     private SeriesMessage.@Nullable Counted example;
     private long newSeries;
+    private long pendingSeries;
     private int unchecked;
     private boolean unsure;
 
@@ -76,6 +77,11 @@ final class SeriesChecks {
     /** Whether every series that leaders called new was so when they were asked. */
     boolean isSure() {
       return !unsure;
+    }
+
+    /** The series that leaders can judge only once they have read older files. */
+    long pendingSeries() {
+      return pendingSeries;
     }
 
     /** Null if no series is new. */
@@ -140,6 +146,7 @@ final class SeriesChecks {
         return;
       }
       unchecked += counted.uncheckedRows();
+      pendingSeries += counted.pendingSeries();
       if (counted.newSeries() > 0) {
         BitSet newFields = BitSet.valueOf(counted.newFields());
         withNewSeries.put(

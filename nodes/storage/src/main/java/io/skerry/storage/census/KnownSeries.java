@@ -26,6 +26,9 @@ final class KnownSeries {
 
   private static final Duration RETRY_UNREADABLE = Duration.ofSeconds(1);
 
+  /** The longest that a read further back may hold up writes, whose series may all be known. */
+  private static final Duration REACH_PATIENCE = Duration.ofMinutes(1);
+
   private static final int BYTES_PER_HASH = HashFilter.WORDS_PER_HASH * Long.BYTES;
 
   /** Growing or halving a table holds up the loop, for some milliseconds at this size. */
@@ -53,6 +56,9 @@ final class KnownSeries {
     private long sinceMillis = Long.MAX_VALUE;
 
     private long wantedSinceMillis = loop.wallMillis() - SeriesMessage.WINDOW.toMillis();
+
+    /** Until when writes wait for a read further back. Null while none is wanted. */
+    private @Nullable Long reachDueNanos;
 
     // Moments, by the count in KnownSeries.now: when the last read to end was begun, when the last
     // to succeed was, and the latest question that waits for one.
@@ -89,10 +95,18 @@ final class KnownSeries {
 
     /** As {@link #catchUp}, with a read that {@link #covers} a time. */
     void catchUpFrom(long oldestMillis, long moment) {
+      if (reachDueNanos == null) {
+        reachDueNanos = loop.nowNanos() + REACH_PATIENCE.toNanos();
+      }
       if (!hasTried(moment)) {
         reachBack(oldestMillis);
         catchUp(moment);
       }
+    }
+
+    /** Whether a read further back is wanted, and has neither failed nor taken too long. */
+    boolean isReachingBack() {
+      return reachDueNanos != null && loop.nowNanos() - reachDueNanos < 0;
     }
 
     /**
@@ -157,6 +171,9 @@ final class KnownSeries {
         return;
       }
       if (added.isPresent()) {
+        if (since < sinceMillis && since == wantedSinceMillis) {
+          reachDueNanos = null;
+        }
         readAt = begunAt;
         sinceMillis = since;
         extent = added.get().extent;
@@ -167,6 +184,9 @@ final class KnownSeries {
       } else {
         // An old file that cannot be read must not stop the writes that do not need it.
         wantedSinceMillis = sinceMillis;
+        if (reachDueNanos != null) {
+          reachDueNanos = loop.nowNanos();
+        }
         catchUp(wantedAt);
       }
       stopWaiting();

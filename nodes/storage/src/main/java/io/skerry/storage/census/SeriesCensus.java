@@ -107,6 +107,7 @@ public final class SeriesCensus {
   /** Returns false, and sends nothing, if it may wait and a region's table is being read for it. */
   private boolean answer(Question question, boolean mayWait) {
     LongHashSet fresh = new LongHashSet();
+    LongHashSet pending = new LongHashSet();
     BitSet newFields = new BitSet();
     int firstField = 0;
     int exampleRow = 0;
@@ -124,6 +125,11 @@ public final class SeriesCensus {
         table.catchUpFrom(oldest.get(), question.moment);
         question.awaited.add(table);
         unchecked++;
+        for (int field = 0; table.isReachingBack() && field < rows.fields(); field++) {
+          if (hashes.isNew(rows.series(field))) {
+            pending.add(rows.series(field));
+          }
+        }
       } else if (mayHaveNewSeries(rows, hashes)) {
         boolean allKnown = true;
         for (int field = 0; field < rows.fields(); field++) {
@@ -157,7 +163,8 @@ public final class SeriesCensus {
             exampleField,
             unchecked,
             newFields.toLongArray(),
-            unsure));
+            unsure,
+            pending.size()));
     return true;
   }
 

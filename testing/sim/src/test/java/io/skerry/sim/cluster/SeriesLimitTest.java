@@ -232,6 +232,61 @@ final class SeriesLimitTest {
   }
 
   @Test
+  void oldRowsOfNewSeriesKeepToTheLimitWhileOldFilesAreSlow() {
+    storeABacklogAndMove();
+    world.store().setLatency(ofSeconds(10));
+    assertThat(write(TOKEN, 0, 10)).as("a few need not wait").isEqualTo("Stored");
+    assertThat(write(TOKEN, 2100, 2200)).isEqualTo("Refused");
+    assertThat(repeated(2100, 2200)).isEqualTo("Stored");
+    assertThat(repeated(2200, 2300)).isEqualTo("100 left out");
+    assertThat(repeated(0, 100)).isEqualTo("Stored");
+    assertCharged(220);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldFilesThatFailOrHangStopNoKnownSeries(boolean hang) {
+    storeABacklogAndMove();
+    if (hang) {
+      world.store().setLatency(Duration.ofHours(1));
+    } else {
+      world.store().setErrorChance(1);
+    }
+    assertThat(write(TOKEN, 0, 100)).isEqualTo(hang ? "Refused" : "Stored");
+    assertThat(repeated(0, 100)).isEqualTo("Stored");
+    age = Duration.ZERO;
+    assertThat(write(TOKEN, 1000, 1020)).isEqualTo("Stored");
+    assertCharged(120);
+  }
+
+  /** Uses 120 of 250, and leaves leaders that have read only the last two days. */
+  private void storeABacklogAndMove() {
+    start(14);
+    limit(250);
+    age = Duration.ofDays(3);
+    assertThat(write(TOKEN, 0, 100)).isEqualTo("Stored");
+    call(new AdminRequest.FlushAll());
+    for (int region = 0; region < REGIONS; region++) {
+      call(new AdminRequest.Move(region, "s1"));
+      call(new AdminRequest.Move(region, "s2"));
+    }
+    world.runFor(ofSeconds(2));
+    age = Duration.ZERO;
+    assertThat(write(TOKEN, 1000, 1020)).isEqualTo("Stored");
+    age = Duration.ofDays(3);
+  }
+
+  /** As an agent does after 503, for about two minutes. */
+  private String repeated(int from, int to) {
+    String ending = write(TOKEN, from, to);
+    for (int tries = 0; tries < 30 && ending.equals("Refused"); tries++) {
+      world.runFor(ofSeconds(3));
+      ending = write(TOKEN, from, to);
+    }
+    return ending;
+  }
+
+  @Test
   void aCountThatEndedWithItsLimitStaysEndedAfterARestart() {
     start(12);
     limit(1000);

@@ -1,9 +1,9 @@
 """A token stores no more new series than its limit (docs/limits.md).
 
-Under a limit of 250, a sender leaks 100 new series a write, with timestamps three days old, while reads of data files take 4 s
-(--bad: while they fail). The leader leaves such rows unchecked. In the control the store is sound.
+Under a limit of 250, a sender leaks 100 new series a write, with timestamps three days old, while reads of data files fail.
+The leader leaves such rows unchecked. In the control the store is sound.
 """
-import sys, time
+import time
 from lib import CONTROL, Cluster, ms, req, until, verdict
 
 c = Cluster(regions=1, s3=True, opts={'c': '--balance off --auto-split off'})
@@ -14,7 +14,7 @@ send = lambda *what: until(lambda: (got := write(*what))[0] != 503 and got, 30, 
 assert send('meter', 100, old)[0] == 204
 assert c.post('/admin/flush')[0] == 200
 if not CONTROL:
-    c.proxy.rule = lambda method, path: (500 if '--bad' in sys.argv else time.sleep(4)) if method == 'GET' and '.data' in path else None
+    c.proxy.rule = lambda method, path: 500 if method == 'GET' and '.data' in path else None
 assert c.post(f'/admin/regions/{c.regions()[0]["id"]}/move')[0] == 200
 assert send('live', 1, ms())[0] == 204
 time.sleep(1)
