@@ -5,7 +5,7 @@
 
 **Cause.** A leader left a row unchecked while it read the older files that it needed, and gateways pass unchecked rows without end.
 
-**Fix.** The leader says how many series wait for such a read. A gateway passes them up to a tenth of the limit an hour, so that a stray old row holds nothing up.
+**Fix** (ea78a667). The leader says how many series wait for such a read. A gateway passes them up to a tenth of the limit an hour, so that a stray old row holds nothing up.
 Past that the write gets 503 until the leader can judge it. None of them gets 400 or is charged before then. The wait ends if the read fails or takes over a minute, which [leaves a bug](bug-unreadable_file_lets_old_rows_pass.md).
 
 **Cost.** A large backlog can get 503 for as long as that read takes, though its series are known. `Counted` has one more field, which leaders of 0.5.0 do not send. Tokens without the limit are not touched.

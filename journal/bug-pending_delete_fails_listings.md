@@ -6,7 +6,7 @@
 **Cause.** A listing without matchers goes through files one by one, and scans each that has deleted or expired points. What a scan reserved was given back only at the end of the region,
 so the charge grew with the number of files. `ExpiredSeries` did the same for each retention rule, and `VanishedLabels` for each label that deletes name.
 
-**Fix.** Each of those scans runs in a `ScanScope`, which gives back its memory when it ends. There is no cost.
+**Fix** (ea759bd3). Each of those scans runs in a `ScanScope`, which gives back its memory when it ends. There is no cost.
 
 **Test.** `AwkwardReadsTest.aListingPaysForOneFileAtATime` and `aListingPaysForOneRuleAtATime`, seen to fail without the fix. A case with one rule and 60 files fitted even before, and was dropped.
 
