@@ -314,9 +314,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Sends the head of a streamed answer. Called from any thread. */
-  ResponseStream stream(HttpResponse head) {
+  ResponseStream stream(HttpResponse head, HttpVersion asked) {
+    boolean chunked = !asked.equals(HttpVersion.HTTP_1_0);
+    HttpUtil.setTransferEncodingChunked(head, chunked);
+    if (!chunked) {
+      channel.pipeline().addLast(new UnframedAnswer());
+    }
     onLoop(
         () -> {
+          if (call != null) {
+            call.keepAlive &= chunked;
+          }
           markKeepAlive(head);
           var _ = channel.writeAndFlush(head);
         });

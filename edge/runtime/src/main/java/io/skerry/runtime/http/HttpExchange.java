@@ -192,18 +192,18 @@ public final class HttpExchange {
     respond(status, JSON, json.append("\"}\n").toString());
   }
 
-  /** Starts a chunked answer, to be written from a thread that may block. */
+  /** Starts an answer of unknown length, to be written from a thread that may block. */
   public ResponseStream stream(int status, String contentType) {
     if (!answered.compareAndSet(false, true)) {
       throw new IllegalStateException("the request is already answered");
     }
     responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
-    responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
     boolean gzip = negotiateGzip(contentType);
     ResponseStream stream =
         connection.stream(
             new DefaultHttpResponse(
-                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), responseHeaders));
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), responseHeaders),
+            request.protocolVersion());
     if (gzip) {
       stream.compress();
     }

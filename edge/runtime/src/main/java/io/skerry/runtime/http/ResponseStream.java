@@ -15,8 +15,8 @@ import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A chunked answer with back pressure, for one thread that is not an I/O thread. Writes block while
- * the client lags, and throw once it has left or has read nothing for too long.
+ * A streamed answer with back pressure, for one thread that is not an I/O thread. Writes block
+ * while the client lags, and throw once it has left or has read nothing for too long.
  *
  * <p>Only {@link #finish} makes the answer look complete. {@link #close} without it breaks the
  * connection, so an exception inside try-with-resources can never pass for a short result.

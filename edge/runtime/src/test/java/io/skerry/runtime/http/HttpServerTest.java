@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.epoll.Epoll;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -419,6 +421,21 @@ class HttpServerTest {
         .endsWith("\r\n0\r\n\r\n");
     assertThat(ask(server, "GET /stream?kib=2000&break=1 HTTP/1.1\r\n\r\n"))
         .doesNotEndWith("\r\n0\r\n\r\n");
+  }
+
+  @Test
+  void aStreamToAClientOfHttp10HasNoChunksAndEndsWithItsConnection() throws IOException {
+    String[] answer =
+        ask(server, "GET /stream?kib=2000 HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
+            .split("\r\n\r\n", 2);
+    assertThat(answer[0]).doesNotContain("chunked", "keep-alive");
+    assertThat(answer[1].length()).isEqualTo(2000 * 1024);
+  }
+
+  @Test
+  void anUnfinishedStreamToAClientOfHttp10EndsInAReset() {
+    assertThatThrownBy(() -> ask(server, "GET /stream?kib=2000&break=1 HTTP/1.0\r\n\r\n"))
+        .isInstanceOf(SocketException.class);
   }
 
   @Test
