@@ -3,12 +3,14 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.log.raft.PeerMessage;
+import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -337,6 +339,61 @@ class FullDisksTest {
     client.settle();
     assertThat(other.readAll(0, 1 << 20)).isEqualTo(1);
     cluster.awaitReady();
+  }
+
+  /** A region flushes only the entries that it knows to be committed, and one pins a segment. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWriterHearsOfItsCommittedEntryThoughThereIsNoRoomToSendItAgain(boolean sameRegion) {
+    Client.Lease small = client.takeOver(0);
+    Client.Lease large = sameRegion ? small : client.takeOver(1);
+    client.write(small, 150, 1000);
+    long pointBefore = client.log.lastCommit(0).orElseThrow().index();
+    AtomicBoolean answersAreLost = new AtomicBoolean(true);
+    world
+        .network()
+        .addFilter(
+            (_, _, message) ->
+                !(answersAreLost.get()
+                    && (message instanceof LogMessage.Appended
+                        || message instanceof LogMessage.Committed)));
+    client.run(() -> small.append(10));
+    world.runFor(LogCluster.MOMENT);
+    cluster.ids().forEach(id -> leaveFree(id, 9_000));
+    world.runFor(Duration.ofMillis(600));
+    client.run(() -> large.append(14_000));
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(small.committed).isEqualTo(150);
+    answersAreLost.set(false);
+
+    cluster.await("the answer", () -> small.committed == 151);
+    assertThat(client.log.lastCommit(0).orElseThrow().index()).isGreaterThan(pointBefore);
+    assertThat(large.committed).isLessThan(large.appended);
+    small.flushesWhenAsked = true;
+    client.settle();
+  }
+
+  /** An index file repeats what is uncommitted, and a disk that has failed one takes no part. */
+  @Test
+  void aFollowerThatHasDippedIntoItsReserveBeginsNoIndexFileThatCannotFit() {
+    Client.Lease large = client.takeOver(0);
+    Client.Lease small = other.takeOver(1);
+    other.write(small, 150, 1000);
+    List<String> followers = cluster.followers(0);
+    followers.forEach(world.network()::isolate);
+    for (int append = 0; append < 2; append++) {
+      client.run(() -> large.append(7_000));
+      world.runFor(LogCluster.MOMENT);
+    }
+    cluster.host(followers.getFirst()).kill();
+    leaveFree(followers.getLast(), 13_000);
+    world.runFor(Duration.ofSeconds(3));
+    world.network().heal();
+
+    other.flush(small);
+    large.flushesWhenAsked = true;
+    client.settle();
+    assertThat(large.committed).isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -6,15 +6,18 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One topic's entries from all of a process's regions, packed in appends and pipelined in order. An
- * append stays, unchanged, until each of its regions has committed it or is fenced, so sending the
- * queue again from its head fills any gap. Writers hear of their entries in order. While all goes
- * well, entries travel in a {@link BatchQueue} instead.
+ * append stays until each of its regions has committed it or is fenced, so sending the queue again
+ * from its head fills any gap. Writers hear of their entries in order. While all goes well, entries
+ * travel in a {@link BatchQueue} instead.
  */
 final class AppendQueue {
   private static final int APPEND_BYTES = 1 << 20;
@@ -126,14 +129,80 @@ final class AppendQueue {
     excusedNanos = loop.nowNanos();
   }
 
-  void resendIfUnanswered(Address leader, long patienceNanos) {
+  /** Returns whether it did send again. */
+  boolean resendIfUnanswered(Address leader, long patienceNanos) {
     long nowNanos = loop.nowNanos();
     long waitedNanos =
         Math.min(stalledNanos(), Math.min(nowNanos - rewindNanos, nowNanos - excusedNanos));
-    if (waitedNanos > patienceNanos << Math.min(fruitlessResends, 1)) {
-      fruitlessResends++;
-      rewind();
-      sendNew(leader);
+    if (waitedNanos <= patienceNanos << Math.min(fruitlessResends, 1)) {
+      return false;
+    }
+    fruitlessResends++;
+    rewind();
+    sendNew(leader);
+    return true;
+  }
+
+  /** The regions that have entries here, in ascending order. */
+  int[] regions() {
+    return sealed().stream()
+        .flatMap(append -> Arrays.stream(append.writers))
+        .mapToInt(Writer::region)
+        .distinct()
+        .sorted()
+        .toArray();
+  }
+
+  private List<Append> sealed() {
+    return Stream.concat(sent.stream(), unsent.stream()).toList();
+  }
+
+  /**
+   * Packs the records that the log has stored already in appends of their own, at the head. A log
+   * with no room answers those, and no others. Each writer's records must stay in order, so those
+   * that {@code stored} picks have to be its first.
+   */
+  void putFirst(Predicate<AppendRecords> stored) {
+    seal();
+    List<Append> before = sealed();
+    if (comeFirst(before, stored)) {
+      return;
+    }
+    rewind();
+    unsent.clear();
+    repack(before, stored);
+    repack(before, stored.negate());
+  }
+
+  private static boolean comeFirst(List<Append> appends, Predicate<AppendRecords> stored) {
+    boolean anyOther = false;
+    AppendRecords cursor = new AppendRecords();
+    for (Append append : appends) {
+      boolean anyStored = false;
+      for (cursor.reset(append.message.records()); cursor.next(); ) {
+        boolean isStored = stored.test(cursor);
+        anyStored |= isStored;
+        anyOther |= !isStored;
+      }
+      if (anyStored && anyOther) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void repack(List<Append> appends, Predicate<AppendRecords> wanted) {
+    AppendRecords cursor = new AppendRecords();
+    for (Append append : appends) {
+      cursor.reset(append.message.records());
+      for (Writer writer : append.writers) {
+        cursor.next();
+        if (wanted.test(cursor)) {
+          add(writer, cursor.sequence(), cursor.entry());
+        }
+      }
+      // No append may grow, since a smaller one may fit.
+      seal();
     }
   }
 

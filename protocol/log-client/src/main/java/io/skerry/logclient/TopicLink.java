@@ -3,6 +3,7 @@ package io.skerry.logclient;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -57,6 +58,7 @@ final class TopicLink {
   private boolean unsent;
   private boolean pressed;
   private boolean askingForRelief;
+  private Log.Call askingWhatIsStored = () -> {};
 
   TopicLink(int topic, Loop loop, LogNodes nodes, Runnable onBusy, AppendSender sender) {
     this.sender = sender;
@@ -195,7 +197,35 @@ final class TopicLink {
         send(pending);
       }
     }
-    appends.resendIfUnanswered(leader, RESEND_NANOS);
+    if (appends.resendIfUnanswered(leader, RESEND_NANOS)
+        && pressed
+        && appends.stalledNanos() > STALLED_NANOS) {
+      askWhatIsStored();
+    }
+  }
+
+  /**
+   * An entry may be committed though its answer was lost, or never sent after a change of leader.
+   * Until its writer hears, it cannot be flushed and pins its segment, so it must not wait for room
+   * along with other entries.
+   */
+  private void askWhatIsStored() {
+    int[] regions = appends.regions();
+    askingWhatIsStored.cancel();
+    askingWhatIsStored =
+        call(
+            new LogMessage.Confirm(topic, nodes.nextRequestId(), regions),
+            LogMessage.Confirmed.class,
+            reply -> {
+              appends.putFirst(
+                  record -> {
+                    int i = Arrays.binarySearch(regions, record.region());
+                    return i >= 0
+                        && record.epoch() == reply.epochs()[i]
+                        && record.sequence() < reply.nextSequences()[i];
+                  });
+              sendAppends();
+            });
   }
 
   /** Any append or page may be on the wire. Other calls cost too little to be worth the wait. */

@@ -119,6 +119,9 @@ final class Requests implements TopicLog.Listener {
     } else if (DiskSpace.mayUseReserve(alone, replica.cluster())
         && bytes <= host.store().room().forBlockingAppends()) {
       propose(client, append, alone);
+    } else if (log.state().hasStored(append.records())) {
+      // Their regions flush them only once they hear, and the answer needs a commit point.
+      propose(client, append, new Command.Noop());
     }
   }
 

@@ -147,6 +147,18 @@ public final class TopicState {
     return copy == null ? records : Slice.of(copy);
   }
 
+  /** Whether every record repeats one that its region's present epoch has committed. */
+  public boolean hasStored(Slice records) {
+    AppendRecords cursor = new AppendRecords();
+    for (cursor.reset(records); cursor.next(); ) {
+      RegionState region = region(cursor.region());
+      if (cursor.epoch() != region.epoch() || cursor.sequence() >= region.nextSequence()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Judges the entry after {@link #applied}. */
   public Verdict apply(Entry entry, Effects effects) {
     if (entry.term() != applied.term()) {

@@ -119,6 +119,11 @@ public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes
     return freeBytes - reserveBytes / 16;
   }
 
+  /** Whether an index file could repeat what is uncommitted, and leave room for checkpoints. */
+  public boolean indexFileFits() {
+    return uncommittedBytes <= Math.max(forBlockingAppends(), Math.max(0, freeBytes / 2));
+  }
+
   /**
    * Whether a leader may log another append. A checkpoint commits only after the appends before it,
    * so a quorum must have room for all of those, and for as much from each of its other topics.

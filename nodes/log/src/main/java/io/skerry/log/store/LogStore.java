@@ -257,7 +257,7 @@ public final class LogStore {
       space.measure();
       topics.values().forEach(TopicLog::sortOutIndex);
       if (catalog.imageOutdated(settings.segmentBytes()) || rollWouldFreeRoom()) {
-        roll(false);
+        rollIfImageFits();
       }
     }
     journal.tick();
@@ -312,9 +312,16 @@ public final class LogStore {
   private void sync() {
     countUncommitted();
     if (journal.segment().size >= settings.segmentBytes()) {
-      roll(false);
+      rollIfImageFits();
     }
     journal.flush();
+  }
+
+  /** An image that fails stops all appends, and those that it repeats may never commit then. */
+  private void rollIfImageFits() {
+    if (exactRoom().indexFileFits()) {
+      roll(false);
+    }
   }
 
   private void roll(boolean afterImage) {
