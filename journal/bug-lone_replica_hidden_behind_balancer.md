@@ -1,6 +1,6 @@
-# Open: `lone_replica_hidden_behind_balancer`
+# `lone_replica_hidden_behind_balancer`
 
-Found by an independent test. No fix has been tried. [Its script](../testing/known-bugs/scripts/lone_replica_hidden_behind_balancer.py) shows it, and the finder's note follows.
+Found by an independent test. The finder's note follows.
 
 - Kind: acknowledged samples of one sender do not show, also after the finalize. Brought by 1becb845: its parent holds in both modes.
 - writing.md admits it only for a sender that "sends a series twice an interval". These send once an interval.

@@ -193,21 +193,30 @@ final class PairReadsTest {
     }
     SeriesSnapshot view = view();
     var whole = read(view, Selection.of(), ScanGuard.NONE).get(nameOf("m1"));
-    ScanGuard limited =
-        new ScanGuard() {
-          @Override
-          public void check() {}
+    assertThatShortReadsHoldLittle(view, whole, 2000, 50);
+  }
 
-          @Override
-          public void admitPoints(int count) {
-            assertThat(count).isLessThan(100_000);
-          }
-        };
-    for (long from = 0; from < 2000 * SECOND; from += 50 * SECOND) {
-      var range = new Selection(List.of(), from, from + SECOND, Selection.Need.ALL_POINTS);
-      assertThat(read(view, range, limited).getOrDefault(nameOf("m1"), new TreeMap<>()))
-          .isEqualTo(whole.subMap(from, true, from + SECOND, true));
+  /** The last release stored the series up to a minute before the pair's first claims. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30_000})
+  void aShortReadOfAFastPairHoldsLittleBesideUnclaimedPoints(int unclaimed) throws IOException {
+    withClaims = true;
+    long step = SECOND / 100;
+    for (int sample = 0; sample < 150_000; sample++) {
+      if (sample < unclaimed) {
+        writeAt(METER, "", sample * step, (double) sample);
+      } else if (sample >= unclaimed + 6000) {
+        writeAt(METER, "a", sample * step, (double) sample);
+        writeAt(METER, "b", sample * step + step / 3, (double) sample);
+      }
+      if (sample == 110_000) {
+        flush();
+      }
     }
+    SeriesSnapshot view = view();
+    var whole = read(view, Selection.of(), ScanGuard.NONE).get(nameOf("m1"));
+    assertThat(whole).hasSize(144_000);
+    assertThatShortReadsHoldLittle(view, whole, 1500, 120);
   }
 
   @Test
@@ -514,7 +523,11 @@ final class PairReadsTest {
       }
       write("b", 15 * scrape + 3, scrape);
     }
-    assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(10));
+    // Claimed samples may be the unmarked ones' sender's, so none is hidden for their sake.
+    List<Integer> besideClaims = List.of(0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 6, 7, 8, 9);
+    assertThat(shown().values())
+        .map(Double::intValue)
+        .isEqualTo(withClaims ? besideClaims : upTo(10));
   }
 
   @ParameterizedTest
@@ -540,9 +553,36 @@ final class PairReadsTest {
     assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(5000));
   }
 
+  /** A balancer deals one sender's requests out in turn, so each half keeps a steady step. */
+  @ParameterizedTest
+  @CsvSource({
+    "2500, 1000, 0",
+    "1500, 1000, 0",
+    "1000, 1, 150",
+    "5000, 1, 1000",
+    "15000, 1, 3000",
+    "7500, 15000, 3000"
+  })
+  void aLoneReplicaLosesNothingToGatewaysInTurn(int stepMillis, int unitMillis, int lateMillis) {
+    withClaims = true;
+    Random random = new Random(1);
+    NavigableMap<Long, Double> sent = new TreeMap<>();
+    for (int scrape = 0; scrape < 4000; scrape++) {
+      long millis = scrape * stepMillis / unitMillis * unitMillis + random.nextInt(lateMillis + 1);
+      if (sent.putIfAbsent(millis * 1_000_000, (double) scrape) == null) {
+        writeAt(METER, scrape % 2 == 0 ? "a" : "", millis * 1_000_000, (double) scrape);
+      }
+    }
+    SeriesSnapshot view = view();
+    for (Selection.Use use : Selection.Use.values()) {
+      var shown = read(view, Selection.of().withUse(use), SMALL).get(nameOf("m1"));
+      assertThat(shown).hasSameSizeAs(sent).isEqualTo(sent);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {-20, -6, 3, 20})
-  void aBacklogShowsOnlyInTheGapsOfWhatTheLastReleaseStored(int skew) throws IOException {
+  void whatTheLastReleaseStoredHidesAMarkedBacklogButNoClaimedOne(int skew) throws IOException {
     for (int scrape = 0; scrape < 60; scrape++) {
       if (scrape < 25 || scrape > 34) {
         write("", 15 * scrape, 1000 + scrape);
@@ -554,9 +594,49 @@ final class PairReadsTest {
     }
     SeriesSnapshot view = view();
     var whole = read(view, Selection.of(), SMALL).get(nameOf("m1"));
-    assertThat(List.copyOf(whole.values())).isSorted().hasSizeBetween(59, 61);
+    if (withClaims) {
+      assertThat(whole).hasSize(50 + 60);
+    } else {
+      assertThat(List.copyOf(whole.values())).isSorted().hasSizeBetween(59, 61);
+    }
     for (long from = 0; from < 900 * SECOND; from += 7 * SECOND) {
       assertThatARangeAgrees(view, whole, from, from + 10 * SECOND);
+    }
+  }
+
+  /** Some of a pair's requests go through an old gateway, and some samples are corrected. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "2, 15, 0", "3, 60, 0", "4, 1, 300", "5, 15, 300", "6, 60, 20"})
+  void everyRangeShowsTheSamePointsBesideUnclaimedOnes(long seed, int interval, int correctOneIn)
+      throws IOException {
+    withClaims = true;
+    Random random = new Random(seed);
+    for (int scrape = 0; scrape < 1000; scrape++) {
+      for (int replica = 0; replica < 2; replica++) {
+        long nanos = (3L * scrape + replica) * interval * SECOND / 3;
+        if (random.nextInt(8) > 0) {
+          boolean isClaimed = random.nextInt(scrape / 100 % 2 == 0 ? 2 : 50) > 0;
+          double value = random.nextInt(20) == 0 ? STALE : scrape;
+          writeAt(METER, isClaimed ? "r" + replica : "", nanos, value);
+          if (correctOneIn > 0 && random.nextInt(correctOneIn) == 0) {
+            writeAt(METER, "", nanos, -1.0);
+          }
+        }
+      }
+      if (scrape == 400) {
+        flush();
+      }
+    }
+    SeriesSnapshot view = view();
+    for (Selection.Use use : Selection.Use.values()) {
+      var whole = read(view, Selection.of().withUse(use), ScanGuard.NONE).get(nameOf("m1"));
+      for (int round = 0; round < 100; round++) {
+        long from = random.nextInt(1000 * interval) * SECOND;
+        long to = from + 3 * interval * SECOND;
+        var range = new Selection(List.of(), from, to, Selection.Need.ALL_POINTS).withUse(use);
+        assertThat(read(view, range, ScanGuard.NONE).getOrDefault(nameOf("m1"), new TreeMap<>()))
+            .isEqualTo(whole.subMap(from, true, to, true));
+      }
     }
   }
 
@@ -806,6 +886,25 @@ final class PairReadsTest {
     var range = new Selection(List.of(), from, to, Selection.Need.ALL_POINTS);
     assertThat(read(view, range, ScanGuard.NONE).getOrDefault(nameOf("m1"), new TreeMap<>()))
         .isEqualTo(whole.subMap(from, true, to, true));
+  }
+
+  private static void assertThatShortReadsHoldLittle(
+      SeriesSnapshot view, NavigableMap<Long, Double> whole, int seconds, int every) {
+    ScanGuard limited =
+        new ScanGuard() {
+          @Override
+          public void check() {}
+
+          @Override
+          public void admitPoints(int count) {
+            assertThat(count).isLessThan(100_000);
+          }
+        };
+    for (long from = 0; from < seconds * SECOND; from += every * SECOND) {
+      var range = new Selection(List.of(), from, from + SECOND, Selection.Need.ALL_POINTS);
+      assertThat(read(view, range, limited).getOrDefault(nameOf("m1"), new TreeMap<>()))
+          .isEqualTo(whole.subMap(from, true, from + SECOND, true));
+    }
   }
 
   private void delete(long minNanos, long maxNanos) throws IOException {

@@ -319,11 +319,16 @@ final class BufferScan implements SourceScan {
         guard.check();
         for (int address = head; address != RowLog.NO_ROW; ) {
           byte[] page = pages[RowLog.page(address)];
-          int place = Arrays.binarySearch(times, RowLog.timestamp(page, RowLog.offset(address)));
+          int offset = RowLog.offset(address);
+          long nanos = RowLog.timestamp(page, offset);
+          if (nanos < times[0] && RowLog.isPeak(page, offset)) {
+            break;
+          }
+          int place = nanos > times[times.length - 1] ? -1 : Arrays.binarySearch(times, nanos);
           if (place >= 0) {
             addresses[place] = Math.max(addresses[place], address);
           }
-          address = RowLog.previous(page, RowLog.offset(address));
+          address = RowLog.previous(page, offset);
         }
       }
     }

@@ -7,6 +7,7 @@ import io.skerry.rows.Values;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
@@ -64,6 +65,7 @@ final class Claims {
   /** The points that no replica has a standing claim to, or has withdrawn. */
   List<Stretch> unclaimed() {
     return sifted(
+        unmarked,
         (minNanos, maxNanos) -> {
           LongStream withdrawn =
               byMark.values().stream()
@@ -79,11 +81,12 @@ final class Claims {
   /** One replica's points, and their corrections. */
   List<Stretch> claimedBy(Slice mark) {
     List<Stretch> claims = byMark.getOrDefault(mark, List.of());
-    return sifted(
-        (minNanos, maxNanos) -> {
-          long[] own = times(Stretch.within(claims, minNanos, maxNanos), false).toArray();
-          return nanos -> Arrays.binarySearch(own, nanos) < 0;
-        });
+    return atTimesOf(List.of(claims), unmarked);
+  }
+
+  /** The unclaimed points that have overruled a claim. */
+  List<Stretch> corrections() {
+    return atTimesOf(byMark.values(), unclaimed());
   }
 
   /** Of some claims, the times of those that are withdrawn. */
@@ -95,8 +98,22 @@ final class Claims {
     LongPredicate goneWithin(long minNanos, long maxNanos);
   }
 
-  private List<Stretch> sifted(Sieve sieve) {
-    return unmarked.stream()
+  /** The points at whose times some replicas have a claim that is not withdrawn. */
+  private List<Stretch> atTimesOf(Collection<List<Stretch>> claims, List<Stretch> points) {
+    return sifted(
+        points,
+        (minNanos, maxNanos) -> {
+          long[] claimed =
+              claims.stream()
+                  .flatMapToLong(each -> times(Stretch.within(each, minNanos, maxNanos), false))
+                  .sorted()
+                  .toArray();
+          return nanos -> Arrays.binarySearch(claimed, nanos) < 0;
+        });
+  }
+
+  private static List<Stretch> sifted(List<Stretch> points, Sieve sieve) {
+    return points.stream()
         .map(
             stretch ->
                 new Stretch(

@@ -125,23 +125,45 @@ final class Copies {
             .filter(copy -> !copy.isEmpty())
             .count();
     List<Stretch> unmarked = byMark.firstEntry().getValue();
-    boolean unmarkedBear =
+    boolean isSifted = !mixed && !storedClaims.isEmpty();
+    List<Stretch> beside =
+        isSifted ? margins.beside(unmarked, minNanos, maxNanos, reachNanos) : List.of();
+    // Of unclaimed points only corrections hide a claimed one. The rest bear only on stale markers.
+    boolean unmarkedHide =
         mixed
-            || (!storedClaims.isEmpty()
-                && (margins.hasSampleBeside(unmarked, minNanos, maxNanos, reachNanos)
-                    || hasSample(unmarked, minNanos, maxNanos, 0)));
-    long whole = unmarkedBear || replicas > 2 ? ReplicaChoice.REACH_NANOS : 0;
+            || (isSifted
+                && (!beside.isEmpty() || hasSample(unmarked, minNanos, maxNanos, 0))
+                && hasCorrection(minNanos, maxNanos, reachNanos));
+    long whole = unmarkedHide || replicas > 2 ? ReplicaChoice.REACH_NANOS : 0;
     long from = ReplicaChoice.before(minNanos, whole);
     long to = ReplicaChoice.after(maxNanos, whole);
     List<Parts> copies = new ArrayList<>();
     byMark.forEach(
-        (mark, copy) ->
-            copies.add(
-                reader.apply(
-                    mark.length() == 0 && !unmarkedBear
-                        ? Stretch.within(copy, from, to)
-                        : margins.narrow(copy, from, to, reachNanos - whole))));
+        (mark, copy) -> {
+          List<Stretch> held;
+          if (mark.length() == 0 && !unmarkedHide) {
+            held = joined(Stretch.within(copy, minNanos, maxNanos), beside);
+          } else if (ReplicaMarks.isClaim(mark)) {
+            held =
+                joined(
+                    Stretch.within(copy, from, to),
+                    margins.beside(copy, from, to, reachNanos - whole));
+          } else {
+            held = margins.narrow(copy, from, to, reachNanos - whole);
+          }
+          copies.add(reader.apply(held));
+        });
     return new ChosenParts(copies, held -> choose(held, asked.use()), minNanos, maxNanos, guard);
+  }
+
+  private boolean hasCorrection(long minNanos, long maxNanos, long reachNanos) {
+    List<Stretch> corrections = claims.corrections();
+    return hasSample(corrections, minNanos, maxNanos, 0)
+        || !margins.beside(corrections, minNanos, maxNanos, reachNanos).isEmpty();
+  }
+
+  private static List<Stretch> joined(List<Stretch> some, List<Stretch> atOtherTimes) {
+    return Stream.concat(some.stream(), atOtherTimes.stream()).toList();
   }
 
   /** What shows of each copy's points, which come in the order of {@link #around}. */

@@ -6,8 +6,8 @@ import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongBinaryOperator;
 
 /**
@@ -53,9 +53,12 @@ final class Margins {
             + width(after, (near, far) -> samples.applyAsLong(maxNanos + near, maxNanos + far)));
   }
 
-  /** Whether a copy has a sample outside a range, but within a reach of it. */
-  boolean hasSampleBeside(List<Stretch> copy, long minNanos, long maxNanos, long reachNanos) {
-    LongAdder found = new LongAdder();
+  /**
+   * Those slices of a copy's margins that have points. To read a copy that is sifted from others by
+   * {@link Claims} is to hold them all, even where it has nothing.
+   */
+  List<Stretch> beside(List<Stretch> copy, long minNanos, long maxNanos, long reachNanos) {
+    List<Stretch> found = new ArrayList<>();
     var _ =
         narrow(
             copy,
@@ -64,10 +67,12 @@ final class Margins {
             reachNanos,
             (fromNanos, toNanos) -> {
               long samples = samples(copy, fromNanos, toNanos);
-              found.add(Math.max(samples, 0));
+              if (samples != TOO_HEAVY && column.size() > 0) {
+                found.addAll(Stretch.within(copy, fromNanos, toNanos));
+              }
               return samples;
             });
-    return found.sum() > 0;
+    return found;
   }
 
   /** Widens a margin until it has enough samples. A slice that proves too heavy is halved. */

@@ -26,7 +26,7 @@ final class ReplicaChoice {
   static final long FAR = 8 * RARE_REACH_NANOS;
 
   /** How many of its neighbours on each side tell a point's interval and trend. */
-  static final int NEIGHBOURS = 2;
+  private static final int NEIGHBOURS = 2;
 
   /** Between two copies, no more of each one's samples on either side of a point bear on it. */
   static final int REACH_SAMPLES = NEIGHBOURS + 2;
@@ -80,7 +80,7 @@ final class ReplicaChoice {
 
   /**
    * What shows of a copy. Beside its claimed samples, strays may be its own other scrapes, through
-   * an old gateway. So they hide one only where the {@link Beats} show them to be another's.
+   * an old gateway. Nothing stored says whose they are, so they hide none of those.
    */
   private static Points filling(
       Points copy, Points claimed, Points shown, Points strays, Selection.Use use) {
@@ -93,8 +93,7 @@ final class ReplicaChoice {
         copy,
         at -> {
           long nanos = copy.timestamps()[at];
-          boolean yields = find(claimed, nanos) < 0 || Beats.areOfTwoSenders(copy, at, strays);
-          return find(yields ? filling : lenient, nanos) >= 0;
+          return find(find(claimed, nanos) < 0 ? filling : lenient, nanos) >= 0;
         });
   }
 
