@@ -1,6 +1,6 @@
-# Open: `fast_pair_fails_query_in_upgrade`
+# `fast_pair_fails_query_in_upgrade`
 
-Found by an independent test. No fix has been tried. [Its script](../testing/known-bugs/scripts/fast_pair_fails_query_in_upgrade.py) shows it, and the finder's note follows.
+Found by an independent test. The finder's note follows.
 
 - Kind: a short query is refused (no wrong answer). Brought by 1becb845: its parent answers. It is fast_pair_fails_short_query again, for claims. writing.md admits that such a read "holds them all".
 - Promise: with a replica label "queries need no change"; a query may read about 3M points of a series.

@@ -290,6 +290,11 @@ final class BufferScan implements SourceScan {
 
   @Override
   public List<Stretch> split(long handle, int points) {
+    return longRows.split(headsOf(handle), minNanos, maxNanos, points);
+  }
+
+  /** The newest {@linkplain RowWalk#row row} of each chain of each of a piece's streams. */
+  private long[] headsOf(long handle) {
     LongStream.Builder allHeads = LongStream.builder();
     int chains = 0;
     for (int member = (int) handle; member != NO_MEMBER; member = members.get(member + NEXT)) {
@@ -301,7 +306,7 @@ final class BufferScan implements SourceScan {
         }
       }
     }
-    return longRows.split(allHeads.build().toArray(), minNanos, maxNanos, points);
+    return allHeads.build().toArray();
   }
 
   @Override
@@ -310,29 +315,8 @@ final class BufferScan implements SourceScan {
   }
 
   @Override
-  public int[] lastWrites(long handle, long[] times) {
-    int[] addresses = new int[times.length];
-    byte[][] pages = contents.rows.pages();
-    for (int member = (int) handle; member != NO_MEMBER; member = members.get(member + NEXT)) {
-      findHeads(members.get(member + STREAM));
-      for (int head : heads) {
-        guard.check();
-        for (int address = head; address != RowLog.NO_ROW; ) {
-          byte[] page = pages[RowLog.page(address)];
-          int offset = RowLog.offset(address);
-          long nanos = RowLog.timestamp(page, offset);
-          if (nanos < times[0] && RowLog.isPeak(page, offset)) {
-            break;
-          }
-          int place = nanos > times[times.length - 1] ? -1 : Arrays.binarySearch(times, nanos);
-          if (place >= 0) {
-            addresses[place] = Math.max(addresses[place], address);
-          }
-          address = RowLog.previous(page, offset);
-        }
-      }
-    }
-    return addresses;
+  public WriteOrder writeOrder(long handle) {
+    return new RowOrder(headsOf(handle), contents.rows.pages(), guard);
   }
 
   /** Notes a stream's rows in the time range, newest write first, until there are too many. */

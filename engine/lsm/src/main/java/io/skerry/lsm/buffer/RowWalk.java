@@ -90,6 +90,10 @@ final class RowWalk {
     return row;
   }
 
+  int address() {
+    return (int) (row >>> Integer.SIZE);
+  }
+
   long nanos() {
     return nanos;
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +64,8 @@ final class Copies {
   private final Map<Slice, List<Stretch>> storedClaims = new TreeMap<>(ORDER);
 
   private final Claims claims;
+
+  private final IdentityHashMap<Piece, SourceScan.WriteOrder> orders = new IdentityHashMap<>();
 
   /** The pieces come oldest write first. */
   Copies(
@@ -389,13 +392,17 @@ final class Copies {
         }
       }
       if (rival.source == piece.source && !shared.isEmpty()) {
-        int[] own = piece.scan.lastWrites(piece.handle, times);
-        int[] others = piece.scan.lastWrites(rival.handle, times);
+        int[] own = orderOf(piece).lastWrites(times);
+        int[] others = orderOf(rival).lastWrites(times);
         shared.stream().filter(place -> others[place] > own[place]).forEach(lost::set);
       } else {
         lost.or(shared);
       }
     }
     return lost;
+  }
+
+  private SourceScan.WriteOrder orderOf(Piece piece) {
+    return orders.computeIfAbsent(piece, _ -> piece.scan.writeOrder(piece.handle));
   }
 }

@@ -86,8 +86,8 @@ final class ErasingScan implements SourceScan {
   }
 
   @Override
-  public int[] lastWrites(long handle, long[] times) {
-    return scan.lastWrites(handle, times);
+  public WriteOrder writeOrder(long handle) {
+    return scan.writeOrder(handle);
   }
 
   @Override

@@ -49,6 +49,9 @@ public final class MergingCursor implements SeriesCursor {
 
   private static final int STRETCH_POINTS_MAX = 1 << 24;
 
+  /** {@link Claims} are looked up slice by slice, and a buffer walks a whole stretch for each. */
+  private static final int CLAIMED_STRETCH_POINTS_MAX = 1 << 13;
+
   private static final List<Long> REACHES =
       List.of(
           ReplicaChoice.REACH_NANOS,
@@ -326,18 +329,25 @@ public final class MergingCursor implements SeriesCursor {
   private Copies copiesOf(int series) {
     listChain(series);
     List<Copies.Piece> all = new ArrayList<>();
+    int size = STRETCH_POINTS_MAX;
+    for (int index = 0; index < chain.size(); index++) {
+      if (ReplicaMarks.isClaim(batches.mark(pieceMarks.get(chain.get(index) - 1)))) {
+        size = CLAIMED_STRETCH_POINTS_MAX;
+      }
+    }
     for (int index = chain.size() - 1; index >= 0; index--) {
       int piece = chain.get(index);
       int source = pieces.source(piece);
       Slice mark = batches.mark(pieceMarks.get(piece - 1));
       all.add(
-          new Copies.Piece(source, scans.get(source), pieces.handle(piece), mark, split(piece)));
+          new Copies.Piece(
+              source, scans.get(source), pieces.handle(piece), mark, split(piece, size)));
     }
     return new Copies(all, guard, margins, this::partsOf);
   }
 
-  private List<Stretch> split(int piece) {
-    int size = Math.min(Math.ceilDiv(guard.partPoints(), 2), STRETCH_POINTS_MAX);
+  private List<Stretch> split(int piece, int pointsMax) {
+    int size = Math.min(Math.ceilDiv(guard.partPoints(), 2), pointsMax);
     return scans.get(pieces.source(piece)).split(pieces.handle(piece), size);
   }
 
@@ -381,7 +391,7 @@ public final class MergingCursor implements SeriesCursor {
   private void loadInParts() {
     List<Stretch> stretches = new ArrayList<>();
     for (int index = chain.size() - 1; index >= 0; index--) {
-      stretches.addAll(split(chain.get(index)));
+      stretches.addAll(split(chain.get(index), STRETCH_POINTS_MAX));
     }
     parts = partsOf(stretches);
     nextPart();

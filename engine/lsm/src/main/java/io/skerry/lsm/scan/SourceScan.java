@@ -83,12 +83,18 @@ public interface SourceScan {
     return false;
   }
 
-  /**
-   * If it {@link #ordersWrites}: for each of some ascending times, a number that is the higher the
-   * later the piece's last write to it was. It is at the place that a binary search finds.
-   */
-  default int[] lastWrites(long handle, long[] times) {
+  /** Only if it {@link #ordersWrites}. It costs a look at all of the piece's points. */
+  default WriteOrder writeOrder(long handle) {
     throw new UnsupportedOperationException();
+  }
+
+  /** The order of one piece's writes, in numbers that compare with those of the source's others. */
+  interface WriteOrder {
+    /**
+     * For each of one or more ascending times, a number that is the higher the later the last write
+     * to it was. It is at the place that a binary search finds.
+     */
+    int[] lastWrites(long[] times);
   }
 
   /** Receives pieces. */
