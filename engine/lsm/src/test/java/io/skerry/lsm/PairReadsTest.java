@@ -568,7 +568,8 @@ final class PairReadsTest {
     Random random = new Random(1);
     NavigableMap<Long, Double> sent = new TreeMap<>();
     for (int scrape = 0; scrape < 4000; scrape++) {
-      long millis = scrape * stepMillis / unitMillis * unitMillis + random.nextInt(lateMillis + 1);
+      long millis =
+          (long) scrape * stepMillis / unitMillis * unitMillis + random.nextInt(lateMillis + 1);
       if (sent.putIfAbsent(millis * 1_000_000, (double) scrape) == null) {
         writeAt(METER, scrape % 2 == 0 ? "a" : "", millis * 1_000_000, (double) scrape);
       }
@@ -632,7 +633,7 @@ final class PairReadsTest {
       var whole = read(view, Selection.of().withUse(use), ScanGuard.NONE).get(nameOf("m1"));
       for (int round = 0; round < 100; round++) {
         long from = random.nextInt(1000 * interval) * SECOND;
-        long to = from + 3 * interval * SECOND;
+        long to = from + 3L * interval * SECOND;
         var range = new Selection(List.of(), from, to, Selection.Need.ALL_POINTS).withUse(use);
         assertThat(read(view, range, ScanGuard.NONE).getOrDefault(nameOf("m1"), new TreeMap<>()))
             .isEqualTo(whole.subMap(from, true, to, true));
