@@ -1,10 +1,13 @@
 package io.skerry.controller.admin;
 
+import io.skerry.base.env.Loop;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import java.util.ArrayDeque;
@@ -13,22 +16,29 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One operator's flush. It notes where each region's log ends and waits for the checkpoints to get
  * there, so it holds whoever leads a region meanwhile, and takes no storage node's word for it.
  */
 final class FlushAll {
+  private static final Logger LOG = LoggerFactory.getLogger(FlushAll.class);
   private static final int MAX_OUTSTANDING = 256;
+
+  /** The flush is done whether or not this controller reaches the store. */
+  private static final int TICKS_FOR_NOTE = 2 * Ticks.PER_SECOND;
 
   private final Surroundings around;
   private final RegionMap regions;
   private final Consumer<List<String>> onDone;
 
-  /** The key of the manifest with which each region was found flushed, if it has one. */
-  private final Map<Integer, String> manifests = new TreeMap<>();
+  /** The checkpoint with which each region was found flushed, if it has one. */
+  private final Map<Integer, Checkpoint> checkpoints = new TreeMap<>();
 
   /** For each region that is not known to be flushed, the sequence to reach; -1 until asked. */
   private final Map<Integer, Long> targets = new TreeMap<>();
@@ -38,6 +48,8 @@ final class FlushAll {
   private Log.Call confirmation = () -> {};
   private boolean confirmed;
   private boolean requested;
+  private OptionalLong notingSince = OptionalLong.empty();
+  private boolean ended;
 
   FlushAll(Surroundings around, RegionMap regions, Consumer<List<String>> onDone) {
     this.around = around;
@@ -62,6 +74,12 @@ final class FlushAll {
   }
 
   void tick() {
+    if (notingSince.isPresent()) {
+      if (around.ticks().since(notingSince.getAsLong()) >= TICKS_FOR_NOTE) {
+        finish();
+      }
+      return;
+    }
     // A region is retired only once it is wholly flushed, and its topic may then be gone.
     List<Integer> retired =
         around.ticks().every(Ticks.PER_SECOND)
@@ -85,6 +103,11 @@ final class FlushAll {
   }
 
   void cancel() {
+    ended = true;
+    cancelCalls();
+  }
+
+  private void cancelCalls() {
     confirmation.cancel();
     outstanding.values().forEach(Log.Call::cancel);
   }
@@ -98,7 +121,7 @@ final class FlushAll {
       targets.remove(id);
       regions.layout().leavesUnder(id).forEach(leaf -> targets.putIfAbsent(leaf, -1L));
     }
-    cancel();
+    cancelCalls();
     outstanding.clear();
     toAsk.clear();
     confirmed = false;
@@ -119,17 +142,40 @@ final class FlushAll {
     if (state.checkpoint().sequence() >= target) {
       targets.remove(id);
       if (state.checkpoint().version() > 0) {
-        manifests.put(id, state.checkpoint().key());
+        checkpoints.put(id, state.checkpoint());
       }
     } else {
       targets.put(id, target);
     }
     ask();
     if (targets.isEmpty()) {
-      onDone.accept(List.copyOf(manifests.values()));
+      note();
     } else if (!requested && outstanding.isEmpty()) {
       requested = true;
       requestFlushes();
+    }
+  }
+
+  /** The cluster may be stopped as soon as it has answered, before its topics have noted these. */
+  private void note() {
+    notingSince = OptionalLong.of(around.ticks().now());
+    CheckpointNote note = new CheckpointNote(List.copyOf(checkpoints.values()));
+    around
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> note.store(around.context().store(), CheckpointNote.OF_FLUSH),
+            _ -> finish(),
+            failure -> {
+              LOG.warn("cannot note a flush's checkpoints: {}", failure.toString());
+              finish();
+            });
+  }
+
+  private void finish() {
+    if (!ended) {
+      ended = true;
+      onDone.accept(checkpoints.values().stream().map(Checkpoint::key).toList());
     }
   }
 

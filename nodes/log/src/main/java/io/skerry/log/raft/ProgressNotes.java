@@ -5,14 +5,17 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.state.ProgressNote;
 import io.skerry.log.state.TopicRegions;
+import io.skerry.logclient.CheckpointNote;
 import java.io.IOException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Stores a leader's {@link ProgressNote} when it has changed: every 10 s, and sooner at first, for
- * a cluster that runs only briefly. Nothing waits for it.
+ * a cluster that runs only briefly. Another instance does so for its {@link CheckpointNote}, every
+ * half second. Nothing waits for either.
  */
 final class ProgressNotes {
   private static final Logger LOG = LoggerFactory.getLogger(ProgressNotes.class);
@@ -31,21 +34,58 @@ final class ProgressNotes {
     }
   }
 
+  private record OfCheckpoints(CheckpointNote note) implements Note {
+    @Override
+    public void store(ObjectStore store, int topic) throws IOException {
+      note.store(store, CheckpointNote.ofTopic(topic));
+    }
+  }
+
   private final Replica replica;
-  private Note stored = new OfState(ProgressNote.NONE);
+  private final Function<Replica, Note> subject;
+  private final int lastIntervalTicks;
+  private Note stored;
   private int intervalTicks = FIRST_INTERVAL_TICKS;
   private int ticks;
   private boolean storing;
 
-  ProgressNotes(Replica replica) {
+  private ProgressNotes(
+      Replica replica, Function<Replica, Note> subject, Note none, int lastIntervalTicks) {
     this.replica = replica;
+    this.subject = subject;
+    this.lastIntervalTicks = lastIntervalTicks;
+    stored = none;
+  }
+
+  static ProgressNotes ofEntries(Replica replica) {
+    return new ProgressNotes(
+        replica, ProgressNotes::stateOf, new OfState(ProgressNote.NONE), LAST_INTERVAL_TICKS);
+  }
+
+  static ProgressNotes ofCheckpoints(Replica replica) {
+    return new ProgressNotes(
+        replica,
+        ProgressNotes::checkpointsOf,
+        new OfCheckpoints(CheckpointNote.NONE),
+        FIRST_INTERVAL_TICKS);
   }
 
   void tick() {
-    tick(this::ofState);
+    tick(() -> subject.apply(replica));
   }
 
-  private Note ofState() {
+  private static Note checkpointsOf(Replica replica) {
+    return new OfCheckpoints(
+        new CheckpointNote(
+            TopicRegions.of(replica.host().context().cluster(), replica.log().topic())
+                .ids()
+                .stream()
+                .map(region -> replica.log().state().region(region).checkpoint())
+                .filter(checkpoint -> checkpoint.version() > 0)
+                .toList()));
+  }
+
+  private static Note stateOf(Replica replica) {
     int topic = replica.log().topic();
     return new OfState(
         ProgressNote.of(
@@ -66,7 +106,7 @@ final class ProgressNotes {
       return;
     }
     storing = true;
-    intervalTicks = Math.min(intervalTicks + FIRST_INTERVAL_TICKS, LAST_INTERVAL_TICKS);
+    intervalTicks = Math.min(intervalTicks + FIRST_INTERVAL_TICKS, lastIntervalTicks);
     context
         .loop()
         .offload(

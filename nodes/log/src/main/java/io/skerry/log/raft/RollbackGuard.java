@@ -55,6 +55,7 @@ public final class RollbackGuard {
   private final Witnesses witnesses;
   private final Neighbours neighbours;
   private final ProgressNotes notes;
+  private final ProgressNotes checkpointNotes;
   private final Waivers waivers;
 
   /** Those that have restarted since the topic last had a leader. */
@@ -100,7 +101,8 @@ public final class RollbackGuard {
     this.replica = replica;
     witnesses = new Witnesses(replica);
     neighbours = new Neighbours(replica);
-    notes = new ProgressNotes(replica);
+    notes = ProgressNotes.ofEntries(replica);
+    checkpointNotes = ProgressNotes.ofCheckpoints(replica);
     waivers = new Waivers(replica);
   }
 
@@ -163,6 +165,7 @@ public final class RollbackGuard {
   void noteProgress(Leader leader) {
     if (reached) {
       notes.tick();
+      checkpointNotes.tick();
       return;
     }
     Proof proof =

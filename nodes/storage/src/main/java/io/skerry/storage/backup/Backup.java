@@ -142,12 +142,7 @@ public final class Backup {
                 lost.add(leaf);
               }
             });
-    for (ManifestKey wanted : committed) {
-      layout
-          .leavesUnder(wanted.region())
-          .filter(leaf -> !holdsAllOf(now.get(leaf), wanted))
-          .forEach(lost::add);
-    }
+    lost.addAll(Census.fallenBack(layout, manifests, committed).keySet());
     if (!lost.isEmpty()) {
       throw new DataLossException(
           ("the cluster's store has lost the newest manifest of %d regions, such as %s, so no"
@@ -155,14 +150,6 @@ public final class Backup {
                   + " write")
               .formatted(lost.size(), lost.stream().limit(MAX_NAMED_REGIONS).toList()));
     }
-  }
-
-  /** Both are of one lineage, in which a child has a higher number than its parent. */
-  private static boolean holdsAllOf(@Nullable ManifestKey found, ManifestKey committed) {
-    return found != null
-        && (found.region() == committed.region()
-            ? ManifestKey.OLDEST_FIRST.compare(found, committed) >= 0
-            : found.region() > committed.region());
   }
 
   /** The earlier one may never have been committed, but the checkpoint before it was. */

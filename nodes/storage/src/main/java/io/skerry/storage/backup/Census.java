@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The regions of which a cluster's store has a manifest, or a data file that is not of a first
@@ -58,5 +60,29 @@ record Census(Set<Integer> written) {
         .filter(leaf -> layout.lineage(leaf).anyMatch(written::contains))
         .boxed()
         .toList();
+  }
+
+  /** The regions that have less in these manifests than in a committed one, each with that one. */
+  static Map<Integer, ManifestKey> fallenBack(
+      RegionLayout layout, List<ManifestKey> manifests, List<ManifestKey> committed) {
+    Map<Integer, ManifestKey> found = Catalog.byLeaf(layout, manifests);
+    Map<Integer, ManifestKey> lacking = new TreeMap<>();
+    for (ManifestKey wanted : committed.stream().sorted(ManifestKey.OLDEST_FIRST).toList()) {
+      layout
+          .leavesUnder(wanted.region())
+          .filter(
+              leaf ->
+                  leaf != layout.cluster().controlRegion() && !holdsAllOf(found.get(leaf), wanted))
+          .forEach(leaf -> lacking.put(leaf, wanted));
+    }
+    return lacking;
+  }
+
+  /** Both are of one lineage, in which a child has a higher number than its parent. */
+  private static boolean holdsAllOf(@Nullable ManifestKey found, ManifestKey committed) {
+    return found != null
+        && (found.region() == committed.region()
+            ? ManifestKey.OLDEST_FIRST.compare(found, committed) >= 0
+            : found.region() > committed.region());
   }
 }

@@ -9,6 +9,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.FormatLevel;
 import io.skerry.base.format.LevelStore;
 import io.skerry.logclient.Baseline;
+import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.LostEntry;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.logclient.Origin;
@@ -90,7 +91,9 @@ public final class RecoveryBaseline {
     return unflushed;
   }
 
-  /** Blocks. By region, the damaged manifest that it would go on from, or its missing files. */
+  /**
+   * Blocks. By region, its lost or damaged manifest, or the missing files of the one it would use.
+   */
   public static Map<Integer, List<String>> lostObjects(
       ObjectStore store, ClusterSpec cluster, int topic) throws IOException {
     RegionLayout layout = RegionLayout.load(cluster, store);
@@ -103,6 +106,15 @@ public final class RecoveryBaseline {
         } catch (MalformedException _) {
           lost.put(key.region(), List.of(key.checkpoint().key()));
         }
+      }
+    }
+    for (ManifestKey key : CheckpointNote.committed(store, topic, Baseline.load(store, topic))) {
+      if (layout.isLive(key.region())
+          && StoredRegion.of(cluster, key)
+              .newest(store)
+              .filter(newest -> ManifestKey.OLDEST_FIRST.compare(newest, key) >= 0)
+              .isEmpty()) {
+        lost.put(key.region(), List.of(key.checkpoint().key()));
       }
     }
     lost.values().removeIf(List::isEmpty);

@@ -10,6 +10,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
+import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.Deletes;
@@ -111,19 +112,14 @@ public final class Restore {
     int level;
     if (backup == null) {
       Census census = Census.take(source, original, copier.workforce());
+      List<ManifestKey> committed = committedInSource();
       manifests =
           copier.forNewestManifests(
               original, _ -> new Hold(source, null), (key, _) -> copyNewest(key));
       settings = SettingsStore.load(source);
       learnOfDeletesMeanwhile();
       level = new LevelStore(source).level();
-      for (int region : census.omittedBy(RegionLayout.of(original, settings), manifests)) {
-        giveUp(
-            region,
-            new DataLossException(
-                "region %d has files and no manifest: the store has lost it, or 0.5.0 or earlier never finished the region's first flush"
-                    .formatted(region)));
-      }
+      accountForRegions(RegionLayout.of(original, settings), manifests, census, committed);
     } else {
       manifests =
           copier.forRegions(backup.manifests(), key -> copy(key, _ -> false)).stream()
@@ -168,6 +164,37 @@ public final class Restore {
     }
     copier.progress().finish(layout);
     return cluster;
+  }
+
+  /** To be read before the manifests, so that each region's is the noted one or a later. */
+  private List<ManifestKey> committedInSource() throws IOException {
+    List<ManifestKey> committed = new ArrayList<>();
+    int topics = RegionLayout.load(original, source).topics();
+    for (int topic = 0; topic < topics; topic++) {
+      committed.addAll(CheckpointNote.committed(source, topic, Baseline.load(source, topic)));
+    }
+    return committed;
+  }
+
+  private void accountForRegions(
+      RegionLayout layout, List<ManifestKey> manifests, Census census, List<ManifestKey> committed)
+      throws DataLossException {
+    Map<Integer, ManifestKey> fallenBack = Census.fallenBack(layout, manifests, committed);
+    for (int region : census.omittedBy(layout, manifests)) {
+      fallenBack.remove(region);
+      giveUp(
+          region,
+          new DataLossException(
+              "region %d has files and no manifest: the store has lost it, or 0.5.0 or earlier never finished the region's first flush"
+                  .formatted(region)));
+    }
+    for (Map.Entry<Integer, ManifestKey> lost : fallenBack.entrySet()) {
+      giveUp(
+          lost.getKey(),
+          new DataLossException(
+              "the newest manifest of region %d is missing or unusable: the log had committed %s"
+                  .formatted(lost.getKey(), lost.getValue().checkpoint().key())));
+    }
   }
 
   /** The settings that were just read may have no more than the audit's lines of those. */

@@ -1,0 +1,168 @@
+package io.skerry.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.gateway.WriteResult;
+import io.skerry.log.ForcedRecovery;
+import io.skerry.log.LogSettings;
+import io.skerry.logclient.Baseline;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.storage.backup.Copier;
+import io.skerry.storage.backup.RecoveryBaseline;
+import io.skerry.storage.backup.Restore;
+import io.skerry.storage.backup.Workforce;
+import io.skerry.storage.manifest.ObjectKeys;
+import io.skerry.storage.manifest.StoredManifest;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimStore;
+import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a restore or a forced recovery makes of a store that holds two manifests of a region. */
+final class NewestManifestTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+
+  private final SimCluster cluster =
+      new SimCluster(1, new Shape(3, 1, 1, 1, 1, 1, 0, 1 << 20, 0), LogSettings.defaults());
+  private final SimWorld world = cluster.world();
+  private final SimStore store = world.store();
+
+  @BeforeEach
+  void flushOnce() throws IOException {
+    world.cluster().format(store);
+    cluster.setFlushAge(Duration.ofMinutes(1));
+    cluster.setDeletionDelay(Duration.ofHours(1));
+    start();
+    write(0, 0);
+    flush();
+  }
+
+  @Test
+  void theLossOfTheManifestOfAnAnsweredFlushIsNamed() throws IOException {
+    store.failPuts("log/checkpoints/0"::equals);
+    write(1, 1);
+    flush();
+    assertLossOfNewestIsNamed();
+  }
+
+  @Test
+  void soIsThatOfAFlushThatNobodyAskedFor() throws IOException {
+    write(1, 1);
+    world.await("a flush", Duration.ofMinutes(3), () -> manifests().size() == 2);
+    world.runFor(Duration.ofSeconds(1));
+    assertLossOfNewestIsNamed();
+  }
+
+  @Test
+  void aFlushThatWasCutShortIsNoLoss() throws IOException {
+    write(1, 1);
+    store.failPuts(key -> key.startsWith(ManifestKey.PREFIX));
+    world.await(
+        "a second file",
+        Duration.ofMinutes(3),
+        () -> store.list("regions/0/").stream().filter(ObjectKeys::isData).count() == 2);
+    world.runFor(Duration.ofSeconds(5));
+    stop();
+    // A failed put may have landed.
+    manifests().stream().skip(1).map(ManifestKey::key).forEach(store::delete);
+    assertThat(filesRestored(false)).isEqualTo(1);
+    assertThat(RecoveryBaseline.lostObjects(store, world.cluster(), 0)).isEmpty();
+  }
+
+  @Test
+  void aLossThatAForcedRecoveryHasAcceptedIsNotNamedAgain() throws IOException {
+    write(1, 1);
+    flush();
+    stop();
+    store.delete(manifests().getLast().key());
+    force();
+    assertThat(filesRestored(false)).isEqualTo(1);
+  }
+
+  @Test
+  void aDamagedNoteStopsNoRestore() throws IOException {
+    stop();
+    store.list("log/checkpoints/").forEach(key -> store.put(key, Slice.of(new byte[20])));
+    assertThat(filesRestored(false)).isEqualTo(1);
+  }
+
+  @Test
+  void aFlushIsAnsweredThoughTheControllerCannotReachTheStore() {
+    store.silence("c1", true);
+    write(1, 1);
+    flush();
+    assertThat(manifests()).hasSize(2);
+  }
+
+  private void assertLossOfNewestIsNamed() throws IOException {
+    stop();
+    assertThat(filesRestored(false)).isEqualTo(2);
+    String newest = manifests().getLast().key();
+    store.delete(newest);
+    assertThatThrownBy(() -> filesRestored(false)).hasMessageContaining(newest);
+    assertThat(filesRestored(true)).isEqualTo(1);
+    assertThat(RecoveryBaseline.lostObjects(store, world.cluster(), 0))
+        .isEqualTo(Map.of(0, List.of(newest)));
+  }
+
+  private int filesRestored(boolean acceptLoss) throws IOException {
+    SimStore target = new SimWorld(0, world.cluster()).store();
+    new Restore(new Copier(store, target, Workforce.SERIAL), OptionalLong.empty(), acceptLoss)
+        .run("new", world.cluster().founders());
+    return StoredManifest.load(target, Baseline.load(target, 0).manifests().getFirst())
+        .files()
+        .size();
+  }
+
+  private List<ManifestKey> manifests() {
+    return ManifestKey.among(store.list(ManifestKey.regionPrefix(0, 0))).stream()
+        .sorted(ManifestKey.OLDEST_FIRST)
+        .toList();
+  }
+
+  private void force() throws IOException {
+    ForcedRecovery.force(
+        store,
+        0,
+        world.hosts(Role.LOG).stream().map(SimHost::id).toList(),
+        () -> RecoveryBaseline.prepare(store, world.cluster(), 0));
+  }
+
+  private void start() {
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+  }
+
+  private void stop() {
+    world.hosts().forEach(SimHost::losePower);
+  }
+
+  private void write(int second, double value) {
+    BatchBuilder points = new BatchBuilder();
+    points.point("kw", Map.of("d", "0"), Writers.NOW_NANOS + second * 1_000_000_000L, value);
+    Slice batch = points.build();
+    List<WriteResult> results = new ArrayList<>();
+    SimCluster.Gateway gateway = cluster.anyGateway().orElseThrow();
+    gateway.host().post(() -> gateway.node().write(batch, results::add));
+    world.await("a write", PATIENCE, () -> results.contains(new WriteResult.Stored()));
+  }
+
+  private void flush() {
+    List<AdminReply> replies = new ArrayList<>();
+    new Operator(cluster).call(new AdminRequest.FlushAll(), replies::add);
+    world.await("a flush", PATIENCE, () -> replies.contains(new AdminReply.Done()));
+  }
+}
