@@ -1,10 +1,20 @@
-# Open: `forced_recovery_takes_lower_epochs_manifest`
+# A forced recovery took a lower epoch's manifest for one of its own history
 
-By reading, `HighWaterMark.fits` accepts a lower epoch's manifest whose predecessor is still stored, since the log remembers only the current epoch's owner. It was shown by the author of a fix to backups. No fix has been tried. [Its script](../testing/known-bugs/scripts/forced_recovery_takes_lower_epochs_manifest.py) says:
+**Found by.** Reading, as what [an earlier fix](bug-forced_recovery_replays_other_history.md) had left. The author of a fix to backups showed it on real processes.
 
-A forced recovery after an unnoticed rollback replays one history's entries over the first manifest of another, and undoes a flushed write.
+**How it showed.** Every log disk went back by a few writes and a restart, unnoticed. The cluster overwrote one of those points and flushed. Then the latest disks were put back and forced on, and the old value returned.
 
-Promised (P7, docs/runbook.md): what is flushed survives a forced recovery, and a manifest's position counts only in its own history.
-Every log disk goes back by a few writes and a restart, of which the store has no trace. The cluster serves, overwrites one of those points
-and flushes, in a lower epoch than the lost history had reached. Then the latest disks are put back, and forced on.
-The control has no restart in the lost history, so that both use the same epoch.
+**Cause.** The other history's first manifest had a lower epoch than the log's, and the one before it was still stored. So it looked like a deposed leader's upload that was never committed, and
+`HighWaterMark.fits` had the log's entries replayed over it. Without `force-recovery`, `HighWaterMark.proofAgainst` made the same guess, and the topic served without the flushed write.
+
+**Fix** (HASH2). The [notes of checkpoints](bug-own_store_restore_takes_older_manifest.md) say whether a manifest was committed. A log has all that its earlier epochs committed, so one that lacks such a
+checkpoint is of another history. `force-recovery` marks the manifest's origin as committed, and nothing is replayed over it. A log that is not forced serves nothing, also if another process held its present epoch.
+
+**Tests.** `NewestManifestTest.aForcedLogReplaysNothingOverWhatALowerEpochOfAnotherHistoryFlushed` read the old value without the fix. Both cases of `RollbackTest.aLogThatLacksWhatAnotherHistoryCommittedIsHeld` failed without it.
+
+**Cost.** Two more gets for each replica at a start. An origin has one more field, at format level 3. The survivors' unflushed entries of such a region are given up, as with any manifest of another history.
+
+**What is left.** A checkpoint that was never noted still passes for an upload. So does the case of a later epoch that began with as many entries as the log has. Before the upgrade is finalized no manifest names
+its origin, and a forced log replays its entries.
+
+**Not chosen.** Having the log remember its earlier owners. It changes the log's snapshots, and helps only as far back as they reach. Refusing every lower epoch's manifest would drop acknowledged writes after an ordinary move.

@@ -10,6 +10,7 @@ import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.logclient.Origin;
 import io.skerry.logclient.RegionState;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimWorld;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log whose disks are older than the object store. */
 class RollbackTest {
@@ -217,6 +220,32 @@ class RollbackTest {
     storeManifest();
     restartOn(images());
     assertThat(client.takeOver(0).committed).isEqualTo(10);
+  }
+
+  /** The other history's manifest looks just like one that a deposed leader never committed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLogThatLacksWhatAnotherHistoryCommittedIsHeld(int claims) {
+    client.write(lease, 5, 10);
+    flush();
+    var old = images();
+    Client rival = new Client(cluster, new History(world), "s2");
+    for (int claim = 0; claim < claims; claim++) {
+      rival.write(rival.claim(0), 3, 10);
+    }
+    var latest = images();
+    cluster.host("s2").losePower();
+
+    restartOn(old);
+    lease = client.claim(0);
+    client.write(lease, 1, 10);
+    long epoch = lease.writer.epoch();
+    ManifestKey key = storeManifest().with(new Origin(state().owner().claimOf(epoch), 5, 0));
+    client.call(
+        "a checkpoint", done -> lease.writer.publish(key.checkpoint(), () -> done.accept(1)));
+    world.runFor(Duration.ofSeconds(1));
+    restartOn(latest);
+    assertHeld();
   }
 
   @Test

@@ -12,11 +12,13 @@ import io.skerry.base.format.Since;
  *     latest that it made up for
  * @param finishedDelete the latest of its deletes that a forced recovery found to have reached the
  *     region and finished; otherwise 0
+ * @param committed whether a forced recovery found it in a {@link CheckpointNote}
  */
 @Since(3)
-public record Origin(long claim, long inherited, long deletedThrough, long finishedDelete) {
+public record Origin(
+    long claim, long inherited, long deletedThrough, long finishedDelete, boolean committed) {
   public Origin(long claim, long inherited, long deletedThrough) {
-    this(claim, inherited, deletedThrough, 0);
+    this(claim, inherited, deletedThrough, 0, false);
   }
 
   public static Origin ofForcedRecovery(long madeUpThrough) {
@@ -29,11 +31,16 @@ public record Origin(long claim, long inherited, long deletedThrough, long finis
         Long.parseLong(numbers[0]),
         Long.parseLong(numbers[1]),
         Long.parseLong(numbers[2]),
-        numbers.length > 3 ? Long.parseLong(numbers[3]) : 0);
+        numbers.length > 3 ? Long.parseLong(numbers[3]) : 0,
+        numbers.length > 4);
   }
 
   public Origin withFinishedDelete(long id) {
-    return new Origin(claim, inherited, deletedThrough, id);
+    return new Origin(claim, inherited, deletedThrough, id, committed);
+  }
+
+  public Origin asCommitted() {
+    return new Origin(claim, inherited, deletedThrough, finishedDelete, true);
   }
 
   public boolean forced() {
@@ -49,6 +56,7 @@ public record Origin(long claim, long inherited, long deletedThrough, long finis
         + inherited
         + "-"
         + deletedThrough
-        + (finishedDelete == 0 ? "" : "-" + finishedDelete);
+        + (finishedDelete == 0 && !committed ? "" : "-" + finishedDelete)
+        + (committed ? "-1" : "");
   }
 }

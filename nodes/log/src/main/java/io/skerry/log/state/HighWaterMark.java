@@ -4,6 +4,7 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.logclient.Origin;
 import io.skerry.logclient.RegionState;
@@ -27,6 +28,7 @@ public final class HighWaterMark {
   private final Baseline baseline;
   private final List<ManifestKey> manifests;
   private final ProgressNote note;
+  private final List<ManifestKey> committed;
   private final Set<String> keys = new HashSet<>();
 
   private HighWaterMark(
@@ -34,7 +36,9 @@ public final class HighWaterMark {
       List<Integer> regions,
       Baseline baseline,
       List<ManifestKey> manifests,
-      ProgressNote note) {
+      ProgressNote note,
+      List<ManifestKey> committed) {
+    this.committed = committed;
     this.topic = topic;
     this.note = note;
     this.regions = regions;
@@ -50,8 +54,14 @@ public final class HighWaterMark {
     List<ManifestKey> manifests =
         new ArrayList<>(ManifestKey.among(store.list(ManifestKey.topicPrefix(topic))));
     manifests.addAll(OldManifests.ofTopic(store, cluster, topic, regions, born));
+    Baseline baseline = Baseline.load(store, topic);
     return new HighWaterMark(
-        topic, regions, Baseline.load(store, topic), manifests, ProgressNote.load(store, topic));
+        topic,
+        regions,
+        baseline,
+        manifests,
+        ProgressNote.load(store, topic),
+        CheckpointNote.committed(store, topic, baseline));
   }
 
   /** An operator has given up whatever this epoch and earlier ones had not flushed. */
@@ -111,7 +121,8 @@ public final class HighWaterMark {
         checkpoint.version() == 0
             ? 0
             : checkpoint.origin().map(Origin::deletedThrough).orElse(Long.MAX_VALUE);
-    return origin.finishedDelete() <= deleted
+    return !origin.committed()
+        && origin.finishedDelete() <= deleted
         && manifest.version() <= checkpoint.version() + 1
         && (checkpoint.version() == 0 || keys.contains(checkpoint.key()));
   }
@@ -126,7 +137,26 @@ public final class HighWaterMark {
         .filter(manifest -> isAhead(manifest, state.region(manifest.region())))
         .map(ManifestKey::key)
         .findFirst()
+        .or(() -> committedElsewhere(state))
         .or(() -> isNoteAhead(state) ? Optional.of(ProgressNote.key(topic)) : Optional.empty());
+  }
+
+  private Optional<String> committedElsewhere(TopicState state) {
+    return committed.stream()
+        .filter(manifest -> isOfAnotherHistory(manifest, state.region(manifest.region())))
+        .map(manifest -> manifest.checkpoint().key())
+        .findFirst();
+  }
+
+  /** A log has all that its earlier epochs committed, and gave its present one to one process. */
+  private static boolean isOfAnotherHistory(ManifestKey committed, RegionState region) {
+    return committed.version() > region.checkpoint().version()
+        && (committed.epoch() != region.epoch()
+            || committed
+                .checkpoint()
+                .origin()
+                .filter(origin -> origin.claim() != region.owner().claimOf(region.epoch()))
+                .isPresent());
   }
 
   private boolean isNoteAhead(TopicState state) {

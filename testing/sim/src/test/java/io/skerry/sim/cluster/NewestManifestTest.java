@@ -13,18 +13,21 @@ import io.skerry.log.LogSettings;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.sim.history.History;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.RecoveryBaseline;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
+import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -105,6 +108,43 @@ final class NewestManifestTest {
     write(1, 1);
     flush();
     assertThat(manifests()).hasSize(2);
+  }
+
+  @Test
+  void aForcedLogReplaysNothingOverWhatALowerEpochOfAnotherHistoryFlushed() throws IOException {
+    stop();
+    Map<SimHost, SimDisk.Image> old = logDisks();
+    store.failPuts(key -> key.startsWith("log/progress/"));
+    start();
+    write(1, 1);
+    stop();
+    start();
+    write(1, 2);
+    write(1, 3);
+    stop();
+    Map<SimHost, SimDisk.Image> latest = logDisks();
+    world.runFor(Duration.ofSeconds(10));
+    store.list("log/progress/").forEach(store::delete);
+
+    old.forEach((host, image) -> host.disk().restore(image));
+    start();
+    write(1, 9);
+    flush();
+    stop();
+    latest.forEach((host, image) -> host.disk().restore(image));
+    force();
+    start();
+
+    History history = new History(1);
+    new Readers(cluster, new Fleet(cluster), "kw", history).read(new int[] {0}, true, _ -> {});
+    world.await("a read", PATIENCE, () -> !history.reads().isEmpty());
+    assertThat(history.reads().getFirst().points().values()).containsExactlyInAnyOrder(0, 9);
+  }
+
+  private Map<SimHost, SimDisk.Image> logDisks() {
+    Map<SimHost, SimDisk.Image> images = new LinkedHashMap<>();
+    world.hosts(Role.LOG).forEach(host -> images.put(host, host.disk().image()));
+    return images;
   }
 
   private void assertLossOfNewestIsNamed() throws IOException {
