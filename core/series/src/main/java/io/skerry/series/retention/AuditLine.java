@@ -23,7 +23,7 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
   private static final int DIGEST_BYTES = 16;
 
   /** A node of an earlier format level cannot read a {@link MaskedPattern}. */
-  private static final int PATTERNS_MASKED_LEVEL = 3;
+  public static final int PATTERNS_MASKED_LEVEL = 3;
 
   /**
    * A {@link Deletion} without its label values.
@@ -39,6 +39,11 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
           clear.conditions().stream()
               .map(each -> MaskedCondition.of(each, salt, masksPatterns))
               .toList());
+    }
+
+    private MaskedSelector withPatternsMasked(String salt) {
+      return new MaskedSelector(
+          conditions.stream().map(each -> each.withPatternMasked(salt)).toList());
     }
 
     @Override
@@ -79,6 +84,20 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
       return digests.isEmpty() && !condition.label().equals(Labels.METRIC_NAME);
     }
 
+    private MaskedCondition withPatternMasked(String salt) {
+      if (!hasPattern() || !MaskedPattern.runsOf(condition.value(), salt).isEmpty()) {
+        return this;
+      }
+      try {
+        String pattern = MaskedPattern.mask(condition.value(), salt);
+        return new MaskedCondition(
+            new Condition(condition.type(), condition.label(), pattern), digests);
+      } catch (IllegalArgumentException _) {
+        // One that only an earlier release could parse must not make the audit unreadable.
+        return this;
+      }
+    }
+
     @Override
     public String toString() {
       return Labels.quoteName(condition.label())
@@ -111,6 +130,21 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
 
   public static AuditLine ofPurge(long throughId, long askedAtMillis, String asker) {
     return new AuditLine(throughId, askedAtMillis, asker, Optional.empty());
+  }
+
+  /** The line as it is from {@link #PATTERNS_MASKED_LEVEL} on, whichever level it was made at. */
+  public AuditLine withPatternsMasked() {
+    return new AuditLine(
+        id,
+        askedAtMillis,
+        asker,
+        deleted.map(
+            old ->
+                new Masked(
+                    old.salt,
+                    old.selectors.stream().map(each -> each.withPatternsMasked(old.salt)).toList(),
+                    old.minNanos,
+                    old.maxNanos)));
   }
 
   public boolean isPurge() {

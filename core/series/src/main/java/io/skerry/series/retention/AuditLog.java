@@ -10,18 +10,20 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.Since;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
  * A cluster's {@link AuditLine}s. A line is born in the settings, in the same version as its
- * delete, and the controller later moves many at a time into an object that never changes, once the
- * format level is 2. A purge that an operator asked for is answered only after that move. Calls
- * block.
+ * delete, and the controller later moves many at a time into an object, once the format level is 2.
+ * That changes only to have its {@linkplain #maskPatterns patterns masked}. A purge that an
+ * operator asked for is answered only after that move. Calls block.
  */
 public final class AuditLog {
   public static final String PREFIX = "cluster/audit/";
@@ -30,10 +32,16 @@ public final class AuditLog {
   @Since(2)
   public record Page(List<AuditLine> lines) {
     public static final Page EMPTY = new Page(List.of());
+
+    public Page withPatternsMasked() {
+      return new Page(lines.stream().map(AuditLine::withPatternsMasked).toList());
+    }
   }
 
   /** The lines that may be in no object yet. */
   public static final Setting<Page> RECENT = Setting.of("audit", Page.class, Page.EMPTY);
+
+  private static final int PAGES_PER_READ = 64;
 
   private static final Pattern KEY = Pattern.compile(PREFIX + "[0-9a-f]{16}-[0-9a-f]{8}");
 
@@ -53,16 +61,42 @@ public final class AuditLog {
     store.put("%s-%08x".formatted(keyOf(page.lines.getLast().id()), checksum), bytes);
   }
 
+  /**
+   * Hides the patterns that an earlier format level left in clear. Each page keeps its key, by
+   * which readers and backups know it, and selects what it did. A damaged one stays as it is.
+   */
+  public static void maskPatterns(ObjectStore store) throws IOException {
+    List<String> keys = pages(store);
+    for (int from = 0; from < keys.size(); from += PAGES_PER_READ) {
+      List<String> some = keys.subList(from, Math.min(keys.size(), from + PAGES_PER_READ));
+      Map<String, byte[]> found = store.getAll(some);
+      for (String key : some) {
+        byte[] bytes = found.get(key);
+        if (bytes != null && isSound(bytes)) {
+          Page page = FORMAT.decode(bytes);
+          Page masked = page.withPatternsMasked();
+          if (!masked.equals(page)) {
+            store.put(key, FORMAT.encode(masked));
+          }
+        }
+      }
+    }
+  }
+
   /** The lines whose id is at least {@code fromId}, oldest first. */
   public static List<AuditLine> load(ObjectStore store, long fromId) throws IOException {
     // The settings come first, since a line leaves them only once it is in an object.
-    Set<AuditLine> lines = new LinkedHashSet<>(SettingsStore.load(store).get(RECENT).lines);
+    List<AuditLine> lines = new ArrayList<>(SettingsStore.load(store).get(RECENT).lines);
     for (String key : pages(store)) {
       if (key.compareTo(keyOf(fromId)) >= 0) {
         lines.addAll(linesOf(store, key));
       }
     }
-    return lines.stream().filter(line -> line.id() >= fromId).sorted(OLDEST_FIRST).toList();
+    Set<AuditLine> seen = new HashSet<>();
+    return lines.stream()
+        .filter(line -> line.id() >= fromId && seen.add(line.withPatternsMasked()))
+        .sorted(OLDEST_FIRST)
+        .toList();
   }
 
   /**

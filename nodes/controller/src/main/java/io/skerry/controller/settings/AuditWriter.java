@@ -2,6 +2,7 @@ package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Loop;
+import io.skerry.control.admin.AdminReply;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import io.skerry.series.retention.AuditLine;
@@ -11,7 +12,11 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves audit lines from the settings into objects of the {@link AuditLog}. */
+/**
+ * Moves audit lines from the settings into objects of the {@link AuditLog}. Once no node can be
+ * rolled back, it masks the patterns of earlier lines. Each controller looks through the objects
+ * anew, since a restore or a late upload may have brought such lines.
+ */
 final class AuditWriter {
   private static final Logger LOG = LoggerFactory.getLogger(AuditWriter.class);
 
@@ -25,6 +30,8 @@ final class AuditWriter {
   private long version = -1;
   private boolean due;
   private long firstPurgeId = Long.MAX_VALUE;
+  private boolean recentMasked;
+  private boolean pagesMasked;
   private boolean writing;
   private long retryAt;
 
@@ -55,10 +62,60 @@ final class AuditWriter {
     return behind() && firstPurgeId <= throughId;
   }
 
+  /** Whether a line may have a pattern in clear that the format level lets it hide. */
+  boolean hasClearPatterns() {
+    return !pagesMasked && around.context().formats().level() >= AuditLine.PATTERNS_MASKED_LEVEL;
+  }
+
   void tick() {
-    if (writing || !settings.claimed() || !behind() || around.ticks().now() < retryAt) {
+    if (writing || !settings.claimed() || around.ticks().now() < retryAt) {
       return;
     }
+    if (hasClearPatterns() && !recentMasked) {
+      maskRecent();
+    } else if (behind()) {
+      move();
+    } else if (hasClearPatterns()) {
+      maskPages();
+    }
+  }
+
+  /** It follows every change that was made at an earlier level. */
+  private void maskRecent() {
+    writing = true;
+    settings.store(
+        stored ->
+            stored.has(AuditLog.RECENT)
+                ? stored.with(AuditLog.RECENT, stored.get(AuditLog.RECENT).withPatternsMasked())
+                : stored,
+        reply -> {
+          if (reply instanceof AdminReply.Failed failed) {
+            onFailure(failed.cause());
+          } else {
+            recentMasked = true;
+            writing = false;
+          }
+        });
+  }
+
+  private void maskPages() {
+    writing = true;
+    around
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            () -> {
+              AuditLog.maskPatterns(around.context().store());
+              return true;
+            },
+            _ -> {
+              pagesMasked = true;
+              writing = false;
+            },
+            failure -> onFailure(failure.toString()));
+  }
+
+  private void move() {
     writing = true;
     AuditLog.Page page = settings.current().get(AuditLog.RECENT);
     around
@@ -70,11 +127,13 @@ final class AuditWriter {
               return Set.copyOf(page.lines());
             },
             moved -> settings.store(stored -> without(stored, moved), _ -> writing = false),
-            failure -> {
-              LOG.warn("cannot store audit lines: {}", failure.toString());
-              retryAt = around.ticks().now() + Ticks.PER_SECOND;
-              writing = false;
-            });
+            failure -> onFailure(failure.toString()));
+  }
+
+  private void onFailure(String cause) {
+    LOG.warn("cannot store audit lines: {}", cause);
+    retryAt = around.ticks().now() + Ticks.PER_SECOND;
+    writing = false;
   }
 
   /** Whether so many lines are waiting to be moved that the settings can take no more. */

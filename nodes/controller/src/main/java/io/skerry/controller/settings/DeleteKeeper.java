@@ -183,7 +183,9 @@ public final class DeleteKeeper {
             waiter ->
                 waiter.id > current().purgedThrough()
                     ? awaitedInRegions(current())
-                    : traces.lingering())
+                    : audit.hasClearPatterns()
+                        ? "the masking of the audit's older lines"
+                        : traces.lingering())
         .filter(cause -> !cause.isEmpty());
   }
 
@@ -330,7 +332,9 @@ public final class DeleteKeeper {
           ? Optional.of(new AdminReply.Done())
           : Optional.empty();
     }
-    return waiter.id <= now.purgedThrough() && !audit.owesPurge(waiter.id)
+    return waiter.id <= now.purgedThrough()
+            && !audit.owesPurge(waiter.id)
+            && !audit.hasClearPatterns()
         ? traces.outcome(waiter.id, waiter.askedAt)
         : Optional.empty();
   }

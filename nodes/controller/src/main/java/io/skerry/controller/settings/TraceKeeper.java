@@ -13,6 +13,7 @@ import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Traces;
 import java.time.Duration;
@@ -31,7 +32,7 @@ final class TraceKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(TraceKeeper.class);
 
   private static final List<String> FOLDERS =
-      List.of("regions/", ManifestKey.PREFIX, SettingsStore.PREFIX);
+      List.of("regions/", ManifestKey.PREFIX, SettingsStore.PREFIX, AuditLog.PREFIX);
 
   /** Most regions flush by themselves in this time, and the rest are then made to. */
   private static final long UNHURRIED_TICKS = Ticks.of(Duration.ofMinutes(30));

@@ -10,6 +10,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
+import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.storage.manifest.Holds;
@@ -102,6 +103,9 @@ public final class Backup {
       accountForRegions(RegionLayout.of(cluster, settings), manifests, previous);
       List<String> pages = copyAuditLog();
       int level = new LevelStore(copier.source()).readableLevel();
+      if (level >= AuditLine.PATTERNS_MASKED_LEVEL) {
+        AuditLog.maskPatterns(target);
+      }
       ClusterSettings noted =
           settings
               .with(Catalog.SOURCE, new Catalog.Source(deletedThrough, origin))
@@ -160,8 +164,8 @@ public final class Backup {
   }
 
   /**
-   * All backups share it, so that the older ones learn of erasures from the newer. Pages never
-   * change, so a sound copy stays. Returns their keys.
+   * All backups share it, so that the older ones learn of erasures from the newer. A page keeps its
+   * meaning, so a sound copy stays. Returns their keys.
    */
   private List<String> copyAuditLog() throws IOException {
     Set<String> pages = new TreeSet<>(AuditLog.pages(copier.source()));

@@ -14,9 +14,11 @@ import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -38,6 +40,9 @@ public final class LaterErasures {
   /** The erasures that other clusters made since, and the purges that made erasures of them. */
   private final Set<AuditLine> foreign = new LinkedHashSet<>();
 
+  /** By its masked form, each line as it was first read. A backup may still have it in clear. */
+  private final Map<AuditLine, AuditLine> spellings = new HashMap<>();
+
   private final Set<String> soundPages = new HashSet<>();
   private final Set<String> knownPages = new TreeSet<>();
   private Set<Long> undone = Set.of();
@@ -57,7 +62,9 @@ public final class LaterErasures {
     erasures.own.addAll(erasures.read(backups));
     Catalog latest = new Backups(backups).latest().orElse(backup);
     // The newest lines are in the settings, which a store of backups has in its catalogs.
-    erasures.own.addAll(latest.settings().get(AuditLog.RECENT).lines());
+    latest.settings().get(AuditLog.RECENT).lines().stream()
+        .map(erasures::asFirstRead)
+        .forEach(erasures.own::add);
     erasures.knownPages.addAll(latest.auditPages());
     return erasures;
   }
@@ -109,7 +116,11 @@ public final class LaterErasures {
         knownPages.add(page);
       }
     }
-    return lines.stream().sorted(AuditLog.OLDEST_FIRST).toList();
+    return lines.stream().map(this::asFirstRead).distinct().sorted(AuditLog.OLDEST_FIRST).toList();
+  }
+
+  private AuditLine asFirstRead(AuditLine line) {
+    return spellings.computeIfAbsent(line.withPatternsMasked(), _ -> line);
   }
 
   /** The audit pages of which no store had a sound copy. They may hold erasures. */
