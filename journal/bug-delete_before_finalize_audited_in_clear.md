@@ -6,7 +6,7 @@
 
 **Cause.** Below format level 3 a line has its expression in clear, so that 0.5.0 can restore by it. Nothing masked it once that reason had gone.
 
-**Fix** (HASH3). At level 3 the controller masks the lines in the settings, and then rewrites each page that has such a line. A `--purge` is answered only after that. Each controller looks again as it takes over, since a
+**Fix** (3275dace). At level 3 the controller masks the lines in the settings, and then rewrites each page that has such a line. A `--purge` is answered only after that. Each controller looks again as it takes over, since a
 restore or a late upload may have brought such a page. `backup` does the same to its target, and a purge on a versioned bucket now waits for the audit's old versions too.
 
 A page keeps its key, since catalogs and readers know it by that. One line can thus be met both in clear and masked, so readers compare lines by their masked form.

@@ -7,7 +7,7 @@
 **Cause.** The other history's first manifest had a lower epoch than the log's, and the one before it was still stored. So it looked like a deposed leader's upload that was never committed, and
 `HighWaterMark.fits` had the log's entries replayed over it. Without `force-recovery`, `HighWaterMark.proofAgainst` made the same guess, and the topic served without the flushed write.
 
-**Fix** (HASH2). The [notes of checkpoints](bug-own_store_restore_takes_older_manifest.md) say whether a manifest was committed. A log has all that its earlier epochs committed, so one that lacks such a
+**Fix** (aa85dc69). The [notes of checkpoints](bug-own_store_restore_takes_older_manifest.md) say whether a manifest was committed. A log has all that its earlier epochs committed, so one that lacks such a
 checkpoint is of another history. `force-recovery` marks the manifest's origin as committed, and nothing is replayed over it. A log that is not forced serves nothing, also if another process held its present epoch.
 
 **Tests.** `NewestManifestTest.aForcedLogReplaysNothingOverWhatALowerEpochOfAnotherHistoryFlushed` read the old value without the fix. Both cases of `RollbackTest.aLogThatLacksWhatAnotherHistoryCommittedIsHeld` failed without it.

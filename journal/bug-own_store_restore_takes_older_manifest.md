@@ -6,7 +6,7 @@
 
 **Cause.** The replaced manifest stays for `--deletion-delay`, and only the log knew that there was a later one. `force-recovery` had the same blind spot in its list of what the store has lost.
 
-**Fix** (HASH1). The store now has the log's word, as a `CheckpointNote`. Each topic's leader stores its regions' checkpoints when they have changed, at most twice a second. The controller stores those of an operator's
+**Fix** (a794be7e). The store now has the log's word, as a `CheckpointNote`. Each topic's leader stores its regions' checkpoints when they have changed, at most twice a second. The controller stores those of an operator's
 flush before it answers, since the cluster may be stopped at once. A restore reads the notes first, and fails unless it finds each manifest or a later one, by the check that `backup` uses. `force-recovery` names the manifest.
 
 A note holds only what was committed, so it is true whenever it lands, and no orphan can raise a false alarm. A baseline voids the notes from before it.
