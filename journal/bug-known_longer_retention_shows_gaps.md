@@ -68,10 +68,9 @@ a longer period, and take space until that ends. Each lengthening leaves a few f
 
 - after a change from before `upgrade --finalize`;
 - if they were unflushed for the whole grace: their region was down, or the grace is a few seconds;
-- once a purge has dropped the selector of a removed rule that tests a label, since no object may keep that value;
 - past 64 lapses that each hide something that the later ones do not.
 
-An independent test found three more: [a purge](bug-purge_uncovers_other_series_leftovers.md) also uncovers series that the removed rule never matched, [a pair's purge](bug-twin_purge_merges_across_lapse.md) merges across a lapse,
-and [clocks that go back](bug-clocks_set_back_show_leftovers.md) record none. It also found that the new `LENGTHENED_RETENTION` missed four planted bugs in the order of expiry, since lapses hid their effect.
+An independent test found three more, since fixed: [a purge](bug-purge_uncovers_other_series_leftovers.md) that forgot a rule uncovered leftovers, [a pair's purge](bug-twin_purge_merges_across_lapse.md) merged across a lapse,
+and [clocks that went back](bug-clocks_set_back_show_leftovers.md) recorded none. It also found that the new `LENGTHENED_RETENTION` missed four planted bugs in the order of expiry, since lapses hid their effect.
 Half of its runs now have no lapses and the earlier check, and catch all four within three seeds.
 The runs with lapses wait 12 s before they lengthen, in place of 3, since leftovers that are still unflushed do show.

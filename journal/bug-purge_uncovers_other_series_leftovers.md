@@ -1,10 +1,23 @@
-# Open: `purge_uncovers_other_series_leftovers`
+# A purge that forgot a rule uncovered the leftovers of every series
 
-Found by an independent test. No fix has been tried. [Its script](../testing/known-bugs/scripts/purge_uncovers_other_series_leftovers.py) shows it, and the finder's note follows.
+Found by an independent test of [lapses](bug-known_longer_retention_shows_gaps.md) (9ab0ddd1). A short default was raised to the period of a longer rule on a label, and the rule was removed.
+After the purge of an unrelated delete, a sum over series that the rule never matched gave 100 for 200.
 
-- Kind: wrong answer; plain use. A hole in the lapses change, wider than docs/removing.md admits ("if a rule that tests a label had expired them"). 0.5.0 always shows them.
-- Promise: what was past its grace stays hidden (docs/removing.md).
-- Trigger: a short default and a LONGER rule on a label. The default is raised to the rule's period, and the needless rule removed. Then a purge of an unrelated delete (by reading, the automatic one too).
-- Expected: series that the rule never matched stay hidden. Got: nothing before the purge, 100 for 200 after it.
-- Runs: 2 of 2; control (the rule stays) held 1 of 1.
-- Cause (by reading): `Lapses.withoutRemovedRules` uses `Policy.withSelectorsOf`, which raises the lapse's default, and every other rule, to the removed rule's period. Keeping digests of the values would spare the lapse.
+**Cause.** A purge must take the label values of removed rules out of the settings. It did so by raising the lapse's default, and its other rules, to the removed rule's period.
+The same is done to the policies that were replaced within the grace, so a lengthening in that grace recorded too little, and could give no warning.
+
+**Fix.** A lapse keeps such a rule with the audit's digests in place of its values, and `MaskedRules` matches series by hashing theirs. So it hides exactly what it did, also for
+a shorter rule, which was an admitted gap. A purge that blurs a replaced policy first records a lapse. That brings no warning until retention is lengthened, except below format level 3, where the warning is all there is.
+
+A seeded test of the fix found one more: the warning ended too early if a shorter rule was removed and the default lengthened in one grace. It now goes by the rules of all the policies.
+
+| Not chosen | Because |
+| --- | --- |
+| Drop the rule from the lapse | The default would hide points that the rule had kept |
+| Keep only the names of its labels | Nearly every series has `db` |
+
+**Tests.** `RetentionGapsTest.aPurgeThatForgetsARuleUncoversNoLeftoversAndHidesNothingThatTheRuleKept` and `LapsesTest.lapsesHideAllThatFilesCouldDropAndNothingElse`, both seen to fail without the fix.
+`LapsesTest` also compares masked rules with clear ones, for each kind of matcher.
+
+**Cost.** The record of a lapse has one more field, at format level 3. A read of the lapsed time in older files hashes each value of the rule's labels, and for a regular expression each part of the value. 4,096 outcomes are remembered.
+Speed was not measured. As in the audit, a value that can be guessed can be checked against its digest.

@@ -8,6 +8,7 @@ import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,50 @@ class RetentionGapsTest {
                   .asString())
           .isEqualTo("10");
     }
+  }
+
+  @Test
+  void aPurgeThatForgetsARuleUncoversNoLeftoversAndHidesNothingThatTheRuleKept(@TempDir Path dir)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(dir, "--small --storage 1 --regions 1")) {
+      long now = System.currentTimeMillis() / 1_000;
+      long old = now - Duration.ofHours(2).toSeconds();
+      store(
+          cluster,
+          scrapes("m,k=other", old, 1)
+              + scrapes("kept,k=billing", old, 1)
+              + scrapes("r", now - 1_500, 100));
+      String rule = "/admin/retention?confirm=true&match=%7Bk=%22billing%22%7D";
+      cluster.client().post(rule + "&period=7y");
+      cluster.client().post("/admin/retention?period=1h&grace=1s&confirm=true");
+      Await.until(
+          "the grace has passed",
+          () -> {
+            var from = cluster.client().get("/admin/retention").path("recoverable_from");
+            return from.isString() && Instant.parse(from.asString()).getEpochSecond() > old;
+          });
+      cluster.client().post("/admin/retention?period=7y");
+      cluster.client().post(rule + "&remove=true");
+      assertThat(pointsOf(cluster, "m_v")).isZero();
+
+      delete(cluster, "unrelated");
+      purge(cluster);
+      assertThat(pointsOf(cluster, "m_v")).isZero();
+      assertThat(pointsOf(cluster, "kept_v")).isOne();
+    }
+  }
+
+  private static void store(LocalCluster cluster, String lines) throws Exception {
+    assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
+    cluster.client().post("/admin/flush");
+  }
+
+  private static void delete(LocalCluster cluster, String what) throws IOException {
+    cluster.client().open("POST", "/api/v1/admin/tsdb/delete_series?match=" + what).close();
+  }
+
+  private static void purge(LocalCluster cluster) throws Exception {
+    Programs.run(Programs.skerry(), "delete", "--purge", "--yes", "--url=" + cluster.url());
   }
 
   private static String scrapes(String series, long fromSeconds, int count) {

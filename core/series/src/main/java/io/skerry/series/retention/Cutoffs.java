@@ -2,7 +2,9 @@ package io.skerry.series.retention;
 
 import io.skerry.base.codec.Codec;
 import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.Lapses.MaskedRule;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -20,18 +22,28 @@ public final class Cutoffs {
   private static final int VALUES_REMEMBERED_MAX = 1 << 16;
 
   /** One policy at one time. */
-  private record CompiledPolicy(long defaultNanos, SelectorIndex rules, List<Long> ruleNanos) {
+  private record CompiledPolicy(
+      long defaultNanos,
+      SelectorIndex rules,
+      List<Long> ruleNanos,
+      MaskedRules masked,
+      List<Long> maskedNanos) {
     long of(SeriesKey key) {
       int[] matching = rules.matching(key);
-      long cutoff = matching.length == 0 ? defaultNanos : Long.MAX_VALUE;
+      int[] matchingMasked = masked.matching(key);
+      long cutoff = matching.length + matchingMasked.length == 0 ? defaultNanos : Long.MAX_VALUE;
       for (int rule : matching) {
         cutoff = Math.min(cutoff, ruleNanos.get(rule));
+      }
+      for (int rule : matchingMasked) {
+        cutoff = Math.min(cutoff, maskedNanos.get(rule));
       }
       return cutoff;
     }
   }
 
   private final List<Policy> policies;
+  private final List<MaskedRule> masked;
   private final long clockMillis;
   private final long earliestNanos;
   private final long latestNanos;
@@ -43,31 +55,57 @@ public final class Cutoffs {
 
   /** A point has expired only if it has under every one of the policies. */
   public Cutoffs(List<Policy> policies, long clockMillis) {
+    this(policies, List.of(), clockMillis);
+  }
+
+  /** Those of a lapse, whose policies may have masked rules besides. */
+  Cutoffs(List<Policy> policies, List<MaskedRule> masked, long clockMillis) {
     this.policies = List.copyOf(policies);
+    this.masked = masked;
     this.clockMillis = clockMillis;
     ordinaryNanos = nanosFor(policies.stream().mapToLong(Policy::periodMillis).max().orElseThrow());
     CRC32C checksum = new CRC32C();
     policies.forEach(policy -> checksum.update(Codec.of(Policy.class).encode(policy)));
     fingerprint = checksum.getValue();
     earliestNanos = all().min().orElseThrow();
-    latestNanos = nanosFor(policies.stream().mapToLong(Policy::shortestMillis).max().orElseThrow());
+    latestNanos =
+        nanosFor(
+            IntStream.range(0, policies.size())
+                .mapToLong(this::shortestMillis)
+                .max()
+                .orElseThrow());
+  }
+
+  private long shortestMillis(int policy) {
+    return maskedOf(policy).stream()
+        .mapToLong(MaskedRule::periodMillis)
+        .reduce(policies.get(policy).shortestMillis(), Math::min);
+  }
+
+  private List<MaskedRule> maskedOf(int policy) {
+    return masked.stream().filter(rule -> rule.policy() == policy).toList();
   }
 
   private List<CompiledPolicy> compiled() {
     List<CompiledPolicy> known = compiled;
     if (known == null) {
-      known = policies.stream().map(this::compile).toList();
+      known =
+          IntStream.range(0, policies.size())
+              .mapToObj(at -> compile(policies.get(at), maskedOf(at)))
+              .toList();
       compiled = known;
     }
     return known;
   }
 
-  private CompiledPolicy compile(Policy policy) {
+  private CompiledPolicy compile(Policy policy, List<MaskedRule> itsMasked) {
     return new CompiledPolicy(
         nanosFor(policy.periodMillis()),
         new SelectorIndex(
             policy.rules().stream().map(Policy.Rule::selector).toList(), VALUES_REMEMBERED_MAX),
-        policy.rules().stream().map(rule -> nanosFor(rule.periodMillis())).toList());
+        policy.rules().stream().map(rule -> nanosFor(rule.periodMillis())).toList(),
+        new MaskedRules(itsMasked),
+        itsMasked.stream().map(rule -> nanosFor(rule.periodMillis())).toList());
   }
 
   /** The cutoff that goes with a period. */
@@ -99,7 +137,9 @@ public final class Cutoffs {
   public boolean singlesOutKey(byte[] key, int offset, int length) {
     List<CompiledPolicy> all = compiled();
     for (int index = 0; index < all.size(); index++) {
-      if (all.get(index).rules.singlesOutKey(key, offset, length)) {
+      CompiledPolicy policy = all.get(index);
+      if (policy.rules.singlesOutKey(key, offset, length)
+          || policy.masked.singlesOutKey(key, offset, length)) {
         return true;
       }
     }
@@ -117,11 +157,14 @@ public final class Cutoffs {
   }
 
   boolean namesMetrics() {
-    return compiled().stream().anyMatch(policy -> policy.rules.namesMetrics());
+    return compiled().stream()
+        .anyMatch(policy -> policy.rules.namesMetrics() || policy.masked.namesMetrics());
   }
 
   int stepsPerKey() {
-    return compiled().stream().mapToInt(policy -> policy.rules.stepsPerKey()).sum();
+    return compiled().stream()
+        .mapToInt(policy -> policy.rules.stepsPerKey() + policy.masked.stepsPerKey())
+        .sum();
   }
 
   /** Earlier points have expired, whatever their series. */
@@ -143,7 +186,10 @@ public final class Cutoffs {
 
   /** What {@link #all} would be at another time. */
   public LongStream allAt(long millis) {
-    return policies.stream().flatMapToLong(Policy::periods).map(period -> nanosFor(period, millis));
+    return LongStream.concat(
+            policies.stream().flatMapToLong(Policy::periods),
+            masked.stream().mapToLong(MaskedRule::periodMillis))
+        .map(period -> nanosFor(period, millis));
   }
 
   /** The policies, under all of which an expired point has expired. */
@@ -157,7 +203,15 @@ public final class Cutoffs {
 
   /** Whether these are the same cutoffs as some others, or what time has made of them. */
   public boolean followFrom(Cutoffs earlier) {
-    return policies.equals(earlier.policies) && clockMillis >= earlier.clockMillis;
+    return policies.equals(earlier.policies)
+        && masked.equals(earlier.masked)
+        && clockMillis >= earlier.clockMillis;
+  }
+
+  /** Whether all the policies differ from another in their default periods at most. */
+  boolean haveRulesOf(Policy other) {
+    return masked.isEmpty()
+        && policies.stream().allMatch(each -> each.rules().equals(other.rules()));
   }
 
   /** Tells these policies from others, in any process. */

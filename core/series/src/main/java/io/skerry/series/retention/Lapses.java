@@ -3,9 +3,9 @@ package io.skerry.series.retention;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.format.Since;
 import io.skerry.series.Labels;
+import io.skerry.series.retention.AuditLine.MaskedSelector;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * What had expired past its grace each time that retention was lengthened. Compaction may have
@@ -25,12 +25,43 @@ public record Lapses(List<Lapse> list) {
    * The cutoffs by which files could drop points, up to one lengthening.
    *
    * @param number from 1, and never used again
+   * @param masked more rules of those policies, of which a purge has taken the label values
    */
-  public record Lapse(int number, List<Policy> policies, long clockMillis) {
+  public record Lapse(
+      int number, List<Policy> policies, long clockMillis, List<MaskedRule> masked) {
+    public Lapse(int number, List<Policy> policies, long clockMillis) {
+      this(number, policies, clockMillis, List.of());
+    }
+
     public Cutoffs cutoffs() {
-      return new Cutoffs(policies, clockMillis);
+      return new Cutoffs(policies, masked, clockMillis);
+    }
+
+    private Lapse withoutRemovedRules(Policy current, String salt) {
+      List<Policy> clear = new ArrayList<>();
+      List<MaskedRule> more = new ArrayList<>(masked);
+      for (Policy policy : policies) {
+        List<Policy.Rule> kept = new ArrayList<>();
+        for (Policy.Rule rule : policy.rules()) {
+          if (current.periodOf(rule.selector()).isPresent() || isOnMetricsAlone(rule)) {
+            kept.add(rule);
+          } else {
+            MaskedSelector selector = MaskedSelector.of(rule.selector(), salt, true);
+            more.add(new MaskedRule(clear.size(), salt, selector, rule.periodMillis()));
+          }
+        }
+        clear.add(new Policy(policy.periodMillis(), List.copyOf(kept)));
+      }
+      return new Lapse(number, List.copyOf(clear), clockMillis, List.copyOf(more));
     }
   }
+
+  /**
+   * A rule with the audit's digests in place of its label values.
+   *
+   * @param policy the position of the policy that it belongs to
+   */
+  public record MaskedRule(int policy, String salt, MaskedSelector selector, long periodMillis) {}
 
   /** The number of the latest; 0 if there is none. */
   public int last() {
@@ -49,29 +80,15 @@ public record Lapses(List<Lapse> list) {
   }
 
   /**
-   * Forgets the label values in the rules that a policy no longer has, at the price of hiding less.
+   * Forgets the label values in the rules that a policy no longer has, and hides just what it did.
    * Rules on metric names alone stay, as those names do in the audit.
    */
-  public Lapses withoutRemovedRules(Policy current) {
-    return new Lapses(
-        list.stream()
-            .map(
-                old ->
-                    new Lapse(
-                        old.number,
-                        old.policies.stream().map(each -> blurred(each, current)).toList(),
-                        old.clockMillis))
-            .toList());
+  Lapses withoutRemovedRules(Policy current, String salt) {
+    return new Lapses(list.stream().map(old -> old.withoutRemovedRules(current, salt)).toList());
   }
 
-  private static Policy blurred(Policy old, Policy current) {
-    Stream<Policy.Rule> onMetrics =
-        old.rules().stream()
-            .filter(
-                rule ->
-                    rule.selector().conditions().stream()
-                        .allMatch(each -> each.label().equals(Labels.METRIC_NAME)));
-    return old.withSelectorsOf(
-        new Policy(0, Stream.concat(current.rules().stream(), onMetrics).toList()));
+  private static boolean isOnMetricsAlone(Policy.Rule rule) {
+    return rule.selector().conditions().stream()
+        .allMatch(each -> each.label().equals(Labels.METRIC_NAME));
   }
 }

@@ -4,6 +4,7 @@ import io.skerry.series.regex.LiteralRuns;
 import io.skerry.series.regex.Regex;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,6 +32,19 @@ final class MaskedPattern {
     /** Takes a text of this length. */
     Run runOf(String text) {
       return new Run(this, AuditLine.digest(salt, ignoresCase ? LiteralRuns.fold(text) : text));
+    }
+
+    /** Notes the text of each wanted run of this shape that is a part of a value. */
+    void find(String value, Set<Run> wanted, Map<Run, String> found) {
+      int[] codePoints = value.codePoints().toArray();
+      for (int start = 0; start + length <= codePoints.length; start++) {
+        String part = new String(codePoints, start, length);
+        Run run = runOf(part);
+        if (wanted.contains(run)) {
+          // Folded, so that the outcome does not depend on which spelling came first.
+          found.put(run, ignoresCase ? LiteralRuns.fold(part) : part);
+        }
+      }
     }
   }
 

@@ -78,7 +78,7 @@ public record Retention(
   }
 
   /** Forgets the selectors of removed rules. Files then keep more until the grace has passed. */
-  public Retention withoutRemovedRules() {
+  Retention withoutRemovedRules() {
     List<Replaced> blurred =
         replaced.stream()
             .map(old -> new Replaced(old.policy.withSelectorsOf(policy), old.untilRanMillis))

@@ -5,6 +5,7 @@ import io.skerry.base.cluster.Setting;
 import io.skerry.base.format.FormatLevel;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The stretch of time that a longer retention has uncovered after its grace. Compaction drops
@@ -28,19 +29,55 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
       ClusterSettings settings, Retention next, FormatLevel formats) {
     Retention old = settings.get(Retention.SETTING);
     Cutoffs dropped = old.purgeable();
-    boolean sameRules = old.policy().rules().equals(next.policy().rules());
-    long until = sameRules ? dropped.ordinaryNanos() : dropped.latestNanos();
     ClusterSettings changed = settings.with(Retention.SETTING, next);
     // Files also keep more again once too many policies have been replaced within one grace.
     boolean keepsMore =
         old.policy().shortens(next.policy())
             || next.purgeable().latestNanos() < dropped.latestNanos();
-    if (!keepsMore || dropped.latestNanos() == Cutoffs.NEVER) {
+    if (!keepsMore) {
       return changed;
-    } else if (formats.allows(Lapses.class)) {
-      changed = changed.with(Lapses.SETTING, settings.get(Lapses.SETTING).with(dropped));
     }
-    return until > settings.get(UNTIL) ? changed.with(UNTIL, until) : changed;
+    // After a purge, only a lapse may know how much had been dropped.
+    long until =
+        Stream.concat(
+                Stream.of(dropped),
+                settings.get(Lapses.SETTING).list().stream().map(Lapses.Lapse::cutoffs))
+            .mapToLong(
+                each -> each.haveRulesOf(next.policy()) ? each.ordinaryNanos() : each.latestNanos())
+            .max()
+            .orElseThrow();
+    return warningUntil(
+        formats.allows(Lapses.class) ? withLapse(changed, dropped) : changed, until);
+  }
+
+  /** Forgets the label values of removed rules, and not what has been dropped under them. */
+  public static ClusterSettings withoutRemovedRules(
+      ClusterSettings settings, String salt, FormatLevel formats) {
+    Retention old = settings.get(Retention.SETTING);
+    Retention next = old.withoutRemovedRules();
+    ClusterSettings changed = settings;
+    if (!next.equals(old)) {
+      // Files keep more from now on, so a later lengthening would find too little dropped.
+      changed = changed.with(Retention.SETTING, next);
+      changed =
+          formats.allows(Lapses.class)
+              ? withLapse(changed, old.purgeable())
+              : warningUntil(changed, old.purgeable().latestNanos());
+    }
+    return changed.has(Lapses.SETTING)
+        ? changed.with(
+            Lapses.SETTING, changed.get(Lapses.SETTING).withoutRemovedRules(next.policy(), salt))
+        : changed;
+  }
+
+  private static ClusterSettings withLapse(ClusterSettings settings, Cutoffs dropped) {
+    return dropped.latestNanos() == Cutoffs.NEVER
+        ? settings
+        : settings.with(Lapses.SETTING, settings.get(Lapses.SETTING).with(dropped));
+  }
+
+  private static ClusterSettings warningUntil(ClusterSettings settings, long nanos) {
+    return nanos > settings.get(UNTIL) ? settings.with(UNTIL, nanos) : settings;
   }
 
   /** What to say with an answer that was computed from an inclusive range of time. */

@@ -2,7 +2,6 @@ package io.skerry.series.retention;
 
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
-import io.skerry.series.regex.LiteralRuns;
 import io.skerry.series.retention.AuditLine.Masked;
 import io.skerry.series.retention.AuditLine.MaskedCondition;
 import io.skerry.series.retention.AuditLine.MaskedSelector;
@@ -71,19 +70,9 @@ public final class Unmasker {
           valueOfDigest.put(digest, value);
         }
       }
-      shapesOfLabel.getOrDefault(label, Set.of()).forEach(shape -> offerParts(value, shape));
-    }
-  }
-
-  private void offerParts(String value, MaskedPattern.Shape shape) {
-    int[] codePoints = value.codePoints().toArray();
-    for (int start = 0; start + shape.length() <= codePoints.length; start++) {
-      String part = new String(codePoints, start, shape.length());
-      MaskedPattern.Run run = shape.runOf(part);
-      if (wantedRuns.contains(run)) {
-        // Folded, so that the outcome does not depend on which spelling came first.
-        textOfRun.put(run, shape.ignoresCase() ? LiteralRuns.fold(part) : part);
-      }
+      shapesOfLabel
+          .getOrDefault(label, Set.of())
+          .forEach(shape -> shape.find(value, wantedRuns, textOfRun));
     }
   }
 

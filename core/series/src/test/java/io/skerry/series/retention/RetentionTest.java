@@ -94,7 +94,7 @@ class RetentionTest {
     assertThat(two.with(new Cutoffs(List.of(year), START + 400 * DAY)).list())
         .map(Lapses.Lapse::number)
         .containsExactly(3);
-    assertThat(two.withoutRemovedRules(year).list().getFirst().policies())
+    assertThat(two.withoutRemovedRules(year, "salt").list().getFirst().policies())
         .containsExactly(year.withRule(metric, DAY));
   }
 

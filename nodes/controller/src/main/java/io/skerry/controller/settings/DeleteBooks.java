@@ -1,13 +1,12 @@
 package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
-import io.skerry.series.retention.Lapses;
-import io.skerry.series.retention.Policy;
-import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionGaps;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -74,13 +73,7 @@ final class DeleteBooks {
   }
 
   private void forgetRemovedRules() {
-    if (stored.has(Retention.SETTING)) {
-      stored = stored.with(Retention.SETTING, stored.get(Retention.SETTING).withoutRemovedRules());
-    }
-    if (stored.has(Lapses.SETTING)) {
-      Policy policy = stored.get(Retention.SETTING).policy();
-      stored = stored.with(Lapses.SETTING, stored.get(Lapses.SETTING).withoutRemovedRules(policy));
-    }
+    stored = RetentionGaps.withoutRemovedRules(stored, salt, new FormatLevel(formatLevel));
   }
 
   private void count(Deletes.Delete delete, String asker) {

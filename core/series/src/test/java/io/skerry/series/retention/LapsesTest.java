@@ -1,0 +1,177 @@
+package io.skerry.series.retention;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.format.FormatLevel;
+import io.skerry.series.Matcher;
+import io.skerry.series.Matcher.Type;
+import io.skerry.series.SeriesKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class LapsesTest {
+  private static final long HOUR = 3_600_000;
+  private static final long DAY = 24 * HOUR;
+  private static final long START = 1_800_000_000_000L;
+  private static final FormatLevel LEVEL = new FormatLevel(3);
+
+  private static final List<Matcher> MATCHERS =
+      List.of(
+          Matcher.metric("pmu"),
+          Matcher.equal("db", "billing"),
+          Matcher.equal("db", ""),
+          new Matcher(Type.NOT_EQUAL, "db", "billing"),
+          new Matcher(Type.NOT_EQUAL, "site", ""),
+          new Matcher(Type.REGEX, "db", "billing|grid"),
+          new Matcher(Type.REGEX, "db", "grid|"),
+          new Matcher(Type.NOT_REGEX, "db", "billing|grid"),
+          new Matcher(Type.REGEX, "db", "bill.*"),
+          new Matcher(Type.REGEX, "site", "(?i)zürich-[0-9]+"),
+          new Matcher(Type.NOT_REGEX, "site", ".*rich.*|oslo"));
+
+  private final List<SeriesKey> keys = keys();
+  private ClusterSettings settings = ClusterSettings.NONE;
+  private long wall = START;
+
+  @Test
+  void aPurgeTakesTheValuesOfRemovedRulesAndLeavesEverySeriesItsCutoff() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 300; round++) {
+      Cutoffs clear = new Cutoffs(List.of(anyPolicy(random), anyPolicy(random)), START);
+      Lapses purged =
+          Lapses.NONE
+              .with(clear)
+              .withoutRemovedRules(clear.policies().getFirst(), "salt")
+              .withoutRemovedRules(Policy.KEEP_ALL, "salt");
+      settings = settings.with(Lapses.SETTING, purged);
+      assertThat(new String(settings.values().get(Lapses.SETTING.name()), ISO_8859_1))
+          .doesNotContain("bill", "grid", "rich", "oslo");
+
+      Cutoffs masked = settings.get(Lapses.SETTING).list().getFirst().cutoffs();
+      assertThat(masked.latestNanos()).isEqualTo(clear.latestNanos());
+      assertThat(masked.earliestNanos()).isEqualTo(clear.earliestNanos());
+      assertThat(masked.namesMetrics()).isEqualTo(clear.namesMetrics());
+      for (SeriesKey key : keys) {
+        assertThat(masked.of(key))
+            .as("%s under %s", key, clear.policies())
+            .isEqualTo(clear.of(key));
+        if (masked.of(key) != masked.ordinaryNanos() && !masked.singlesOutMetric(key.metric())) {
+          assertThat(masked.singlesOutKey(key.bytes(), key.offset(), key.length())).isTrue();
+          assertThat(masked.stepsPerKey()).isPositive();
+        }
+      }
+    }
+  }
+
+  @Test
+  void lapsesHideAllThatFilesCouldDropAndNothingElse() {
+    for (int seed = 0; seed < 40; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      settings = ClusterSettings.NONE;
+      long[] dropped = new long[keys.size()];
+      Arrays.fill(dropped, Cutoffs.NEVER);
+      for (int step = 0; step < 80; step++) {
+        takeAnyStep(random);
+        Cutoffs purgeable = retention().purgeable();
+        Cutoffs visible = retention().visible();
+        List<Cutoffs> lapses =
+            settings.get(Lapses.SETTING).list().stream().map(Lapses.Lapse::cutoffs).toList();
+        for (int at = 0; at < dropped.length; at++) {
+          SeriesKey key = keys.get(at);
+          dropped[at] = Math.max(dropped[at], purgeable.of(key));
+          long lapsed = lapses.stream().mapToLong(each -> each.of(key)).max().orElse(Cutoffs.NEVER);
+          String where = "seed %d, step %d, %s".formatted(seed, step, key);
+          assertThat(Math.max(lapsed, purgeable.of(key))).as(where).isEqualTo(dropped[at]);
+          if (visible.of(key) < dropped[at]) {
+            assertThat(warns(dropped[at] - 1)).as(where).isTrue();
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aPurgeAloneBringsNoWarning() {
+    Selector removed = Selector.of(List.of(Matcher.equal("db", "billing")));
+    Selector kept = Selector.of(List.of(Matcher.equal("db", "grid")));
+    change(new Policy(DAY, List.of()).withRule(removed, 9 * DAY).withRule(kept, 9 * DAY));
+    run(2 * DAY);
+    change(retention().policy().withoutRule(removed));
+    settings = RetentionGaps.withoutRemovedRules(settings, "salt", LEVEL);
+    assertThat(warns((wall - 5 * DAY) * 1_000_000)).isFalse();
+  }
+
+  private void takeAnyStep(SplittableRandom random) {
+    Policy policy = retention().policy();
+    switch (random.nextInt(8)) {
+      case 0 -> change(policy.withPeriod(anyPeriod(random)));
+      case 1 -> change(policy.withRule(anySelector(random), anyPeriod(random)));
+      case 2 ->
+          policy.rules().stream()
+              .findFirst()
+              .ifPresent(rule -> change(policy.withoutRule(rule.selector())));
+      case 3 -> settings = RetentionGaps.withoutRemovedRules(settings, "salt", LEVEL);
+      default -> run(random.nextLong(1, 30) * HOUR);
+    }
+  }
+
+  private boolean warns(long nanos) {
+    return RetentionGaps.of(settings).warningFor(nanos, nanos).isPresent();
+  }
+
+  private Retention retention() {
+    return settings.get(Retention.SETTING);
+  }
+
+  private void change(Policy policy) {
+    Retention next = RetentionChange.NONE.applyTo(retention().withPolicy(policy), wall);
+    settings = RetentionGaps.withRetention(settings, next, LEVEL);
+  }
+
+  private void run(long millis) {
+    wall += millis;
+    settings = RetentionGaps.withRetention(settings, retention().advance(millis, wall), LEVEL);
+  }
+
+  private static Policy anyPolicy(SplittableRandom random) {
+    Policy policy = new Policy(anyPeriod(random), List.of());
+    for (int rules = random.nextInt(4); rules > 0; rules--) {
+      policy = policy.withRule(anySelector(random), anyPeriod(random));
+    }
+    return policy;
+  }
+
+  private static Selector anySelector(SplittableRandom random) {
+    return Selector.of(
+        random.ints(random.nextInt(1, 3), 0, MATCHERS.size()).mapToObj(MATCHERS::get).toList());
+  }
+
+  private static long anyPeriod(SplittableRandom random) {
+    return random.nextInt(8) == 0 ? Policy.FOREVER : random.nextLong(1, 20) * DAY;
+  }
+
+  private static List<SeriesKey> keys() {
+    List<SeriesKey> keys = new ArrayList<>();
+    for (String metric : List.of("pmu", "meter")) {
+      for (String db : List.of("", "billing", "bills", "grid")) {
+        for (String site : List.of("", "oslo", "ZÜRICH-7", "zürich-")) {
+          byte[] key = (label("db", db) + label("site", site)).getBytes(UTF_8);
+          keys.add(new SeriesKey().set(metric, key, 0, key.length));
+        }
+      }
+    }
+    return keys;
+  }
+
+  private static String label(String name, String value) {
+    return value.isEmpty()
+        ? ""
+        : (char) name.length() + name + (char) value.getBytes(UTF_8).length + value;
+  }
+}
