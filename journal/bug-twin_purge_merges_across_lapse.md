@@ -1,10 +1,15 @@
-# Open: `twin_purge_merges_across_lapse`
+# The purge of a pair's twins merged files across a lapse
 
-Found by an independent test. No fix has been tried. [Its script](../testing/known-bugs/scripts/twin_purge_merges_across_lapse.py) shows it, and the finder's note follows.
+Found by an independent test of [lapses](bug-known_longer_retention_shows_gaps.md) (9ab0ddd1). After a purge, a sum gave 100 for 200, in a series that no delete named.
 
-- Kind: wrong answer (leftovers show again, for good). A hole in the lapses change; 0.5.0 always shows them.
-- Promise: files with different numbers are not merged (docs/files.md); leftovers stay hidden (docs/removing.md).
-- Trigger: HA pairs. A pending delete covers exactly the region's one group from before the lapse; a later bounded delete has twins in that group and in the next, from after the lapse; a purge.
-- Expected: nothing shows of the lapsed hour. Got: nothing before the purge, then 100 for 200, in a series that neither delete names.
-- Runs: 2 of 2; control held 1 of 1.
-- Cause (by reading): `TwinPurge.nextInputs` adds the next group whatever its number, and `Compaction.lapsesBefore` takes the highest. Taking the lowest would hide backfills, so the groups must not be joined.
+**Cause.** If the oldest group with twins is all that a tombstone covers, `TwinPurge` takes the next group with it: a rewrite that left no file would end the tombstone before its voids were found.
+The outputs have the highest number of the inputs, so the older group's leftovers came out from under the lapse. No other rewrite joins groups of different numbers.
+
+**Fix.** Where the number changes, `FileStore.nextRewrite` first tries the older files' rewrite in memory. If a point is left, they are rewritten alone and the tombstone lives on.
+If none is, the groups are joined as before, and nothing from before the lapse gets the new number.
+
+Never joining them would leave voids, and so labels, after the purge. The lowest number would hide backfills.
+
+**Tests.** `RetentionGapsTest.aPurgeOfTwinsOnBothSidesOfALapseUncoversNoLeftovers`, seen to fail without the fix. `TwinPurgeTest` has both outcomes.
+
+**Cost.** In that case alone, up to one output file is merged twice.

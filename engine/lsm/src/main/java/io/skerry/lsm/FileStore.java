@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -104,9 +105,29 @@ public final class FileStore {
     return voids.isEmpty() ? Optional.empty() : Optional.of(flush(voids.freeze(), name));
   }
 
-  /** The files to rewrite next, or none if these twins are all gone. Blocks. */
-  public List<FileInfo> firstWith(TwinPurge twins) {
+  /** The files to rewrite next, lapses aside, or none if these twins are all gone. Blocks. */
+  List<FileInfo> firstWith(TwinPurge twins) {
     return twins.nextInputs(files);
+  }
+
+  /**
+   * The rewrite of the files that come {@link #firstWith} these twins. Its outputs take the latest
+   * lapse's number, so it goes on past a lapse only if no point from before that is left. Blocks.
+   *
+   * @param plan says what else to drop from some files
+   */
+  public Optional<Compaction> nextRewrite(
+      TwinPurge twins, Function<List<FileInfo>, Compaction> plan) {
+    List<FileInfo> inputs = firstWith(twins);
+    for (int end = 1; end < inputs.size(); end++) {
+      if (inputs.get(end).lapsesBefore() != inputs.get(end - 1).lapsesBefore()) {
+        Compaction older = plan.apply(inputs.subList(0, end)).dropping(twins);
+        if (merge(older).leavesAny()) {
+          return Optional.of(older);
+        }
+      }
+    }
+    return inputs.isEmpty() ? Optional.empty() : Optional.of(plan.apply(inputs).dropping(twins));
   }
 
   /** Prepares a compaction, of which nothing is read or written yet. */

@@ -78,6 +78,13 @@ public final class Merge {
     return List.copyOf(outputs);
   }
 
+  /** Whether it would write any file. Blocks, stores nothing, and leaves the merge as it was. */
+  boolean leavesAny() {
+    return new FileMerge(inputs(), compaction.retainFromNanos(), heapBytes, ChunkEncoder.quick())
+        .next(pace.fileBytes())
+        .isPresent();
+  }
+
   /** Writes the next file, unless all points that were left are gone. Blocks. */
   public Optional<FileInfo> writeNext(String name) throws IOException {
     Optional<FileImage> image;

@@ -126,6 +126,38 @@ class RetentionGapsTest {
     }
   }
 
+  @Test
+  void aPurgeOfTwinsOnBothSidesOfALapseUncoversNoLeftovers(@TempDir Path dir) throws Exception {
+    String options = "--small --storage 1 --regions 1 --replica-label replica";
+    try (LocalCluster cluster = LocalCluster.start(dir, options)) {
+      long now = System.currentTimeMillis() / 1_000;
+      long start = now - 600;
+      store(
+          cluster,
+          scrapes("m", now - Duration.ofHours(2).toSeconds(), 1)
+              + scrapes("other", now, 1)
+              + scrapes("p,replica=a", start, 10)
+              + scrapes("p,replica=b", start - 2, 10));
+      cluster.client().post("/admin/retention?period=1h&grace=1s&confirm=true");
+      Await.until(
+          "the grace has passed",
+          () -> cluster.client().get("/admin/retention").hasNonNull("recoverable_from"));
+      cluster.client().post("/admin/retention?period=30d&grace=1d");
+
+      delete(cluster, "other_v");
+      store(
+          cluster,
+          scrapes("p,replica=a", start + 150, 10) + scrapes("p,replica=b", start + 152, 10));
+      delete(cluster, "p_v&start=%d&end=%d".formatted(start + 75, start + 225));
+      String count = QUERY + "count_over_time(p_v%5B1d%5D)";
+      String before = cluster.client().get(count).at("/data/result/0/value/1").asString();
+      purge(cluster);
+      assertThat(pointsOf(cluster, "m_v")).isZero();
+      assertThat(cluster.client().get(count).at("/data/result/0/value/1").asString())
+          .isEqualTo(before);
+    }
+  }
+
   private static void store(LocalCluster cluster, String lines) throws Exception {
     assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
     cluster.client().post("/admin/flush");

@@ -36,10 +36,10 @@ record PurgeSearch(
 
   /** Blocks. */
   Found run(Purge purge) {
-    List<FileInfo> withTwins = store.firstWith(twins);
-    if (!withTwins.isEmpty()) {
-      Compaction rewrite = ExpiryOrder.limit(rewriteOf(withTwins), files, erasures);
-      return new Found(0, Optional.of(rewrite.dropping(twins)), false);
+    Optional<Compaction> ofTwins =
+        store.nextRewrite(twins, inputs -> ExpiryOrder.limit(rewriteOf(inputs), files, erasures));
+    if (ofTwins.isPresent()) {
+      return new Found(0, ofTwins, false);
     }
     int clean = 0;
     for (List<FileInfo> group : purge.candidates()) {
