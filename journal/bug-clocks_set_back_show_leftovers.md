@@ -1,10 +1,15 @@
-# Open: `clocks_set_back_show_leftovers`
+# Clocks that went back uncovered leftovers, with no warning
 
-Found by an independent test. No fix has been tried. [Its script](../testing/known-bugs/scripts/clocks_set_back_show_leftovers.py) shows it, and the finder's note follows.
+Found by an independent test of [lapses](bug-known_longer_retention_shows_gaps.md), and in 0.5.0 too. All clocks stepped back by 2 h for 6 s, under a grace of 1 s. A sum then gave 100 for 200, also once they were right again.
 
-- Kind: wrong answer, with NO warning. The same mistake elsewhere; not brought by the lapses change. 0.5.0 has it too (1 of 1).
-- Promise: clock jumps are tolerated; reads hide expired points; no partial answers.
-- Trigger: retention has dropped files. All nodes' clocks step back 2 h for 6 s (by reading, the median suffices), and are put right.
-- Expected: the expired hour stays hidden. Got: 100 for 200, no warning, still 6 s after the clocks are right (the lag stays until --accept-clock).
-- Runs: 2 of 2; control held 1 of 1.
-- Cause (by reading): `RetentionClock.advance` follows the median back, so both cutoffs fall as in a lengthening, but `RetentionKeeper.advance` records no lapse and no UNTIL.
+**Cause.** The retention clock follows the median back, so both cutoffs fall as in a lengthening. The controller stored each step of the clock directly, and only an operator's change recorded a lapse.
+
+**Fix.** Each step goes through `RetentionGaps.withRetention`, as every other change of a running cluster's retention does. It records a lapse, and the warning, whenever the time by which files drop points falls.
+A step back of less than the grace uncovers only what files still keep, and records nothing. The warning covers the series of every rule, which it did not for `--accept-clock` to an earlier time.
+
+A clock that never goes back was not chosen. One that began ahead would hide and refuse points that are within their retention.
+
+**Tests.** `RemovalLimitsTest.clocksThatGoBackPastTheGraceUncoverNothingThatFilesCouldDrop`, seen to fail without the fix. `LapsesTest` now sets the clock back too.
+
+**Cost.** One lapse for each such step. If the clock had been far ahead for longer than the grace, the warning names a time that is still to come, and queries have it until then.
+Before an upgrade is finalized there is [only the warning](bug-retention_lengthened_before_finalize_shows_gaps.md).

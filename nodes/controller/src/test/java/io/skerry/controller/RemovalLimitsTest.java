@@ -2,17 +2,21 @@ package io.skerry.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.controller.process.ControllerSettings;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.RetentionGaps;
 import io.skerry.series.retention.Selector;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +32,30 @@ class RemovalLimitsTest {
     cluster.activeController().jumpClock(Duration.ofMinutes(5));
     cluster.run(30_000);
     assertThat(retention().clock().timeMillis() - start).isBetween(25_000L, 31_000L);
+  }
+
+  @Test
+  void clocksThatGoBackPastTheGraceUncoverNothingThatFilesCouldDrop() {
+    var change =
+        new RetentionChange(
+            Optional.empty(), Optional.of(3_600_000L), false, Optional.of(1_000L), false);
+    cluster.call(new AdminRequest.ChangeRetention(change, true, false));
+    cluster.await("the grace has passed", 30_000, () -> retention().replaced().isEmpty());
+    cluster.run(10_000);
+    assertThat(cluster.gateway.settings().has(Lapses.SETTING)).isFalse();
+    long dropped = retention().purgeable().latestNanos();
+
+    cluster.world.hosts().forEach(host -> host.jumpClock(Duration.ofHours(-2)));
+    cluster.await("the cutoff falls", 30_000, () -> retention().visible().latestNanos() < dropped);
+    cluster.run(10_000);
+    ClusterSettings settings = cluster.gateway.settings();
+    assertThat(settings.get(Lapses.SETTING).list())
+        .singleElement()
+        .satisfies(
+            lapse ->
+                assertThat(lapse.cutoffs().latestNanos())
+                    .isBetween(dropped, dropped + Duration.ofSeconds(5).toNanos()));
+    assertThat(RetentionGaps.of(settings).warningFor(dropped - 1, dropped - 1)).isPresent();
   }
 
   @Test

@@ -8,9 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What had expired past its grace each time that retention was lengthened. Compaction may have
- * dropped any part of it, so reads go on hiding the rest. They do so only in files from before the
- * lapse, which leaves later writes of the same times alone. Nothing is ever removed by a lapse.
+ * What had expired past its grace each time that files came to keep more, as when retention was
+ * lengthened or its clock went back. Compaction may have dropped any part of it, so reads go on
+ * hiding the rest. They do so only in files from before the lapse, which leaves later writes of the
+ * same times alone. Nothing is ever removed by a lapse.
  *
  * @param list oldest first
  */

@@ -8,9 +8,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The stretch of time that a longer retention has uncovered after its grace. Compaction drops
- * expired points file by file, so any part of that stretch may be gone. {@link Lapses} hide the
- * rest.
+ * The stretch of time that a longer retention, or a clock that went back, has uncovered after its
+ * grace. Compaction drops expired points file by file, so any part of that stretch may be gone.
+ * {@link Lapses} hide the rest.
  *
  * @param fromNanos earlier points are hidden by today's retention
  * @param untilNanos nothing that shows has been dropped from this time on
@@ -30,10 +30,13 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
     Retention old = settings.get(Retention.SETTING);
     Cutoffs dropped = old.purgeable();
     ClusterSettings changed = settings.with(Retention.SETTING, next);
+    Cutoffs kept = next.purgeable();
+    boolean setBack = next.clock().started() && kept.clockMillis() < dropped.clockMillis();
     // Files also keep more again once too many policies have been replaced within one grace.
     boolean keepsMore =
-        old.policy().shortens(next.policy())
-            || next.purgeable().latestNanos() < dropped.latestNanos();
+        setBack
+            || old.policy().shortens(next.policy())
+            || kept.latestNanos() < dropped.latestNanos();
     if (!keepsMore) {
       return changed;
     }
@@ -43,7 +46,10 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
                 Stream.of(dropped),
                 settings.get(Lapses.SETTING).list().stream().map(Lapses.Lapse::cutoffs))
             .mapToLong(
-                each -> each.haveRulesOf(next.policy()) ? each.ordinaryNanos() : each.latestNanos())
+                each ->
+                    !setBack && each.haveRulesOf(next.policy())
+                        ? each.ordinaryNanos()
+                        : each.latestNanos())
             .max()
             .orElseThrow();
     return warningUntil(
@@ -85,7 +91,7 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
     long first = Math.max(minNanos, fromNanos);
     return first < untilNanos && first <= maxNanos
         ? Optional.of(
-            "points before %s may be missing, since retention was lengthened after they expired"
+            "points before %s may be missing, since retention was lengthened or its clock set back after they expired"
                 .formatted(Instant.EPOCH.plusNanos(untilNanos)))
         : Optional.empty();
   }

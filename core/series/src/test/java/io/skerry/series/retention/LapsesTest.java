@@ -109,7 +109,7 @@ class LapsesTest {
 
   private void takeAnyStep(SplittableRandom random) {
     Policy policy = retention().policy();
-    switch (random.nextInt(8)) {
+    switch (random.nextInt(9)) {
       case 0 -> change(policy.withPeriod(anyPeriod(random)));
       case 1 -> change(policy.withRule(anySelector(random), anyPeriod(random)));
       case 2 ->
@@ -117,6 +117,7 @@ class LapsesTest {
               .findFirst()
               .ifPresent(rule -> change(policy.withoutRule(rule.selector())));
       case 3 -> settings = RetentionGaps.withoutRemovedRules(settings, "salt", LEVEL);
+      case 4 -> wall -= random.nextLong(5 * DAY);
       default -> run(random.nextLong(1, 30) * HOUR);
     }
   }

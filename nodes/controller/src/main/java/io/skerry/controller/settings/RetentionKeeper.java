@@ -151,7 +151,8 @@ public final class RetentionKeeper {
           Retention latest = stored.get(Retention.SETTING);
           // If the clock has moved, another attempt or controller has counted this time already.
           return latest.clock().equals(from.clock())
-              ? stored.with(Retention.SETTING, latest.advance(elapsedMillis, wallMillis))
+              ? RetentionGaps.withRetention(
+                  stored, latest.advance(elapsedMillis, wallMillis), around.context().formats())
               : stored;
         },
         reply -> {
