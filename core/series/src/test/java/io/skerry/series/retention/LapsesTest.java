@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.format.FormatLevel;
 import io.skerry.series.Matcher;
-import io.skerry.series.Matcher.Type;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,14 +25,14 @@ class LapsesTest {
           Matcher.metric("pmu"),
           Matcher.equal("db", "billing"),
           Matcher.equal("db", ""),
-          new Matcher(Type.NOT_EQUAL, "db", "billing"),
-          new Matcher(Type.NOT_EQUAL, "site", ""),
-          new Matcher(Type.REGEX, "db", "billing|grid"),
-          new Matcher(Type.REGEX, "db", "grid|"),
-          new Matcher(Type.NOT_REGEX, "db", "billing|grid"),
-          new Matcher(Type.REGEX, "db", "bill.*"),
-          new Matcher(Type.REGEX, "site", "(?i)zürich-[0-9]+"),
-          new Matcher(Type.NOT_REGEX, "site", ".*rich.*|oslo"));
+          new Matcher(Matcher.Type.NOT_EQUAL, "db", "billing"),
+          new Matcher(Matcher.Type.NOT_EQUAL, "site", ""),
+          new Matcher(Matcher.Type.REGEX, "db", "billing|grid"),
+          new Matcher(Matcher.Type.REGEX, "db", "grid|"),
+          new Matcher(Matcher.Type.NOT_REGEX, "db", "billing|grid"),
+          new Matcher(Matcher.Type.REGEX, "db", "bill.*"),
+          new Matcher(Matcher.Type.REGEX, "site", "(?i)zürich-[0-9]+"),
+          new Matcher(Matcher.Type.NOT_REGEX, "site", ".*rich.*|oslo"));
 
   private final List<SeriesKey> keys = keys();
   private ClusterSettings settings = ClusterSettings.NONE;
