@@ -1,12 +1,19 @@
 # Open: `retention_lengthened_before_upgrade_looks_whole`
 
-Found by an independent test. No fix has been tried. [Its script](../testing/known-bugs/scripts/retention_lengthened_before_upgrade_looks_whole.py) shows it, and the finder's note follows.
+Found by an independent test. **No later release can fix it.** [Its script](../testing/known-bugs/scripts/retention_lengthened_before_upgrade_looks_whole.py) shows it.
 
-- Kind: wrong answer
-- Promise: no partial answers
-- Trigger: retention is lengthened past its grace under 0.5.0; then upgrade and finalize
-- Expected: a sum of 0 or 200, or a warning
-- Got: 100, no warning
-- Runs: 2 of 2 (and a draft), 18-35 s; control held 1 of 1
-- Cause: 0.5.0 records no lapse (inferred); may be beyond a fix
-- 0.5.0: it is what known_longer_retention_shows_gaps leaves behind
+**How it shows.** Retention is lengthened past its grace under 0.5.0. After the upgrade and its finalize, a sum over the expired hour gives 100 for 200, with no warning.
+
+**Cause.** 0.5.0 keeps no record of a former period once it is lengthened, and deletes the settings' old versions.
+
+**Why no fix is possible.** Two clusters of 0.5.0 were run. Each flushed one file of old points, and then the same second file, with 100 points from two hours ago. Each dropped the first file, and was then set to `forever`.
+
+| | The first file's points | Period | The true sum for that hour |
+| --- | --- | --- | --- |
+| One | Two hours old | 1h | 200, of which 100 are left |
+| The other | 40 days old | 30d | 100 |
+
+Both were left with one data file, of the same name and bytes, and with the same retention setting, byte for byte. The settings differed in the cluster's random claim, and in a version number that counts the clock's steps.
+So whatever hides that hour in the one hides points in the other that never expired. A warning would have to cover all the time before the upgrade, in every cluster that ever had a period.
+
+An operator who knows the former cutoff can delete what is before it, or restore that time from an earlier backup.
