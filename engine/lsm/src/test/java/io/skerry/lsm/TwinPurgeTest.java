@@ -28,7 +28,7 @@ final class TwinPurgeTest {
   void aRewriteGoesPastALapseOnlyIfNoPointFromBeforeItIsLeft(boolean pointIsLeft)
       throws IOException {
     BatchBuilder batch = new BatchBuilder();
-    for (int scrape = 0; scrape < 3; scrape++) {
+    for (long scrape = 0; scrape < 3; scrape++) {
       batch.row(Schema.of("kw"), keyOf("a"), 15 * scrape * SECOND, (double) scrape);
       batch.row(Schema.of("kw"), keyOf("b"), (15 * scrape + 3) * SECOND, (double) scrape);
     }
