@@ -4,7 +4,7 @@ Found by an independent test of [lapses](bug-known_longer_retention_shows_gaps.m
 
 **Cause.** The retention clock follows the median back, so both cutoffs fall as in a lengthening. The controller stored each step of the clock directly, and only an operator's change recorded a lapse.
 
-**Fix.** Each step goes through `RetentionGaps.withRetention`, as every other change of a running cluster's retention does. It records a lapse, and the warning, whenever the time by which files drop points falls.
+**Fix** (002ebe8b). Each step goes through `RetentionGaps.withRetention`, as every other change of a running cluster's retention does. It records a lapse, and the warning, whenever the time by which files drop points falls.
 A step back of less than the grace uncovers only what files still keep, and records nothing. The warning covers the series of every rule, which it did not for `--accept-clock` to an earlier time.
 
 A clock that never goes back was not chosen. One that began ahead would hide and refuse points that are within their retention.

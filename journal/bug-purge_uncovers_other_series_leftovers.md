@@ -6,7 +6,7 @@ After the purge of an unrelated delete, a sum over series that the rule never ma
 **Cause.** A purge must take the label values of removed rules out of the settings. It did so by raising the lapse's default, and its other rules, to the removed rule's period.
 The same is done to the policies that were replaced within the grace, so a lengthening in that grace recorded too little, and could give no warning.
 
-**Fix.** A lapse keeps such a rule with the audit's digests in place of its values, and `MaskedRules` matches series by hashing theirs. So it hides exactly what it did, also for
+**Fix** (3f282725). A lapse keeps such a rule with the audit's digests in place of its values, and `MaskedRules` matches series by hashing theirs. So it hides exactly what it did, also for
 a shorter rule, which was an admitted gap. A purge that blurs a replaced policy first records a lapse. That brings no warning until retention is lengthened, except below format level 3, where the warning is all there is.
 
 A seeded test of the fix found one more: the warning ended too early if a shorter rule was removed and the default lengthened in one grace. It now goes by the rules of all the policies.
