@@ -18,4 +18,8 @@ The checksum in a rewritten page's key is that of its first content. No reader c
 
 **What is left.** A catalog from before the finalize has the lines that were then in the settings, until it is pruned. A damaged page stays as it is.
 
+**What failed.** At first every controller looked, even in a cluster with no delete. Those calls changed the schedule of `QuarantineTest.aRegionThatKillsLongAfterItsReplayIsHeldTooUntilItStops`, whose case
+with followers then had 17 deaths where it allows 15. The needless calls are gone, but that limit holds only for some seeds: of 24, 6 exceeded it without this fix and 8 with the calls, with up to 23 deaths.
+The likely cause, which was not confirmed or fixed, is that another region has the same leader and follower, so that `LateDeaths` can blame neither.
+
 **Not chosen.** Storing the masked page under a new key. Every backup that lists the old one would count it as lost.

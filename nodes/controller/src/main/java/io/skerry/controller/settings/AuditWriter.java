@@ -7,6 +7,7 @@ import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
+import io.skerry.series.retention.Deletes;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -64,7 +65,9 @@ final class AuditWriter {
 
   /** Whether a line may have a pattern in clear that the format level lets it hide. */
   boolean hasClearPatterns() {
-    return !pagesMasked && around.context().formats().level() >= AuditLine.PATTERNS_MASKED_LEVEL;
+    return !pagesMasked
+        && settings.current().has(Deletes.SETTING)
+        && around.context().formats().level() >= AuditLine.PATTERNS_MASKED_LEVEL;
   }
 
   void tick() {
