@@ -1,10 +1,18 @@
-# `fast_pair_fails_query_in_upgrade`
+# A short query of a fast pair failed beside what 0.5.0 had stored
 
-Found by an independent test. The finder's note follows.
+**Found by** an independent test of 1becb845, which brought it. A pair sampled at 500 Hz before the finalize, with one unclaimed point within 32 minutes. A query of one second got 422.
 
-- Kind: a short query is refused (no wrong answer). Brought by 1becb845: its parent answers. It is fast_pair_fails_short_query again, for claims. writing.md admits that such a read "holds them all".
-- Promise: with a replica label "queries need no change"; a query may read about 3M points of a series.
-- Trigger: a 500 Hz pair before the finalize, and one point with no claim within 32 minutes. What 0.5.0 stored is such a point.
-- Expected: 500. Got: 422 "ask for a shorter range", for a range of 1 s. Runs: 2 of 2. The control and the parent hold (1 each). 0.5.0 was not run.
-- At 250 Hz it answers, but in 5.9 s against the parent's 0.7 from the buffer, and 2.0 against 0.1 from files (one run each, on a loaded machine).
-- Cause (by reading): `unmarkedBear` in `Copies.shown` now widens every copy by the whole 32 minutes beside claims too.
+**Cause.** Any unclaimed point in reach made a read hold 32 minutes of both replicas on either side. Two more causes lay behind that one:
+
+- A copy is sifted from the one stored series, so reading a margin held all of the series' points there, even where the copy had none.
+- Each slice of a margin walked all of the series' rows in a buffer, to read them and again to order their writes. With the others mended, the query timed out after 30 s on a loaded machine.
+
+**Fix** (963ad383, c65b7f2a). Only a correction widens the read, since [no other unclaimed point hides a claimed one](bug-lone_replica_hidden_behind_balancer.md). `Margins.beside` leaves out the slices in which a copy has nothing.
+A series with claims is cut into stretches of at most 8,192 points, and `RowOrder` notes once where each run of a buffer's rows starts. Flushes use both too.
+
+**Tests.** `PairReadsTest.aShortReadOfAFastPairHoldsLittleBesideUnclaimedPoints` failed without the fix, and with only the first cause mended. `everyRangeShowsTheSamePointsBesideUnclaimedOnes` compares short reads with a whole one.
+The script holds with and without its control. Only the script showed the timeout: a test that counted a scan's checks of its guard passed without c65b7f2a too, and was not kept.
+
+**Cost.** Beside unclaimed points, the reach is looked through a second time, for corrections. That was not measured.
+
+**What is left.** [A correction in reach](bug-fast_pair_fails_query_beside_correction.md).

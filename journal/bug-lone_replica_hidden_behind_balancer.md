@@ -1,12 +1,17 @@
-# `lone_replica_hidden_behind_balancer`
+# Up to half of a lone sender's samples were hidden after an upgrade
 
-Found by an independent test. The finder's note follows.
+**Found by** an independent test of [1becb845](bug-pair_backlog_counted_twice_before_finalize.md), which brought it. One sender with the replica label wrote through a gateway of 0.5.0 and a new one in turn.
+Of 100 samples, 2.5 s apart and stamped in whole seconds, 50 showed, also after the finalize. At 15 s with up to 3 s of jitter, 3,997 of 4,000 did.
 
-- Kind: acknowledged samples of one sender do not show, also after the finalize. Brought by 1becb845: its parent holds in both modes.
-- writing.md admits it only for a sender that "sends a series twice an interval". These send once an interval.
-- Trigger: one sender with the replica label, behind a round-robin balancer over a 0.5.0 and a 0.6.0 gateway. It sends every 2.5 s with whole-second stamps, or (`--jitter`) every 15 s, stamped up to 3 s late.
-- Expected: all. Got: 50 of 100 (2 of 2 runs), and 3,997 of 4,000 (1 of 1). Both controls hold. 0.5.0 alone was not run: it has no claims.
-- A sweep of 1,000 samples each (one run, sent in bulk): in turn, 1.5 s with whole seconds hid 500; 1 s with 150 ms of jitter 3; 5 s with 1 s 2. A random balancer hid 0 to 2. One new gateway in three hid none.
-- Cause: each half has a steady step of two intervals. Once a sample is over 10% of an interval off the middle, `Beats.areOfTwoSenders` says yes, and `fillsGap` drops it, even where the values differ.
-- The new test misses it: it picks gateways only at random, with jitter of 2% or 93%.
-- Fix: times alone cannot tell this from a pair. Let unclaimed points hide a claimed one only with more evidence, such as all of them coming from before any claim of the series was written. Else undo Beats: a doubled sample is better than a hidden one.
+**Cause.** Each half has a steady step of two intervals. Once a sample was a little off the middle, `Beats` took the halves for two senders, and the unclaimed half hid the other.
+
+**Fix** (963ad383). `Beats` is gone. An unclaimed point hides a claimed one only if it is a correction. The script holds with and without its control.
+
+No certain evidence was found to put in its place. Times and values are the sender's to choose. The order of writes is no proof either: if some of one sender's requests fail at the old gateway
+and are sent again to a new one, all its unclaimed points come before its first claim, as with a pair's backlog. Files do not keep that order anyway.
+
+**Cost.** Two bugs are open again, and their scripts are back: [a backlog](bug-pair_backlog_counted_twice_before_finalize.md) and [a pair on gateways of both releases](bug-pair_counted_twice_by_old_gateway.md) count twice.
+A sample too many was judged better than an acknowledged one that never shows.
+
+**Tests.** `PairReadsTest.aLoneReplicaLosesNothingToGatewaysInTurn` failed in five of its six cases without the fix. The older test picked gateways only at random.
+Two tests demanded that unclaimed points hide a claimed twin. With claims they now demand that every sample shows, and with marks they are as they were.

@@ -13,7 +13,7 @@ A sender with uneven times gives the same for any other offset. So unclaimed poi
 
 Only the writers could tell the two apart, if new gateways went on with 0.5.0's election and left the standby's samples out. That is the mechanism that [lost acknowledged samples](ha-pairs-at-read-time.md), so it was not built.
 
-**Narrowed** by 1becb845. Unclaimed points now hide claimed ones [where the two keep one interval with a plain shift](bug-pair_backlog_counted_twice_before_finalize.md), and the script holds with and without its control.
-The cases above remain: half an interval's shift, uneven times, and a pair whose requests are spread over both kinds of gateway.
+**Attempt** (1becb845). Unclaimed points hid claimed ones where the two kept one interval with a plain shift. That [hid a lone sender's samples](bug-lone_replica_hidden_behind_balancer.md), so 963ad383 took it out,
+and [the script](../testing/known-bugs/scripts/pair_counted_twice_by_old_gateway.py) shows the bug again.
 
 **What users can do.** Stop one replica's remote write from before the first gateway is upgraded until the finalize.

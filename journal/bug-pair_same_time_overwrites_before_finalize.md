@@ -13,4 +13,7 @@ The script held with and without its control. So did those for corrections, mark
 
 A fix is possible. It needs that check moved, and the cost in store and reads measured. A cheaper one may be for a flush to move a value into its claim only where another replica's has replaced it.
 
+A second look found nothing small and safe, and built nothing. Storing one replica a nanosecond later would keep both values, but a correction would then miss its sample, and 0.5.0 would show two samples in one millisecond.
+The slow tests of the attempt may have come from [a buffer's quadratic look-ups](bug-fast_pair_fails_query_in_upgrade.md), which c65b7f2a mended. That was not checked.
+
 **What users can do.** Finalize soon, or stop one replica's remote write until then.
