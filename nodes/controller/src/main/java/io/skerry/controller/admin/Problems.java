@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,10 +33,17 @@ public final class Problems {
 
   private final Map<String, NodeView> nodes = new TreeMap<>();
   private final List<TopicView> topics;
+  private final Set<String> lowOnDisk;
 
   public Problems(List<NodeView> nodes, List<TopicView> topics) {
+    this(nodes, topics, Set.of());
+  }
+
+  /** The same, with the live log nodes whose disks admit no new writes. */
+  Problems(List<NodeView> nodes, List<TopicView> topics, Set<String> lowOnDisk) {
     nodes.forEach(node -> this.nodes.put(node.id(), node));
     this.topics = topics;
+    this.lowOnDisk = lowOnDisk;
   }
 
   /** Whether a region holds over half of its node's buffer. */
@@ -46,6 +54,7 @@ public final class Problems {
   /** Every problem, the blocking ones first. */
   public List<Problem> all(List<RegionView> regions) {
     List<Problem> found = new ArrayList<>(ofBlockedTopics());
+    addFullDisks(found);
     addRegions(regions, found);
     addSickNodes(found);
     addSickGateways(found);
@@ -96,6 +105,40 @@ public final class Problems {
                 down.size() == 1 ? said : ""),
         "Start %s again, and writes resume by themselves. If the disks are lost, follow \"Lost quorum\" in the runbook."
             .formatted(names(down)));
+  }
+
+  /** Whether a topic serves, but has no quorum of disks that admit new writes. */
+  private boolean outOfRoom(TopicView topic) {
+    long low = topic.replicas().stream().filter(lowOnDisk::contains).count();
+    return !topic.blocked()
+        && low > 0
+        && 2 * (low + downAmong(topic.replicas()).size()) >= topic.replicas().size();
+  }
+
+  private void addFullDisks(List<Problem> found) {
+    List<TopicView> full = select(topics, this::outOfRoom, topic -> topic);
+    if (full.isEmpty()) {
+      return;
+    }
+    List<String> replicas =
+        full.stream().flatMap(topic -> topic.replicas().stream()).distinct().sorted().toList();
+    List<String> low = select(replicas, lowOnDisk::contains, id -> id);
+    List<String> down = downAmong(replicas);
+    found.add(
+        new Problem(
+            true,
+            (full.size() == topics.size()
+                    ? "All writes"
+                    : "Writes to the regions in "
+                        + named("log topic", full.stream().map(TopicView::id).toList()))
+                + " wait or are refused.",
+            "On %s the disk has under two --disk-reserves free, or finishes no write%s."
+                .formatted(
+                    named("log node", low),
+                    down.isEmpty() ? "" : ", and " + names(down) + " cannot be heard"),
+            "Free space on %s%s. Flushes free the log's own share, if the object store is well."
+                .formatted(
+                    names(low), down.isEmpty() ? "" : ", or start " + names(down) + " again")));
   }
 
   private void addRegions(List<RegionView> regions, List<Problem> found) {
@@ -236,6 +279,7 @@ public final class Problems {
             topics,
             topic ->
                 !topic.blocked()
+                    && !outOfRoom(topic)
                     && !topic.leader().isEmpty()
                     && topic.inSync().size() < ClusterSpec.REPLICAS,
             topic -> topic);

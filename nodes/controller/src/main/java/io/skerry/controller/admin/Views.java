@@ -1,6 +1,7 @@
 package io.skerry.controller.admin;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
@@ -122,8 +123,14 @@ public final class Views {
                         || (region.holder != null && hasHotRegion(region.holder)))
             .map(region -> view(region, topics))
             .toList();
+    Set<String> lowOnDisk =
+        roster.withRole(Role.LOG).stream()
+            .filter(node -> node.up() && node.lowOnDisk)
+            .map(Member::id)
+            .collect(toSet());
     List<Problem> problems =
-        new ArrayList<>(new Problems(nodeViews(topics), topicViews(topics)).all(suspects));
+        new ArrayList<>(
+            new Problems(nodeViews(topics), topicViews(topics), lowOnDisk).all(suspects));
     regions.all().stream()
         .filter(SplitPolicy::hasHotKey)
         .limit(HOT_KEYS_TOLD)
