@@ -27,7 +27,7 @@ public final class StoreApi {
 
   private static final String PART = "/[\\w-][\\w.-]{0,99}";
   private static final Pattern KEY =
-      Pattern.compile("(?:cluster|formats|manifests|regions)(?:" + PART + "){1,4}");
+      Pattern.compile("(?:cluster|formats|incarnations|manifests|regions)(?:" + PART + "){1,4}");
 
   /** Never the whole of the store's files, which could be millions. */
   private static final Pattern PREFIX = Pattern.compile(KEY.pattern() + "/");

@@ -1,7 +1,9 @@
 package io.skerry.cli.admin;
 
+import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.options.S3Options;
 import io.skerry.runtime.StartupException;
+import io.skerry.storage.backup.BackedUpStarts;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
@@ -150,8 +152,14 @@ public final class BackupCommand extends AdminCommand {
     }
     long startedMillis = System.currentTimeMillis();
     GatewayStore source = GatewayStore.connect(client, admin);
-    Copier copier = new Copier(source, s3.create(to), new CopyThreads());
+    ObjectStore target = s3.create(to);
+    Copier copier = new Copier(source, target, new CopyThreads());
     Backup backup = new Backup(copier);
+    if (new CopyCheck(target, s3).isCopy(source)) {
+      throw new IOException(
+          "the target holds backups of another copy of this cluster, which has run apart from this"
+              + " one; back up to another place");
+    }
     JsonNode flushed =
         postWithProgress(
             client, admin + "/flush?manifests=true", () -> "waiting for every region to flush");
@@ -160,6 +168,9 @@ public final class BackupCommand extends AdminCommand {
         withProgress(
             () -> backup.run(startedMillis, source.location()),
             () -> CopyThreads.describe(copier.progress().counts()));
+    if (source.servesStarts()) {
+      BackedUpStarts.note(source, target);
+    }
     int deleted = keep == null ? 0 : backup.prune(keep);
     Progress.Counts counts = copier.progress().counts();
     return new Result(

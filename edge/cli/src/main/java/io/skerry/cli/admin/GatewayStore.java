@@ -19,6 +19,10 @@ final class GatewayStore implements ObjectStore {
 
   private static final Duration RETRY_AFTER = Duration.ofMillis(100);
 
+  private interface Request<T> {
+    T send() throws IOException;
+  }
+
   private final ClusterClient client;
   private final String url;
 
@@ -39,6 +43,11 @@ final class GatewayStore implements ObjectStore {
   /** Where the store itself is; empty if the gateway is too old to say. */
   String location() throws IOException {
     return new String(fetch("location").orElse(new byte[0]), StandardCharsets.UTF_8);
+  }
+
+  /** Whether the nodes' starts can be read, which a gateway of 0.5.0 does not allow. */
+  boolean servesStarts() throws IOException {
+    return patiently(() -> !client.isBadRequest(url + "keys?prefix=incarnations/log/"));
   }
 
   @Override
@@ -74,10 +83,14 @@ final class GatewayStore implements ObjectStore {
   }
 
   private Optional<byte[]> fetch(String request) throws IOException {
+    return patiently(() -> client.download(url + request));
+  }
+
+  private <T> T patiently(Request<T> request) throws IOException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
       try {
-        return client.download(url + request);
+        return request.send();
       } catch (IOException failure) {
         if (System.nanoTime() - deadline > 0) {
           throw failure;
@@ -87,7 +100,7 @@ final class GatewayStore implements ObjectStore {
         Thread.sleep(RETRY_AFTER);
       } catch (InterruptedException stopped) {
         Thread.currentThread().interrupt();
-        throw new InterruptedIOException("stopped while reading " + request);
+        throw new InterruptedIOException("stopped while reading from " + url);
       }
     }
   }

@@ -139,11 +139,16 @@ public final class RestoreCommand extends AdminCommand {
       client.requireExactLines(gateway());
       Importer importer =
           new Importer(client, gateway() + "/api/v1/import?precision=ns", List.of());
-      ObjectStore running = GatewayStore.connect(client, admin);
-      scan.erasures().learnFrom(running);
-      boolean isOriginal = holds(running, scan.backup().cluster());
+      GatewayStore running = GatewayStore.connect(client, admin);
+      CopyCheck copies = new CopyCheck(source, s3);
+      boolean hasSameId = CopyCheck.holds(running, scan.backup().cluster());
+      boolean isCopy = hasSameId && copies.isCopy(running);
+      scan.erasures().learnFrom(running, isCopy);
       learnErasures(
-          scan.erasures(), client, isOriginal ? Optional.empty() : new Backups(source).latest());
+          scan.erasures(),
+          client,
+          copies,
+          hasSameId && !isCopy ? Optional.empty() : new Backups(source).latest());
       long series;
       try {
         series =
@@ -178,7 +183,8 @@ public final class RestoreCommand extends AdminCommand {
     Copier copier = new Copier(source, target, new CopyThreads());
     Restore restore = new Restore(copier, chosen, acceptLoss);
     List<List<String>> founders = founders(restore.original());
-    learnErasures(restore.erasures(), client, new Backups(source).latest());
+    learnErasures(
+        restore.erasures(), client, new CopyCheck(source, s3), new Backups(source).latest());
     StoreCheck.run(target);
     ClusterSpec cluster;
     try {
@@ -207,7 +213,8 @@ public final class RestoreCommand extends AdminCommand {
   }
 
   /** Adds the erasures that came after the latest backup, which only their cluster knows of. */
-  private void learnErasures(LaterErasures erasures, ClusterClient client, Optional<Catalog> latest)
+  private void learnErasures(
+      LaterErasures erasures, ClusterClient client, CopyCheck copies, Optional<Catalog> latest)
       throws IOException {
     if (erasuresFrom != null) {
       ObjectStore named =
@@ -217,10 +224,10 @@ public final class RestoreCommand extends AdminCommand {
       if (ClusterSpec.load(named).isEmpty()) {
         throw new StartupException(erasuresFrom + " holds no cluster");
       }
-      erasures.learnFrom(named);
+      erasures.learnFrom(named, copies.isEarlierCopy(named));
     } else if (latest.isPresent()) {
       try {
-        erasures.learnFrom(originOf(latest.get()));
+        erasures.learnFrom(originOf(latest.get(), copies));
       } catch (IOException | MalformedException lost) {
         goOnWithout(
             "the erasures after %s are unknown, since the cluster's own store cannot be read (%s)"
@@ -250,19 +257,18 @@ public final class RestoreCommand extends AdminCommand {
     System.err.println(unknown + ". Repeat any such erasure");
   }
 
-  private ObjectStore originOf(Catalog backup) throws IOException {
+  private ObjectStore originOf(Catalog backup, CopyCheck copies) throws IOException {
     if (backup.source().store().isEmpty()) {
       throw new IOException("the backup does not say where it is");
     }
     ObjectStore origin = s3.open(backup.source().store());
-    if (!holds(origin, backup.cluster())) {
+    if (!CopyCheck.holds(origin, backup.cluster())) {
       throw new IOException(backup.source().store() + " no longer holds it");
+    } else if (copies.isEarlierCopy(origin)) {
+      throw new IOException(
+          backup.source().store() + " holds a copy that is older than the backup");
     }
     return origin;
-  }
-
-  private static boolean holds(ObjectStore store, ClusterSpec cluster) throws IOException {
-    return ClusterSpec.load(store).filter(found -> found.id().equals(cluster.id())).isPresent();
   }
 
   private static String name(Catalog backup) {

@@ -79,8 +79,15 @@ public final class LaterErasures {
 
   /** Takes in the audit log of a cluster's own store. */
   public void learnFrom(ObjectStore cluster) throws IOException {
+    learnFrom(cluster, false);
+  }
+
+  /** The same. A copy of the cluster counts as another, since each has its own later deletes. */
+  public void learnFrom(ObjectStore cluster, boolean isCopy) throws IOException {
     List<AuditLine> lines = read(cluster);
-    if (ClusterSpec.load(cluster).filter(spec -> spec.id().equals(clusterId)).isPresent()) {
+    boolean hasSameId =
+        ClusterSpec.load(cluster).filter(spec -> spec.id().equals(clusterId)).isPresent();
+    if (hasSameId && !isCopy) {
       own.addAll(lines);
       return;
     }
@@ -89,7 +96,8 @@ public final class LaterErasures {
     for (AuditLine line : AuditLog.erasuresAmong(lines)) {
       // A cluster that was restored from this one has inherited some of its lines.
       boolean inherited =
-          own.contains(line) || line.deleted().orElseThrow().salt().equals(clusterId);
+          own.contains(line)
+              || (!hasSameId && line.deleted().orElseThrow().salt().equals(clusterId));
       // Ids rise even if the clock is set back.
       since |= !inherited && line.askedAtMillis() >= sinceMillis;
       if (inherited ? line.id() > afterId : since) {
