@@ -158,7 +158,13 @@ public final class ControllerNode implements Node {
         sawEpoch(heartbeat.session().epoch());
         around.liveness().heard(heartbeat.node());
         around.certificates().onHeartbeat(heartbeat);
-        if (around.storeAccess().makesWayFor(heartbeat.node())) {
+        if (duty instanceof Standby standby) {
+          standby.onHeartbeat(heartbeat);
+        }
+        // Only a standby that has joined takes silence for an invitation.
+        if (around.storeAccess().makesWayFor(heartbeat.node())
+            && duty instanceof ActiveController controller
+            && heartbeat.session().epoch() == controller.epoch()) {
           return;
         }
       } else if (message instanceof ControlMessage.StoreProbed probed) {

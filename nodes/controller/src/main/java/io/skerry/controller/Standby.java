@@ -1,28 +1,34 @@
 package io.skerry.controller;
 
+import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.process.Liveness;
 import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
 import io.skerry.controller.state.Change.NodeRecord;
 import io.skerry.controller.state.ControlState;
 import io.skerry.controller.state.StateFollower;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.Owner;
 import io.skerry.logclient.RegionState;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A controller that follows the state, watches the active one, and claims its place if it goes. */
+/**
+ * A controller that follows the state, watches the active one, and claims its place if it goes. Of
+ * one that it has never heard, it goes by {@link Hearsay}: the link between the two may be cut.
+ */
 final class Standby implements ControllerNode.Duty {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
 
   /** An owner that has not been heard yet may still be reading up to its claim. */
   private static final int UNHEARD_FACTOR = 3;
 
-  /** Keeps two controllers that cannot hear each other from trading places every second. */
+  /** Keeps two controllers that each miss some nodes from trading places every second. */
   private static final int DEPOSED_FACTOR = 10;
 
   private final Surroundings around;
@@ -30,13 +36,14 @@ final class Standby implements ControllerNode.Duty {
   private final StateFollower follower;
   private final Log.WriterListener streamEvents;
   private final Consumer<Log.ClaimResult.Won> onElected;
-  private final int unheardFactor;
+  private final boolean deposed;
   private @Nullable RegionState latest;
   private Log.@Nullable Call claim;
   private Log.ClaimResult.@Nullable Won won;
   private long heardAt;
   private long heardEpoch;
   private int breaks;
+  private Hearsay hearsay;
 
   Standby(
       Surroundings around,
@@ -48,7 +55,8 @@ final class Standby implements ControllerNode.Duty {
     this.state = state;
     this.streamEvents = streamEvents;
     this.onElected = onElected;
-    unheardFactor = deposed ? DEPOSED_FACTOR : UNHEARD_FACTOR;
+    this.deposed = deposed;
+    hearsay = new Hearsay(around.ticks(), 0);
     follower = new StateFollower(around.context(), around.log(), state, this::onCaughtUp);
   }
 
@@ -64,14 +72,43 @@ final class Standby implements ControllerNode.Duty {
     }
   }
 
+  void onHeartbeat(ControlMessage.Heartbeat heartbeat) {
+    hearsay.onHeartbeat(heartbeat);
+  }
+
   @Override
   public void tick() {
     if (latest != null) {
-      if (latest.owned()) {
-        around.link().watch(latest.owner().address());
+      if (heardEpoch < latest.epoch()
+          && around.ticks().since(heardAt) > around.liveness().patience()
+          && around.ticks().every(Ticks.PER_SECOND)) {
+        askOtherNodes();
       }
-      claimIfVacant(latest);
+      watch(latest);
     }
+  }
+
+  /** Nodes send no heartbeats of their own accord to a standby that the active one misses. */
+  private void askOtherNodes() {
+    for (NodeRecord node : state.nodes()) {
+      if (node.info().role() != Role.CONTROLLER && !state.forgotten(node.info().id())) {
+        around.link().send(node.info().address(), new ControlMessage.Probe());
+      }
+    }
+  }
+
+  private void watch(RegionState current) {
+    if (current.owned()) {
+      around.link().watch(current.owner().address());
+    }
+    claimIfVacant(current);
+  }
+
+  private void onNewOwner(RegionState seen) {
+    latest = seen;
+    heardAt = around.ticks().now();
+    breaks = 0;
+    hearsay = new Hearsay(around.ticks(), seen.epoch());
   }
 
   @Override
@@ -92,16 +129,14 @@ final class Standby implements ControllerNode.Duty {
 
   private void onCaughtUp(RegionState seen) {
     if (latest == null || seen.epoch() > latest.epoch()) {
-      latest = seen;
-      heardAt = around.ticks().now();
-      breaks = 0;
+      onNewOwner(seen);
     }
     if (won != null && latest.epoch() > won.state().epoch()) {
       won.writer().close();
       won = null;
     }
     if (!activateIfRead()) {
-      tick();
+      watch(Objects.requireNonNull(latest));
     }
   }
 
@@ -109,19 +144,29 @@ final class Standby implements ControllerNode.Duty {
     if (claim != null || won != null) {
       return;
     }
-    long patience =
-        heardEpoch >= current.epoch()
-            ? patienceWith(current.owner())
-            : around.liveness().patience() * unheardFactor;
     // An owner with this process's address is its predecessor.
     if (!current.owned()
         || current.owner().address().equals(around.context().self().address())
-        || breaks >= Liveness.BREAKS_WHEN_DEAD
-        || around.ticks().since(heardAt) > patience) {
+        || seemsGone(current)) {
       LOG.info("no controller answers for epoch {}; claiming the next", current.epoch());
       int region = around.cluster().controlRegion();
       claim = around.log().claim(region, current.epoch(), streamEvents, this::onClaimed);
     }
+  }
+
+  private boolean seemsGone(RegionState current) {
+    long silence = around.ticks().since(heardAt);
+    boolean refuses = breaks >= Liveness.BREAKS_WHEN_DEAD;
+    if (heardEpoch >= current.epoch()) {
+      return refuses || silence > patienceWith(current.owner());
+    }
+    long patience = around.liveness().patience();
+    boolean overdue =
+        deposed
+            // A cut link may refuse too, so the other nodes get time to tell of the successor.
+            ? silence > patience * (refuses ? UNHEARD_FACTOR : DEPOSED_FACTOR)
+            : refuses || silence > patience * UNHEARD_FACTOR;
+    return overdue && !hearsay.allAreServed();
   }
 
   private long patienceWith(Owner owner) {
@@ -135,11 +180,7 @@ final class Standby implements ControllerNode.Duty {
     claim = null;
     switch (result) {
       case Log.ClaimResult.Won ours -> won = ours;
-      case Log.ClaimResult.Lost(RegionState theirs) -> {
-        latest = theirs;
-        heardAt = around.ticks().now();
-        breaks = 0;
-      }
+      case Log.ClaimResult.Lost(RegionState theirs) -> onNewOwner(theirs);
     }
     if (!activateIfRead()) {
       follower.refresh();

@@ -198,6 +198,49 @@ class FailoverTest {
   }
 
   @Test
+  void twoControllersThatAreCutFromEachOtherSettleAndStillTakeOverFromADeadOne() {
+    var cluster = new ModelCluster(5, SimWorld.spec(12, 1, 3), STILL, 2);
+    cluster.addStorage(3);
+    cluster.awaitServed(5_000);
+    cluster.run(2_000);
+    int control = cluster.world.cluster().controlRegion();
+    long before = cluster.log.state(control).epoch();
+    long epochs = cluster.epochs();
+    cutBothWays(cluster, "c1", "c2");
+    cluster.run(60_000);
+    assertThat(cluster.log.state(control).epoch()).isBetween(before, before + 1);
+
+    SimHost active = cluster.activeController();
+    active.kill();
+    cluster.await("a successor", 6_000, () -> !cluster.activeController().equals(active));
+    cluster.run(5_000);
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  void ofTwoControllersThatAreCutFromEachOtherTheOneThatAllNodesHearStays() {
+    var cluster = new ModelCluster(5, SimWorld.spec(12, 1, 3), STILL, 2);
+    cluster.addStorage(3);
+    cluster.awaitServed(5_000);
+    cluster.run(2_000);
+    cutBothWays(cluster, "c1", "c2");
+    cluster.run(20_000);
+    SimHost first = cluster.activeController();
+    cutBothWays(cluster, first.id(), "g1");
+    cluster.await("a successor", 12_000, () -> !cluster.activeController().equals(first));
+
+    int control = cluster.world.cluster().controlRegion();
+    long epoch = cluster.log.state(control).epoch();
+    cluster.run(60_000);
+    assertThat(cluster.log.state(control).epoch()).isEqualTo(epoch);
+  }
+
+  private static void cutBothWays(ModelCluster cluster, String one, String other) {
+    cluster.world.network().cut(one, other);
+    cluster.world.network().cut(other, one);
+  }
+
+  @Test
   void changingControllerMovesNothing() {
     var cluster = ModelCluster.running(6, 12, 3, STILL.withFollowers(1).withSnapshotEvery(2));
     long epochs = cluster.epochs();

@@ -324,7 +324,8 @@ public abstract class ControlLink {
         status,
         true,
         context.certificateExpiryMillis(),
-        context.network().refusedCertificate());
+        context.network().refusedCertificate(),
+        connected());
   }
 
   /** Controllers need no search: the log tells them which one is active. */

@@ -32,6 +32,7 @@ public sealed interface ControlMessage {
    * @param knowsLeases whether its release knows {@link AskWitness}, which 0.5.0 does not
    * @param certificateExpiryMillis when its TLS certificate expires; 0 without one, and from 0.5.0
    * @param refusedCertificate as {@link io.skerry.base.env.Network#refusedCertificate}
+   * @param connected whether it has lately heard its session's controller; false from 0.5.0
    */
   @Tag(1)
   record Heartbeat(
@@ -46,9 +47,10 @@ public sealed interface ControlMessage {
       NodeStatus status,
       boolean knowsLeases,
       long certificateExpiryMillis,
-      String refusedCertificate)
+      String refusedCertificate,
+      boolean connected)
       implements ToController {
-    /** From a node without TLS. */
+    /** From a node without TLS, which vouches for no controller. */
     public Heartbeat(
         NodeInfo node,
         long incarnation,
@@ -72,7 +74,8 @@ public sealed interface ControlMessage {
           status,
           knowsLeases,
           0,
-          "");
+          "",
+          false);
     }
   }
 
