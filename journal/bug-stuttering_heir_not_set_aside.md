@@ -1,6 +1,6 @@
 # Open: `stuttering_heir_not_set_aside`
 
-It was admitted or suspected, and shown on real processes by an independent test. No fix has been tried. [Its script](../testing/known-bugs/scripts/stuttering_heir_not_set_aside.py) says:
+It was admitted or suspected, and shown on real processes by an independent test. No fix was built: [the measurements](slow-nodes.md#what-a-lack-of-cpu-cannot-explain) show no line between its stops and the stalls of a healthy heir that is short of CPU, and setting those aside feeds the recovery with more replays. [Its script](../testing/known-bugs/scripts/stuttering_heir_not_set_aside.py) says:
 
 A storage node that stutters while it takes over a dead node's region is not set aside until that is done, or 30 s have passed.
 
