@@ -131,12 +131,13 @@ final class Standby implements ControllerNode.Duty {
     if (latest == null || seen.epoch() > latest.epoch()) {
       onNewOwner(seen);
     }
-    if (won != null && latest.epoch() > won.state().epoch()) {
+    RegionState current = Objects.requireNonNull(latest);
+    if (won != null && current.epoch() > won.state().epoch()) {
       won.writer().close();
       won = null;
     }
     if (!activateIfRead()) {
-      watch(Objects.requireNonNull(latest));
+      watch(current);
     }
   }
 
