@@ -4,7 +4,7 @@
 
 **Cause.** A standby judged the active controller only by what it heard itself. A deposed one waited longer, but then took the same silence for death.
 
-**Fix** ("Let two controllers that are cut from each other settle"). A heartbeat says whether the node hears its controller. A standby that has never heard the owner of the present epoch probes the other nodes, and holds back while all that answer are served by that owner.
+**Fix** (ebc77534). A heartbeat says whether the node hears its controller. A standby that has never heard the owner of the present epoch probes the other nodes, and holds back while all that answer are served by that owner.
 If one of them has missed the owner for over 2 s, it claims as before, so the controller that all nodes hear ends up active. The claim and its fence are unchanged.
 A controller that makes way for a standby now lets it join first, since only one that has joined takes silence for an invitation.
 
