@@ -22,5 +22,6 @@ On real processes, with one or four regions and the other follower dead or resta
 **A restarted follower can stay full.** Its recovery copies the uncommitted append whether or not it fits. Its journal is then stuck at 0 bytes free, and its last index file seems to pin the old segment. Writes go on with two replicas. That follower had not recovered after 40 s in one of five runs on real processes.
 
 We tried having `Adoption` wait for an append that is larger than the free space, and did not land it, since its test failed all the same. That test was `checkpointsGetPastAnAppendThatTheOnlyFollowerHasNoRoomFor` with a budget of 1 GiB, so that all entries lie in one segment.
-With or without that change, the *other* follower reported that its disk refuses writes, the leader did not shed the append, and **the topic stayed stopped**. That was not traced, nor seen on real processes.
-A guess is that the segment was being regrouped, and that its file of runs no longer fitted once other files had taken the disk.
+With or without that change, the *other* follower reported that its disk refuses writes, the leader did not shed the append, and **the topic stayed stopped**. That was not tried on real processes.
+
+**A regrouped segment needs room to be freed.** That is why: the follower's entries were under 1 KiB, so its open segment was being regrouped. Once other files had taken the disk, the file of runs did not fit, and so no index file followed. No fix has been tried. One would be to let such a segment keep its entries where they are.
