@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,7 +65,9 @@ final class Copies {
 
   private final Claims claims;
 
-  private final IdentityHashMap<Piece, SourceScan.WriteOrder> orders = new IdentityHashMap<>();
+  private final Map<Place, SourceScan.WriteOrder> orders = new HashMap<>();
+
+  private record Place(int source, long handle) {}
 
   /** The pieces come oldest write first. */
   Copies(
@@ -403,6 +405,7 @@ final class Copies {
   }
 
   private SourceScan.WriteOrder orderOf(Piece piece) {
-    return orders.computeIfAbsent(piece, _ -> piece.scan.writeOrder(piece.handle));
+    return orders.computeIfAbsent(
+        new Place(piece.source, piece.handle), _ -> piece.scan.writeOrder(piece.handle));
   }
 }
