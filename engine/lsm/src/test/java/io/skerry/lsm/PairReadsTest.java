@@ -337,6 +337,26 @@ final class PairReadsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "1", "-1", "3"})
+  void deletesNearASampleThatFillsAGapLeaveItShown(int offset) throws IOException {
+    for (int scrape = 0; scrape < 30; scrape++) {
+      if (scrape != 1) {
+        write("a", 100 + 15 * scrape, scrape);
+      }
+      write("b", 100 + 15 * scrape + offset, scrape);
+    }
+    flush();
+    NavigableMap<Long, Double> expected = shown();
+    List<Long> times = List.copyOf(expected.keySet());
+    assertThat(times).hasSize(30);
+    for (int[] range : new int[][] {{2, 3}, {5, 14}}) {
+      delete(times.get(range[0]), times.get(range[1]));
+      expected.subMap(times.get(range[0]), true, times.get(range[1]), true).clear();
+    }
+    assertThat(shown()).isEqualTo(expected);
+  }
+
   @Test
   void pointsThatAreDeletedBesideARangeDoNotChangeWhatItShows() throws IOException {
     long step = SECOND / 10;

@@ -183,9 +183,20 @@ final class ReplicaChoice {
     if (interval == FAR) {
       interval = interval(shown, before < after ? next - 1 : next, nanos);
     }
-    return !isSameScrape(before, after, interval)
+    // Holes on both sides, as deletes leave, can make the interval seem long.
+    boolean missed =
+        hasOwnTwin(shown, next - 1, copy, at - 1, nanos)
+            && hasOwnTwin(shown, next, copy, at + 1, nanos);
+    return (missed || !isSameScrape(before, after, interval))
         && !(before <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next - 1, 1))
         && !(after <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next, -1));
+  }
+
+  /** Whether a shown point is far nearer to another sample of the copy than to a time. */
+  private static boolean hasOwnTwin(Points shown, int edge, Points copy, int other, long nanos) {
+    return isWithinReach(shown, edge, nanos)
+        && isWithinReach(copy, other, nanos)
+        && 3 * distance(copy, other, shown.timestamps()[edge]) < distance(shown, edge, nanos);
   }
 
   /** Whether it is within half an interval of a shown point, or those two leave no gap. */
