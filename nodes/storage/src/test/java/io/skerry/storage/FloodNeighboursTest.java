@@ -60,6 +60,21 @@ class FloodNeighboursTest {
   }
 
   @Test
+  void calmBuffersAreFlushedForTheReplayOfARegionThatCannotFlush() {
+    Rig rig = new Rig(2, 22, SETTINGS);
+    IntStream.range(2, 22).forEach(region -> rig.move(region, "s2"));
+    rig.world.store().failPuts(key -> key.startsWith(ObjectKeys.prefix(0)));
+    fill(rig, 0, 85);
+    IntStream.range(2, 22).forEach(region -> fill(rig, region, 2));
+
+    rig.host("s1").losePower();
+    IntStream.range(0, 2)
+        .forEach(region -> rig.order("s2", new RegionOrder.Lead(region, 2, Optional.empty())));
+    rig.runMillis(10_000);
+    assertThat(rig.read("s2", 0, false)).contains(rig.sender.written(0));
+  }
+
+  @Test
   void inAnOutageOfTheStoreAFullRegionIsClosedToAllAndStaysReadable() {
     Rig rig = new Rig(3, 4, SETTINGS);
     rig.write(1, 1, 0);

@@ -7,6 +7,7 @@ import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Chooses which of a node's regions to flush: the large, the old, and the largest for room. */
 final class FlushPolicy {
@@ -31,14 +32,14 @@ final class FlushPolicy {
     expiring = new ExpiringBuffers(services);
   }
 
-  void review(List<Leader> leaders, long followerBytes) {
+  void review(List<Leader> leaders, long followerBytes, LongStream awaitedLevels) {
     liveBytes = 0;
     for (Leader leader : leaders) {
       liveBytes += freeableBytes(leader);
     }
     flushLargeAndOld(leaders);
     expiring.among(leaders).forEach(this::flush);
-    flushForRoom(leaders, followerBytes);
+    flushForRoom(leaders, followerBytes, awaitedLevels);
   }
 
   /** Flushes a small buffer, which tells a store that is away from one that refuses a region. */
@@ -83,12 +84,17 @@ final class FlushPolicy {
    * Live buffers get what is left by those that are not freed on demand. A region that already
    * waits for a flush is passed over, so that an outage does not end in a heap of tiny files.
    */
-  private void flushForRoom(List<Leader> leaders, long followerBytes) {
+  private void flushForRoom(List<Leader> leaders, long followerBytes, LongStream awaitedLevels) {
     long otherBytes = memory.bufferBytes() - liveBytes;
+    long level = memory.creditLevel();
+    if (leaders.stream().anyMatch(leader -> flusher.failsAlone(leader.checkpointer()))) {
+      // That region frees nothing, so only the others can make room for a replay.
+      level = awaitedLevels.filter(awaited -> awaited > otherBytes).reduce(level, Math::min);
+    }
     long allowed =
         Math.min(
             Math.max(memory.flushLevel() - followerBytes, memory.chunkBytes()),
-            (memory.creditLevel() - otherBytes) * 6 / 10);
+            (level - otherBytes) * 6 / 10);
     if (liveBytes <= allowed) {
       return;
     }

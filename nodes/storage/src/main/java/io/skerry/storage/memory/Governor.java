@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Shares a node's write memory between its leaders, followers and replays, from one look at all
@@ -85,7 +86,7 @@ public final class Governor {
             && memory.used() < memory.slowLevel();
     evictFollowersForLeaders();
     evictFollowersInOutage();
-    flushes.review(leaders, followerBytes);
+    flushes.review(leaders, followerBytes, awaitedLevels());
     if (leaders.stream().anyMatch(hotRegions::awaitsVerdictOnStore)) {
       flushes.tryStore(leaders);
     }
@@ -178,6 +179,15 @@ public final class Governor {
    * short of the light ones', or one failover would close all of the node's regions until the next
    * flush. What other nodes took in may borrow.
    */
+  /** The levels at which failovers' replays have stopped for lack of room. */
+  private LongStream awaitedLevels() {
+    return led.stream()
+        .filter(region -> region.role() instanceof Leader leader && leader.replaying())
+        .filter(region -> !region.held() && !region.data().unreadable())
+        .mapToLong(this::replayLevel)
+        .filter(level -> memory.used() >= level);
+  }
+
   private long replayLevel(Region region) {
     if (!(region.role() instanceof Leader leader)) {
       return memory.moveLevel();
