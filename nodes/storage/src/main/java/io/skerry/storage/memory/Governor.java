@@ -174,11 +174,6 @@ public final class Governor {
     }
   }
 
-  /**
-   * A leader's reads wait for its replay, so that may take the room of heavy senders. It stops
-   * short of the light ones', or one failover would close all of the node's regions until the next
-   * flush. What other nodes took in may borrow.
-   */
   /** The levels at which failovers' replays have stopped for lack of room. */
   private LongStream awaitedLevels() {
     return led.stream()
@@ -188,6 +183,11 @@ public final class Governor {
         .filter(level -> memory.used() >= level);
   }
 
+  /**
+   * A leader's reads wait for its replay, so that may take the room of heavy senders. It stops
+   * short of the light ones', or one failover would close all of the node's regions until the next
+   * flush. What other nodes took in may borrow.
+   */
   private long replayLevel(Region region) {
     if (!(region.role() instanceof Leader leader)) {
       return memory.moveLevel();
