@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QuarantineTest {
   private static ModelCluster poisoned(int nodes, int followers) {
@@ -63,8 +64,19 @@ class QuarantineTest {
   @CsvSource({"3, 0, 20", "4, 1, 15", "30, 0, 8"})
   void aRegionThatKillsLongAfterItsReplayIsHeldTooUntilItStops(
       int nodes, int followers, int deathsMax) {
+    holdsLateKiller(nodes, nodes, followers, deathsMax);
+  }
+
+  /** Failovers keep some regions together, above all those that have the same follower. */
+  @ParameterizedTest
+  @ValueSource(longs = {5, 6, 7, 8, 9, 10, 11, 12})
+  void aLateKillerCannotHideBehindARegionThatFailsOverWithIt(long seed) {
+    holdsLateKiller(seed, 4, 1, 15);
+  }
+
+  private static void holdsLateKiller(long seed, int nodes, int followers, int deathsMax) {
     var settings = ControllerSettings.defaults().withFollowers(followers);
-    var cluster = ModelCluster.running(nodes, 8 * nodes, nodes, settings);
+    var cluster = ModelCluster.running(seed, 8 * nodes, nodes, settings);
     cluster.killingLate.add(0);
     cluster.crash(cluster.leader(0));
     supervise(cluster, 900);

@@ -2,6 +2,7 @@ package io.skerry.controller.cluster;
 
 import io.skerry.control.wire.RegionReport;
 import io.skerry.controller.state.Change.Placement;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the active controller knows of one region. Only the placements are durable. */
@@ -32,6 +33,9 @@ public final class Region {
 
   /** The recent deaths of its leaders, until it has proved harmless. */
   public @Nullable CrashRecord crashes;
+
+  /** The regions, itself included, that are equally to blame for its last leader's death. */
+  public List<Region> tied = List.of();
 
   /** Whether its leader must not replay it. */
   public boolean held;

@@ -12,7 +12,8 @@ import java.util.Optional;
 /**
  * Finds a region that kills its leaders some time after its replay, as a flush or a merge might.
  * Machines also die for reasons of their own, so it takes more deaths than chance would give, and
- * one region that alone was there for all of them.
+ * one region that alone was there for all of them. Several that were there are {@link Region#tied},
+ * and fail over to different nodes, so that the next death tells them apart.
  */
 final class LateDeaths {
   /** A region, and the deaths of its last leaders. */
@@ -39,6 +40,9 @@ final class LateDeaths {
 
   private final Map<Region, List<Death>> streaks = new HashMap<>();
 
+  /** The latest deaths of nodes that led any region. */
+  private final List<Death> everywhere = new ArrayList<>();
+
   /**
    * Counts a death against the regions that its node led, and returns the one to blame.
    *
@@ -47,9 +51,14 @@ final class LateDeaths {
   Optional<Streak> onDeath(Death death, List<Region> led, long otherNodes) {
     List<Streak> longest = new ArrayList<>();
     double unlikely = 1 + Math.log(ODDS * led.size()) / Math.log((double) Math.max(1, otherNodes));
-    int most = Math.max(DEATHS_MIN, (int) Math.ceil(unlikely));
+    int needed = Math.max(DEATHS_MIN, (int) Math.ceil(unlikely));
+    int most = needed;
+    if (!led.isEmpty()) {
+      extend(everywhere, death);
+    }
     for (Region region : led) {
-      List<Death> deaths = extend(region, death);
+      region.tied = List.of();
+      List<Death> deaths = extend(streaks.computeIfAbsent(region, _ -> new ArrayList<>()), death);
       if (deaths.size() > most) {
         most = deaths.size();
         longest.clear();
@@ -58,8 +67,17 @@ final class LateDeaths {
         longest.add(new Streak(region, deaths));
       }
     }
-    if (longest.size() != 1
-        || longest.getFirst().deaths.stream().allMatch(each -> each.node().equals(death.node()))) {
+    if (longest.stream()
+        .flatMap(streak -> streak.deaths.stream())
+        .allMatch(each -> each.node().equals(death.node()))) {
+      return Optional.empty();
+    } else if (longest.size() > 1) {
+      List<Region> tied =
+          longest.stream()
+              .filter(streak -> wasAtLatest(streak, needed))
+              .map(Streak::region)
+              .toList();
+      tied.forEach(region -> region.tied = tied);
       return Optional.empty();
     }
     forget(longest.getFirst().region);
@@ -68,10 +86,18 @@ final class LateDeaths {
 
   void forget(Region region) {
     streaks.remove(region);
+    region.tied = List.of();
   }
 
-  private List<Death> extend(Region region, Death death) {
-    List<Death> deaths = streaks.computeIfAbsent(region, _ -> new ArrayList<>());
+  /**
+   * Where many nodes die, every region has a long streak, and parting them would only hold more.
+   */
+  private boolean wasAtLatest(Streak streak, int count) {
+    int size = everywhere.size();
+    return size >= count && streak.deaths.containsAll(everywhere.subList(size - count, size));
+  }
+
+  private static List<Death> extend(List<Death> deaths, Death death) {
     deaths.removeIf(earlier -> !earlier.real() || earlier.process().equals(death.process()));
     if (!deaths.isEmpty() && death.at() - deaths.getLast().at() > APART_TICKS_MAX) {
       deaths.clear();

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sees that every region has a live leader and its followers. */
@@ -148,8 +149,16 @@ public final class RegionKeeper {
     return follower != null ? follower : placer.leaderFor(region, _ -> true);
   }
 
+  /** Left to themselves, the regions of a dead node can stay together through many failovers. */
+  private static @Nullable Member heirApart(Region region, Placer placer) {
+    ToLongFunction<Member> tiedOn =
+        node -> region.tied.stream().filter(other -> node.leads.contains(other.id)).count();
+    long fewest = placer.nodes().stream().mapToLong(tiedOn).min().orElse(0);
+    return placer.leaderFor(region, node -> tiedOn.applyAsLong(node) == fewest);
+  }
+
   private @Nullable Member heir(Region region, Placer placer) {
-    Member heir = wellHeir(region, placer);
+    Member heir = region.tied.isEmpty() ? wellHeir(region, placer) : heirApart(region, placer);
     if (heir != null) {
       return heir;
     }
