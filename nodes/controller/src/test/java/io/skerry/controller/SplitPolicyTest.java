@@ -10,6 +10,7 @@ import io.skerry.controller.process.ControllerSettings;
 import io.skerry.controller.splits.SplitPolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,20 @@ class SplitPolicyTest {
     for (int call = 0; call < 20; call++) {
       assertThat(ids(cluster)).containsAll(before);
     }
+  }
+
+  @Test
+  void aNewControllerDeniesNoChildBeforeItHasTakenInTheLayout() {
+    ModelCluster cluster = loaded(8, 3, ControllerSettings.defaults());
+    assertThat(cluster.call(new AdminRequest.Split(0)))
+        .isEqualTo(new AdminReply.Split(List.of(9, 10)));
+    cluster.restartControllers();
+    List<ModelCluster.Pending> moves = new ArrayList<>();
+    for (int call = 0; call < 300; call++) {
+      moves.add(cluster.send(new AdminRequest.Move(9, cluster.leader(9))));
+      cluster.run(10);
+    }
+    assertThat(moves).map(cluster::finish).hasOnlyElementsOfType(AdminReply.Moved.class);
   }
 
   @Test

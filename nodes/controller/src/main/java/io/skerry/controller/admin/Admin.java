@@ -181,7 +181,7 @@ public final class Admin {
       }
       case AdminRequest.ListDeletes() -> answer(id, deletes.list());
       case AdminRequest.FlushAll(boolean listManifests) -> {
-        if (!settings.loaded()) {
+        if (!regions.layoutLoaded()) {
           // Until then this controller may not know every region. The gateway will ask again.
           waiting.remove(id);
         } else if (flushes.size() >= MAX_FLUSHES) {
@@ -220,7 +220,7 @@ public final class Admin {
   }
 
   private void move(long id, int regionId, String to) {
-    if (regionId >= regions.layout().idLimit() && !settings.loaded()) {
+    if (regionId >= regions.layout().idLimit() && !regions.layoutLoaded()) {
       waiting.remove(id);
       return;
     } else if (!regions.layout().isLive(regionId)) {
