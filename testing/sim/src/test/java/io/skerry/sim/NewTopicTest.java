@@ -55,6 +55,44 @@ class NewTopicTest {
   }
 
   @Test
+  void twoDeadFoundersAreNamedAndHoldUpNoFlush() {
+    SimCluster cluster = new SimCluster(1, new Shape(5, 3, 1, 1, 1, 1, 0, 1 << 20, 1));
+    SimWorld world = cluster.world();
+    Clients clients = new Clients(cluster);
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    clients.writeEveryRegion(PATIENCE);
+    world.runFor(Duration.ofSeconds(2));
+
+    // The two spares are chosen as founders, and never hear of it.
+    List<String> spares = List.of("l4", "l5");
+    SimNetwork.Filter deaf = (_, to, _) -> !spares.contains(to);
+    world.network().addFilter(deaf);
+    Operator operator = new Operator(cluster);
+    operator.splitAnyRegion();
+    world.runFor(Duration.ofMillis(300));
+    spares.forEach(id -> world.host(id).kill());
+
+    List<AdminReply> replies = new ArrayList<>();
+    operator.call(new AdminRequest.FlushAll(true), replies::add);
+    world.await("the flush", PATIENCE, () -> replies.size() == 1);
+    assertThat(((AdminReply.Flushed) replies.getFirst()).manifests()).hasSize(1);
+    operator.call(new AdminRequest.ListProblems(), replies::add);
+    world.await("the problems", PATIENCE, () -> replies.size() == 2);
+    assertThat(((AdminReply.Problems) replies.getLast()).problems())
+        .singleElement()
+        .matches(problem -> !problem.blocking())
+        .extracting(Problem::text)
+        .asString()
+        .contains("log topic 1", "Start l4, l5");
+
+    world.network().removeFilter(deaf);
+    spares.forEach(id -> cluster.start(world.host(id)));
+    assertThat(world.runUntil(PATIENCE, () -> operator.finishedSplits() == 1)).isTrue();
+    clients.readEveryRegion(PATIENCE);
+  }
+
+  @Test
   void itsFirstElectionIsNoOutage() {
     for (long seed = 0; seed < 40; seed++) {
       SimCluster cluster = new SimCluster(seed, new Shape(3, 3, 1, 1, 1, 1, 0, 1 << 20, 1));

@@ -192,6 +192,7 @@ public final class Admin {
               new FlushAll(
                   around,
                   regions,
+                  views::strandedChildren,
                   keys ->
                       answer(
                           id,

@@ -17,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,7 @@ final class FlushAll {
 
   private final Surroundings around;
   private final RegionMap regions;
+  private final Supplier<List<Integer>> strandedChildren;
   private final Consumer<List<String>> onDone;
 
   /** The checkpoint with which each region was found flushed, if it has one. */
@@ -51,7 +54,12 @@ final class FlushAll {
   private OptionalLong notingSince = OptionalLong.empty();
   private boolean ended;
 
-  FlushAll(Surroundings around, RegionMap regions, Consumer<List<String>> onDone) {
+  FlushAll(
+      Surroundings around,
+      RegionMap regions,
+      Supplier<List<Integer>> strandedChildren,
+      Consumer<List<String>> onDone) {
+    this.strandedChildren = strandedChildren;
     this.around = around;
     this.regions = regions;
     this.onDone = onDone;
@@ -88,6 +96,10 @@ final class FlushAll {
     if (!retired.isEmpty()) {
       replace(retired);
     }
+    if (around.ticks().every(Ticks.PER_SECOND)
+        && targets.keySet().removeAll(Set.copyOf(strandedChildren.get()))) {
+      askAnew();
+    }
     if (confirmed && toAsk.isEmpty() && (!requested || around.ticks().every(2))) {
       targets.keySet().stream().filter(id -> !outstanding.containsKey(id)).forEach(toAsk::add);
       ask();
@@ -121,11 +133,19 @@ final class FlushAll {
       targets.remove(id);
       regions.layout().leavesUnder(id).forEach(leaf -> targets.putIfAbsent(leaf, -1L));
     }
+    askAnew();
+  }
+
+  private void askAnew() {
     cancelCalls();
     outstanding.clear();
     toAsk.clear();
     confirmed = false;
-    confirm();
+    if (targets.isEmpty()) {
+      note();
+    } else {
+      confirm();
+    }
   }
 
   private void ask() {

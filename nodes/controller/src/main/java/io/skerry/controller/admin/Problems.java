@@ -107,6 +107,15 @@ public final class Problems {
             .formatted(names(down)));
   }
 
+  static Problem ofUnstartedTopic(int topic, List<String> down) {
+    return new Problem(
+        false,
+        "Splits wait for the new log topic " + topic + ".",
+        "It cannot start without " + named("log node", down) + ".",
+        "Start %s again, even on an empty directory. See \"Lost quorum\" in the runbook."
+            .formatted(names(down)));
+  }
+
   /** Whether a topic serves, but has no quorum of disks that admit new writes. */
   private boolean outOfRoom(TopicView topic) {
     long low = topic.replicas().stream().filter(lowOnDisk::contains).count();

@@ -89,6 +89,16 @@ public final class Views {
         && regions.get(id).epoch == 0;
   }
 
+  /** The children that no node has been given, and whose topic cannot be asked. They are empty. */
+  List<Integer> strandedChildren() {
+    Topics topics = topics();
+    return regions.all().stream()
+        .filter(region -> region.placement.leader().isEmpty() && awaitsSeal(region.id))
+        .filter(region -> !topics.awaitedFounders(region.topic).isEmpty())
+        .map(region -> region.id)
+        .toList();
+  }
+
   AdminReply listRegions() {
     Topics topics = topics();
     return new AdminReply.Regions(
@@ -135,6 +145,11 @@ public final class Views {
         .filter(SplitPolicy::hasHotKey)
         .limit(HOT_KEYS_TOLD)
         .map(SplitPolicy::hotKeyProblem)
+        .forEach(problems::add);
+    topics
+        .ids()
+        .filter(topic -> !topics.awaitedFounders(topic).isEmpty())
+        .mapToObj(topic -> Problems.ofUnstartedTopic(topic, topics.awaitedFounders(topic)))
         .forEach(problems::add);
     around.storeAccess().problem().ifPresent(problems::add);
     around.certificates().problem().ifPresent(problems::add);

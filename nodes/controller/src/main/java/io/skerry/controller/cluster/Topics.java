@@ -29,6 +29,7 @@ public final class Topics {
   private final Map<String, Integer> leavingCounts = new HashMap<>();
   private final Map<String, Integer> leadCounts = new HashMap<>();
   private final Set<String> joined = new HashSet<>();
+  private final Set<String> down = new HashSet<>();
   private final Set<String> unheard = new HashSet<>();
 
   /**
@@ -49,7 +50,9 @@ public final class Topics {
     }
     for (Member node : roster.withRole(Role.LOG)) {
       joined.add(node.id());
-      if (!node.down() && (node.process == null || node.process.replicas.isEmpty())) {
+      if (node.down()) {
+        down.add(node.id());
+      } else if (node.process == null || node.process.replicas.isEmpty()) {
         unheard.add(node.id());
       }
       if (node.up() && node.process != null) {
@@ -114,6 +117,13 @@ public final class Topics {
         || voters(topic).stream()
             .filter(joined::contains)
             .allMatch(id -> serves(topic) && inSync(topic).contains(id));
+  }
+
+  /** The dead nodes for want of which an added topic, which has no region yet, does not serve. */
+  public List<String> awaitedFounders(int topic) {
+    return !has(topic) || inUse.test(topic) || serves(topic)
+        ? List.of()
+        : voters(topic).stream().filter(down::contains).sorted().toList();
   }
 
   private boolean serves(int topic) {
