@@ -14,4 +14,4 @@ A trial build that gave these keys to the backups of `CROSSED_CHORES` raised no 
 
 **Cost.** A field in the request and a kind of reply, which is sent only when asked for. Through a gateway or controller of 0.5.0 the backup runs without the check.
 
-**What is left.** A restore from a cluster's own store has no log to ask, and still takes the older manifest.
+**What it left.** A restore from a cluster's own store has no log to ask, and took the older manifest until [a later fix](bug-own_store_restore_takes_older_manifest.md).

@@ -16,6 +16,7 @@ epoch to another process, has more entries than a later epoch began with, or lac
 
 **What is left.** If the other history's manifest is its first, is of a lower epoch than the log's, and the manifest before it is still stored, it looks just like a deposed leader's upload. So does a later epoch that began
 with as many entries as the log has, and has not flushed them. Entries are then replayed, under their right series, and may undo a write or a delete of the other history. Before the upgrade is finalized, no manifest names its origin.
+[A later fix](bug-forced_recovery_takes_lower_epochs_manifest.md) tells the lower epoch's manifest apart if its commit was noted.
 
 **What failed.** The origin first went in the manifest's key. Every test passed, but the `backup` command of 0.5.0 checks no format level, would have seen no manifest in such a store, and would have stored an empty backup.
 It stops at a version that it does not know.

@@ -19,6 +19,6 @@ rebuilt and original expressions, from 20,000 seeded tries. A whole restore and 
 **What is left.**
 - Whoever can read the audit can check a guess, as with any value, and a short run is quickly guessed. This cannot be avoided: a restore has only the audit and the backup, so anyone with the audit can run it on a value of their own.
 - Classes such as `[Jj]`, and the runs' lengths, stay in clear.
-- A delete made before format level 3 keeps its expression in clear, since a cluster that is rolled back must be able to list it and restore by it. Audit pages never change, and backups hold copies of them.
+- A delete made before format level 3 keeps its expression in clear until the finalize, since a cluster that is rolled back must be able to list it and restore by it. [A later fix](bug-delete_before_finalize_audited_in_clear.md) masks it then.
 
 **Cost.** A restore hashes a value once for each position and each distinct length of run, where it hashed it once. That was not measured. The audit's text has a new escape from format level 3 on, and its schema is the same.

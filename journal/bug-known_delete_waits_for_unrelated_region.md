@@ -7,4 +7,4 @@
 - **Test:** `ErasureTest.aDeleteWaitsOnlyForTheRegionsThatItReaches`. Seen to fail without the fix.
 - **Cost:** None known.
 
-Deletes are applied in order, so one that waits for the region still holds up those after it. A purge still needs every region.
+Deletes are applied in order, so one that waits for the region still holds up those after it. A purge still needs every region. A delete also [waits for the other regions of a split](bug-delete_waits_for_split_sibling.md).

@@ -1,6 +1,6 @@
 # Large writes ended log nodes with a small heap
 
-**Found by** the fixer of [large entries](bug-large_writes_kill_log_nodes.md), who raised the heap of `--small` to get past it. With `--heap 512MiB`, twelve senders of 31 MiB bodies and 12 topics, two of three log nodes ran out of heap within 15 s.
+**Found by** the work on [large entries](bug-large_writes_kill_log_nodes.md), which raised the heap of `--small` to get past it. With `--heap 512MiB`, twelve senders of 31 MiB bodies and 12 topics, two of three log nodes ran out of heap within 15 s.
 
 **Cause.** A heap dump had 16 arrays of 30 MiB, and only three or four were in use. The rest were held by cursors that are kept for reuse, and by the regrouper's targets. Each kept the last array that it had seen, for each topic, outside every bound.
 So the heap needed grew with the number of topics, and the default one would not have been safe with more of them.

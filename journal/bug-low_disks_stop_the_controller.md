@@ -11,4 +11,4 @@ The leader logs such an append as an entry of its own, so no write rides along, 
 
 **Cost.** The controller's records, a few hundred bytes for a move, now take from the reserve. No format or message changed. It helps once topic 0's leader has this release.
 
-**What is left.** `/admin/problems` still does not name low disks.
+**What it left.** `/admin/problems` did not name low disks until [a later fix](bug-status_hides_full_log_disks.md).

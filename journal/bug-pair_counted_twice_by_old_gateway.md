@@ -1,6 +1,6 @@
 # Open: a pair is counted twice while gateways of both releases run
 
-**Found by** the fixer of [the wider bug](bug-pair_counted_twice_in_upgrade.md), as what is left of it. One replica wrote through a gateway of 0.5.0, and the other through a new one. 8 scrapes counted as 16.
+**Found by** the work on [the wider bug](bug-pair_counted_twice_in_upgrade.md), as what is left of it. One replica wrote through a gateway of 0.5.0, and the other through a new one. 8 scrapes counted as 16.
 
 **Cause.** The old gateway stores a sample with no claim. And since the new one takes no part in its election, it stores both replicas' samples when it gets both.
 

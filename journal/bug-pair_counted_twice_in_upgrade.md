@@ -17,7 +17,7 @@ On real processes, a pair of 32 devices in four regions went through an upgrade,
 **Cost.** Until finalizing, a pair sends twice the rows, and a read of that stretch decodes the series once for each replica and once more. Neither was measured. Two samples of the same time share one place, so the last write wins, as it did.
 A later write with no label, at the very time of a hidden sample, was hidden as that was, [until 1becb845](bug-pair_claim_hides_correction.md). After a rollback [0.5.0 lists the claims](bug-rollback_shows_pair_claims.md).
 
-**What is left.** The minutes in which [gateways of both releases run](bug-pair_counted_twice_by_old_gateway.md), and [samples of the same time](bug-pair_same_time_overwrites_before_finalize.md).
+**What is left.** The minutes in which [gateways of both releases run](bug-pair_counted_twice_by_old_gateway.md), [a backlog beside what 0.5.0 stored](bug-pair_backlog_counted_twice_before_finalize.md), and [samples of the same time](bug-pair_same_time_overwrites_before_finalize.md).
 
 **What failed.**
 

@@ -1,6 +1,6 @@
 # Open: replicas that poll over 38 hours apart are counted twice
 
-**Found by** the fixer of [weekly_pair_counted_twice](bug-weekly_pair_counted_twice.md), as what is left of it. Both polled weekly, two days apart, and 8 polls added up to 16.
+**Found by** the work on [weekly_pair_counted_twice](bug-weekly_pair_counted_twice.md), as what is left of it. Both polled weekly, two days apart, and 8 polls added up to 16.
 
 **The attempt.** The scan's third round was made to take every sample with nothing within 38 hours. The 8 polls then showed as 8. But a new series' first sample looks just the same until its twin comes: an instant query
 of one scanned 26,400 hours. Wherever series come and go, most queries of the last minutes would open every file of a region, and need the object store. It was not kept.

@@ -12,5 +12,5 @@ The script holds, with and without its control.
 
 **Cost.** A gauge of the same shape cannot be told from a counter, so up to two of the second replica's samples at either end of its copy may be passed over.
 
-**Not checked.** The tester's fuzz had falls in 8 of 500 sparse counters. It was not run again, so some may have another cause, such as both copies being level at different values.
+**Not checked.** The independent test's fuzz had falls in 8 of 500 sparse counters. It was not run again, so some may have another cause, such as both copies being level at different values.
 Skew of over two intervals can still fake a reset.

@@ -1,6 +1,6 @@
 # Open: under wide skew, an export or a subquery shows a counter fall
 
-**Found by** the fixer of [pair_skew_fakes_reset](bug-pair_skew_fakes_reset.md), as what is left of it. With the same samples, `rate(x[50s:1s])` gave 20,410 for 1, and the export fell.
+**Found by** the work on [pair_skew_fakes_reset](bug-pair_skew_fakes_reset.md), as what is left of it. With the same samples, `rate(x[50s:1s])` gave 20,410 for 1, and the export fell.
 
 **No rule can be right for a read that does not name the type.** Take scrapes of 15 s. a sends 0, 0, 0, 1 and dies. b sends 0 throughout, and 1 from seven scrapes later.
 

@@ -1,6 +1,6 @@
 # Open: after a rollback, 0.5.0 counts a pair twice and lists its claims
 
-**Found by** the fixer of [the upgrade's double count](bug-pair_counted_twice_in_upgrade.md). A pair wrote through a new gateway, and all was rolled back. `sum` was right, but 8 scrapes counted as 16, and `/api/v1/series` gave three series for one.
+**Found by** the work on [the upgrade's double count](bug-pair_counted_twice_in_upgrade.md). A pair wrote through a new gateway, and all was rolled back. `sum` was right, but 8 scrapes counted as 16, and `/api/v1/series` gave three series for one.
 An export has the claims too, as empty texts. An import of it answers 400 for those lines, and stores the rest.
 
 The count was wrong before that fix as well. The extra series are its price.

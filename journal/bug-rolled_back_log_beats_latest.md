@@ -22,7 +22,7 @@ Logs can still fork, if a rollback left no trace or 0.5.0 logged that entry.
 
 **Not chosen.** Ranking logs by the mark: replicas read it at different times, so a good log can be behind a later mark while a worse one passes an earlier. Keeping a replica that is behind from standing: only a leader tells the operator why, and stores the clients' proof.
 
-**Left.** Two forks look like one if they draw the same term, once in 4,096, or part over 64 terms back. A manifest still does not name its history. If a topic served and flushed after a rollback that nothing exposed, and is then forced on from the
+**Left.** Two forks look like one if they draw the same term, once in 4,096, or part over 64 terms back. A manifest did not name its history until [a later fix](bug-forced_recovery_replays_other_history.md), and does not before an upgrade is finalized. Without that, if a topic served and flushed after a rollback that nothing exposed, and is then forced on from the
 latest disks, their entries beyond that manifest's sequence are replayed on top of it. That is from reading, and was not run.
 
 **On the way.** The change shifted the simulator's schedules, and a case of `FloodTest` then failed. Taking the drawn term out did not help, and the cause was [not in the log](bug-empty_page_closes_region.md).

@@ -1,6 +1,6 @@
 # Slow readers ended a gateway
 
-A tester found it. About 1,350 clients that were slow to read a 250 KB answer made a default gateway exit, out of direct memory.
+An independent test found it. About 1,350 clients that were slow to read a 250 KB answer made a default gateway exit, out of direct memory.
 
 **Cause.** Answers waited in network buffers for up to 30 s, also after their queries had ended, and nothing counted them.
 

@@ -13,4 +13,4 @@ As the first nodes answered, the silence was no longer general, and the rest wer
 
 **Cost.** After such a takeover, a node that is really silent is found up to 5 s later. One that refuses connections is found at once, as before.
 
-**Left.** Two controllers that are cut only from each other still take turns. Writes and reads go on. Each turn forgets the verdicts on slow and sick nodes.
+**What it left.** Two controllers that were cut only from each other took turns, until [a later fix](bug-cut_controllers_take_turns.md).

@@ -12,4 +12,4 @@ Found by an independent test of the operator's tools.
 
 **Cost.** A node that ran with such a certificate no longer starts. `--tls-ca` must hold the authority of the node's own certificate too.
 
-**Left.** A node cannot tell that its peers trust another authority than it does. They log the reason when they refuse it, but no problem is listed.
+**What it left.** A node cannot tell that its peers trust another authority than it does. They log the reason when they refuse it, but no problem was listed until [a later fix](bug-new_authority_stops_writes.md).
