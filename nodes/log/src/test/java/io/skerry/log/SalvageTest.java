@@ -149,7 +149,7 @@ class SalvageTest {
         () ->
             cluster.ids().stream()
                 .flatMap(id -> cluster.host(id).disk().fileNames().stream())
-                .noneMatch(name -> name.startsWith("side-0-")));
+                .noneMatch(name -> name.startsWith("side-0-") || name.startsWith("copy-0-")));
   }
 
   private void damage(String id, int sequence) {

@@ -63,6 +63,6 @@ class SalvagedTopicTest {
         "the remnants to go",
         () ->
             cluster.host("l4").disk().fileNames().stream()
-                .noneMatch(name -> name.startsWith("side-0-")));
+                .noneMatch(name -> name.startsWith("side-0-") || name.startsWith("copy-0-")));
   }
 }
