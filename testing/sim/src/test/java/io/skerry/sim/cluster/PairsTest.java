@@ -55,6 +55,7 @@ final class PairsTest {
   @Parameter int formatLevel;
 
   private final Set<Integer> acknowledged = new TreeSet<>();
+  private long skewSeconds = 3;
   private SimCluster cluster;
   private SimWorld world;
 
@@ -203,10 +204,7 @@ final class PairsTest {
       }
       assertThatItIsStoredAtOnce(gateway(1), 1, scrape);
     }
-    world.hosts(Role.GATEWAY).forEach(SimHost::kill);
-    world.hosts(Role.GATEWAY).forEach(cluster::start);
-    cluster.awaitReady(PATIENCE);
-    world.runFor(ofSeconds(5));
+    restartGateways();
     assertThat(read().values()).hasSize(DEVICES).containsOnly(upTo(scrapesOfTheSecond));
 
     for (int scrape = 4; scrape < SCRAPES; scrape++) {
@@ -218,9 +216,44 @@ final class PairsTest {
     assertThat(read().values()).hasSize(DEVICES).containsOnly(upTo(SCRAPES));
   }
 
+  /** Each replica has a shard that is five minutes behind, and its backlog follows the restart. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aRestartOfEveryGatewayLosesNoScrapeOfShardsThatLagOnOppositeReplicas(int skew) {
+    skewSeconds = skew;
+    startSplit();
+    assertThatItIsStoredAtOnce(gateway(0), "m", 0, 0);
+    assertThatItIsStoredAtOnce(gateway(0), "n", 0, 0);
+    for (int scrape = 1; scrape <= 20; scrape++) {
+      assertThatItIsStoredAtOnce(gateway(0), "m", 0, scrape);
+      assertThatItIsStoredAtOnce(gateway(1), "n", 1, scrape);
+    }
+    restartGateways();
+    assertThat(read().values()).hasSize(2 * DEVICES).containsOnly(upTo(21));
+
+    for (int scrape = 1; scrape <= 20; scrape++) {
+      assertThatItIsStoredAtOnce(gateway(0), "m", 1, scrape);
+      assertThatItIsStoredAtOnce(gateway(0), "o", 1, scrape - 1);
+      assertThatItIsStoredAtOnce(gateway(1), "n", 0, scrape);
+    }
+    assertThatItIsStoredAtOnce(gateway(0), "o", 1, 20);
+    assertThat(read().values()).hasSize(3 * DEVICES).containsOnly(upTo(21));
+  }
+
+  private void restartGateways() {
+    world.hosts(Role.GATEWAY).forEach(SimHost::kill);
+    world.hosts(Role.GATEWAY).forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    world.runFor(ofSeconds(5));
+  }
+
   private void assertThatItIsStoredAtOnce(SimHost gateway, int replica, int scrape) {
+    assertThatItIsStoredAtOnce(gateway, "m", replica, scrape);
+  }
+
+  private void assertThatItIsStoredAtOnce(SimHost gateway, String fleet, int replica, int scrape) {
     List<WriteResult> results = new ArrayList<>();
-    send(gateway, "m", replica, scrape, results::add);
+    send(gateway, fleet, replica, scrape, results::add);
     world.runFor(Duration.ofMillis(50));
     assertThat(results).as("scrape %d", scrape).containsExactly(new WriteResult.Stored());
   }
@@ -267,7 +300,7 @@ final class PairsTest {
   private void send(
       SimHost host, String fleet, int replica, int scrape, Consumer<WriteResult> onResult) {
     BatchBuilder batch = new BatchBuilder();
-    long nanos = ofSeconds(15L * scrape + 3L * replica).toNanos();
+    long nanos = ofSeconds(15L * scrape + skewSeconds * replica).toNanos();
     for (int device = 0; device < DEVICES; device++) {
       batch.point("kwh", Map.of("d", fleet + device, "replica", "r" + replica), nanos, scrape);
     }
