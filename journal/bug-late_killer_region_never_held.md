@@ -14,4 +14,4 @@ has as many. Its trials then last twice the longest time between those deaths.
 **Cost.** Kills cannot be told from crashes. A region that alone happens to be on so many nodes that are killed in a row is unreadable for a second or two, and for up to 20 minutes is neither balanced nor followed.
 If its node is killed again in that time, it is held as a killer is.
 
-**Left.** Among two nodes no late killer is held. A killer that takes over 10 minutes, or that always moves together with another region, is not held. A new controller starts the count again, and gives a hold that it takes over a trial of 5 s.
+**Left.** Among two nodes no late killer is held. A killer that takes over 10 minutes is not held. One that moves together with another region is [parted from it](bug-late_killer_hides_behind_neighbour.md). A new controller starts the count again, and gives a hold that it takes over a trial of 5 s.
