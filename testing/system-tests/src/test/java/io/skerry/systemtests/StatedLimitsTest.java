@@ -35,11 +35,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Requests at and just past the manual's limits, alone and many at once, on nodes with default
- * heaps, beside a small writer and reader. Like any client it repeats what gets 503 or 504.
+ * heaps, beside a small writer and reader. Like any client it repeats what gets 503. Only a large
+ * write that is within its limits may get 504, since a busy machine can take 22 s over it.
  */
 class StatedLimitsTest {
   private static final long SEED = 1;
   private static final int AT_ONCE = 12;
+  private static final int LARGE = 1 << 20;
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -103,7 +105,8 @@ class StatedLimitsTest {
   private void run(LocalCluster cluster, Try one) throws InterruptedException {
     Limit limit = one.limit();
     Ask ask = limit.ask().apply(one.id(), one.past() ? limit.past() : limit.at());
-    HttpResponse<String> answer = send(cluster, ask);
+    HttpResponse<String> answer =
+        send(cluster, ask, !one.past() && ask.points() > 0 && ask.body().length > LARGE);
     String what = limit.name() + (one.past() ? ", past: " : ", at: ") + answer.body();
     what = what.substring(0, Math.min(what.length(), 500));
     if (one.past()) {
@@ -136,17 +139,23 @@ class StatedLimitsTest {
 
   private static HttpResponse<String> send(LocalCluster cluster, Ask ask)
       throws InterruptedException {
+    return send(cluster, ask, false);
+  }
+
+  private static HttpResponse<String> send(LocalCluster cluster, Ask ask, boolean mayBeInDoubt)
+      throws InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(cluster.url().resolve(ask.target()))
             .POST(HttpRequest.BodyPublishers.ofByteArray(ask.body()));
     ask.headers().forEach(request::header);
     AtomicReference<HttpResponse<String>> answer = new AtomicReference<>();
     Await.until(
-        "an answer other than 503 or 504",
+        "an answer that is final",
         () -> {
           assertThat(cluster.nodes()).allMatch(NodeProcess::isAlive);
           answer.set(HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString(UTF_8)));
-          return answer.get().statusCode() != 503 && answer.get().statusCode() != 504;
+          int status = answer.get().statusCode();
+          return status != 503 && !(status == 504 && mayBeInDoubt);
         });
     return answer.get();
   }
