@@ -2,7 +2,8 @@
 
 Promised (P7, docs/runbook.md): what is flushed survives a forced recovery, and a manifest's position counts only in its own history.
 The cluster was formatted by 0.5.0, and every node runs the new release. Every log disk goes back by a few writes and a restart, of which the store has no trace.
-The cluster serves, overwrites one of those points and flushes. Then the latest disks are put back, and forced on. The control finalizes first.
+The cluster serves, overwrites one of those points and flushes. Then the latest disks are put back, and forced on.
+The control finalizes first, and has no restart in the lost history, which would give forced_recovery_takes_lower_epochs_manifest.
 """
 import glob, os, shutil
 from lib import BIN, CONTROL, Cluster, ms, until, verdict
@@ -28,8 +29,9 @@ c.down()
 copy('', '.old')
 c.up()
 assert until(lambda: c.write(f'a v=1 {now + 1}')[0] == 204)
-c.down()  # the later entries then define their own series, and can be read without this one
-c.up()
+if not CONTROL:
+    c.down()  # the later entries then define their own series, and can be read without this one
+    c.up()
 for line in 'b v=2', 'c v=3', 'd v=4', 'a v=5':
     assert until(lambda: c.write(f'{line} {now + 1}')[0] == 204)
 c.down()

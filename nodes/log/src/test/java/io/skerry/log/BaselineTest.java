@@ -71,7 +71,7 @@ class BaselineTest {
   @CsvSource({"0, 6", "7, 6", "8, 10"})
   void anEarlierEpochsManifestIsOfAnotherHistoryIfItFinishedADeleteThatTheLogLacks(
       long finished, long expected) throws IOException {
-    ManifestKey manifest = stored(1, 2, 6, new Origin(1, 0, 8).withFinishedDelete(finished));
+    ManifestKey manifest = stored(1, 2, 6, new Origin(1, 0, 8, finished));
     assertThat(forceTo(List.of(manifest)).checkpoint())
         .isEqualTo(new Checkpoint(2, expected, manifest.key()));
   }

@@ -12,13 +12,11 @@ import io.skerry.base.format.Since;
  *     latest that it made up for
  * @param finishedDelete the latest of its deletes that a forced recovery found to have reached the
  *     region and finished; otherwise 0
- * @param committed whether a forced recovery found it in a {@link CheckpointNote}
  */
 @Since(3)
-public record Origin(
-    long claim, long inherited, long deletedThrough, long finishedDelete, boolean committed) {
+public record Origin(long claim, long inherited, long deletedThrough, long finishedDelete) {
   public Origin(long claim, long inherited, long deletedThrough) {
-    this(claim, inherited, deletedThrough, 0, false);
+    this(claim, inherited, deletedThrough, 0);
   }
 
   public static Origin ofForcedRecovery(long madeUpThrough) {
@@ -31,16 +29,11 @@ public record Origin(
         Long.parseLong(numbers[0]),
         Long.parseLong(numbers[1]),
         Long.parseLong(numbers[2]),
-        numbers.length > 3 ? Long.parseLong(numbers[3]) : 0,
-        numbers.length > 4);
+        numbers.length > 3 ? Long.parseLong(numbers[3]) : 0);
   }
 
   public Origin withFinishedDelete(long id) {
-    return new Origin(claim, inherited, deletedThrough, id, committed);
-  }
-
-  public Origin asCommitted() {
-    return new Origin(claim, inherited, deletedThrough, finishedDelete, true);
+    return new Origin(claim, inherited, deletedThrough, id);
   }
 
   public boolean forced() {
@@ -56,7 +49,6 @@ public record Origin(
         + inherited
         + "-"
         + deletedThrough
-        + (finishedDelete == 0 && !committed ? "" : "-" + finishedDelete)
-        + (committed ? "-1" : "");
+        + (finishedDelete == 0 ? "" : "-" + finishedDelete);
   }
 }

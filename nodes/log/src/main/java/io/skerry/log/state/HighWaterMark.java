@@ -121,8 +121,7 @@ public final class HighWaterMark {
         checkpoint.version() == 0
             ? 0
             : checkpoint.origin().map(Origin::deletedThrough).orElse(Long.MAX_VALUE);
-    return !origin.committed()
-        && origin.finishedDelete() <= deleted
+    return origin.finishedDelete() <= deleted
         && manifest.version() <= checkpoint.version() + 1
         && (checkpoint.version() == 0 || keys.contains(checkpoint.key()));
   }

@@ -7,7 +7,6 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Baseline;
-import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.logclient.Origin;
 import io.skerry.logclient.migration.OldManifests;
@@ -18,7 +17,6 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,13 +85,7 @@ public final class StoredRegion {
   /** Where a topic goes on from if its log has lost what the store holds. */
   public static Baseline baseline(ObjectStore store, ClusterSpec cluster, int topic)
       throws IOException {
-    Baseline previous = Baseline.load(store, topic);
-    long epoch = previous.epoch();
-    Set<String> committed =
-        Set.copyOf(
-            CheckpointNote.committed(store, topic, previous).stream()
-                .map(ManifestKey::key)
-                .toList());
+    long epoch = Baseline.load(store, topic).epoch();
     List<ManifestKey> chosen = new ArrayList<>();
     ClusterSettings settings = SettingsStore.load(store);
     RegionLayout layout = RegionLayout.of(cluster, settings);
@@ -104,19 +96,15 @@ public final class StoredRegion {
       Optional<ManifestKey> key =
           layout.isRetired(region.id) ? region.newest(store) : region.best(store);
       if (key.isPresent()) {
-        chosen.add(withFinishedDelete(withOrigin(store, key.get(), committed), layout, deletes));
+        chosen.add(withFinishedDelete(withOrigin(store, key.get()), layout, deletes));
       }
     }
     return new Baseline(epoch + EPOCH_JUMP, chosen);
   }
 
-  private static ManifestKey withOrigin(ObjectStore store, ManifestKey key, Set<String> committed)
-      throws IOException {
+  private static ManifestKey withOrigin(ObjectStore store, ManifestKey key) throws IOException {
     try {
-      return Manifest.originOf(store, key.checkpoint())
-          .map(origin -> committed.contains(origin.name(key.key())) ? origin.asCommitted() : origin)
-          .map(key::with)
-          .orElse(key);
+      return Manifest.originOf(store, key.checkpoint()).map(key::with).orElse(key);
     } catch (NoSuchFileException | MalformedException _) {
       return key;
     }

@@ -1,5 +1,6 @@
 package io.skerry.sim.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,19 +21,19 @@ import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
-import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore or a forced recovery makes of a store that holds two manifests of a region. */
 final class NewestManifestTest {
@@ -110,41 +111,35 @@ final class NewestManifestTest {
     assertThat(manifests()).hasSize(2);
   }
 
-  @Test
-  void aForcedLogReplaysNothingOverWhatALowerEpochOfAnotherHistoryFlushed() throws IOException {
-    stop();
-    Map<SimHost, SimDisk.Image> old = logDisks();
-    store.failPuts(key -> key.startsWith("log/progress/"));
-    start();
-    write(1, 1);
-    stop();
-    start();
-    write(1, 2);
-    write(1, 3);
-    stop();
-    Map<SimHost, SimDisk.Image> latest = logDisks();
-    world.runFor(Duration.ofSeconds(10));
-    store.list("log/progress/").forEach(store::delete);
-
-    old.forEach((host, image) -> host.disk().restore(image));
-    start();
-    write(1, 9);
+  /** The salvaged log has the later claim, and lacks a checkpoint that its own history committed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSalvagedLogKeepsTheWritesAfterAFlushAndAClaim(boolean checkpointDamaged)
+      throws IOException {
+    write("damaged", 0, 1);
+    world.runFor(Duration.ofSeconds(1));
     flush();
+    SimHost storage = world.hosts(Role.STORAGE).getFirst();
+    world.runFor(Duration.ofSeconds(1));
+    storage.losePower();
+    cluster.start(storage);
+    cluster.awaitReady(PATIENCE);
+    write(1, 2);
+    write(2, 3);
+    world.runFor(Duration.ofSeconds(1));
     stop();
-    latest.forEach((host, image) -> host.disk().restore(image));
+
+    List<SimHost> logs = world.hosts(Role.LOG);
+    logs.stream().skip(1).forEach(host -> host.disk().wipe());
+    String damaged = checkpointDamaged ? manifests().getLast().key() : "damaged";
+    assertThat(logs.getFirst().disk().corruptEvery(damaged.getBytes(UTF_8))).isEqualTo(1);
     force();
     start();
 
     History history = new History(1);
     new Readers(cluster, new Fleet(cluster), "kw", history).read(new int[] {0}, true, _ -> {});
     world.await("a read", PATIENCE, () -> !history.reads().isEmpty());
-    assertThat(history.reads().getFirst().points().values()).containsExactlyInAnyOrder(0, 9);
-  }
-
-  private Map<SimHost, SimDisk.Image> logDisks() {
-    Map<SimHost, SimDisk.Image> images = new LinkedHashMap<>();
-    world.hosts(Role.LOG).forEach(host -> images.put(host, host.disk().image()));
-    return images;
+    assertThat(history.reads().getFirst().points().values()).containsExactlyInAnyOrder(0, 2, 3);
   }
 
   private void assertLossOfNewestIsNamed() throws IOException {
@@ -191,8 +186,12 @@ final class NewestManifestTest {
   }
 
   private void write(int second, double value) {
+    write("kw", second, value);
+  }
+
+  private void write(String metric, int second, double value) {
     BatchBuilder points = new BatchBuilder();
-    points.point("kw", Map.of("d", "0"), Writers.NOW_NANOS + second * 1_000_000_000L, value);
+    points.point(metric, Map.of("d", "0"), Writers.NOW_NANOS + second * 1_000_000_000L, value);
     Slice batch = points.build();
     List<WriteResult> results = new ArrayList<>();
     SimCluster.Gateway gateway = cluster.anyGateway().orElseThrow();

@@ -1,0 +1,49 @@
+"""A forced recovery after an unnoticed rollback replays one history's entries over the first manifest of another, and undoes a flushed write.
+
+Promised (P7, docs/runbook.md): what is flushed survives a forced recovery, and a manifest's position counts only in its own history.
+Every log disk goes back by a few writes and a restart, of which the store has no trace. The cluster serves, overwrites one of those points
+and flushes, in a lower epoch than the lost history had reached. Then the latest disks are put back, and forced on.
+The control has no restart in the lost history, so that both use the same epoch.
+"""
+import glob, os, shutil
+from lib import CONTROL, Cluster, ms, until, verdict
+
+logs = ['l1', 'l2', 'l3']
+c = Cluster(n=(3, 1, 1, 1), regions=1)
+now = ms()
+
+
+def copy(source, target):
+    for id in logs:
+        shutil.rmtree(f'{c.dir}/{id}{target}', ignore_errors=True)
+        shutil.copytree(f'{c.dir}/{id}{source}', f'{c.dir}/{id}{target}')
+
+
+assert c.write(f'a v=0 {now}')[0] == 204 and c.post('/admin/flush')[0] == 200
+c.down()
+copy('', '.old')
+c.up()
+assert until(lambda: c.write(f'a v=1 {now + 1}')[0] == 204)
+for _ in range(0 if CONTROL else 1):
+    c.down()
+    c.up()
+for line in 'b v=2', 'c v=3', 'd v=4', 'a v=5':
+    assert until(lambda: c.write(f'{line} {now + 1}')[0] == 204)
+c.down()
+copy('', '.latest')
+copy('.old', '')
+for note in glob.glob(c.store + '/log/progress/*'):  # as if the leader's next note had not been due yet
+    os.remove(note)
+c.up()
+assert until(lambda: c.write(f'a v=9 {now + 1}')[0] == 204) and c.post('/admin/flush')[0] == 200
+c.down()
+copy('.latest', '')
+code, said = c.run('force-recovery', '--store', c.store, '--all-topics', '--accept-data-loss')
+assert code == 0, said
+shutil.rmtree(c.dir + '/s1')
+for id in c.ids:
+    c.start(id)
+answer = until(lambda: (found := c.export('{__name__=~".+"}'))[0] == 200 and found[1], 40, .5)
+right = {'__name__=a_v': {now: 0, now + 1: 9}, '__name__=b_v': {now + 1: 2}, '__name__=c_v': {now + 1: 3}, '__name__=d_v': {now + 1: 4}}
+verdict(not answer or '__name__=a_v' not in answer or any(right.get(name) != points for name, points in answer.items()),
+        f'the export gives {answer}, and the storage node {"runs" if c.alive("s1") else "has died"}')
