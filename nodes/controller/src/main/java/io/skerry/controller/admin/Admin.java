@@ -59,6 +59,7 @@ public final class Admin {
   private final SequencedMap<Long, AdminReply> answered = new LinkedHashMap<>();
   private final Map<Long, Member> drains = new LinkedHashMap<>();
   private final Map<Long, FlushAll> flushes = new LinkedHashMap<>();
+  private final FlushNotes flushNotes;
   private final List<Long> regionListings = new ArrayList<>();
   private boolean surveying;
 
@@ -74,6 +75,7 @@ public final class Admin {
       Splitter splitter,
       DeleteKeeper deletes) {
     this.around = around;
+    flushNotes = new FlushNotes(around);
     this.roster = roster;
     this.regions = regions;
     this.moves = moves;
@@ -192,6 +194,7 @@ public final class Admin {
               new FlushAll(
                   around,
                   regions,
+                  flushNotes,
                   views::strandedChildren,
                   keys ->
                       answer(

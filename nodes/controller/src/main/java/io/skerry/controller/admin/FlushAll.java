@@ -1,6 +1,5 @@
 package io.skerry.controller.admin;
 
-import io.skerry.base.env.Loop;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.RegionMap;
@@ -21,15 +20,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One operator's flush. It notes where each region's log ends and waits for the checkpoints to get
  * there, so it holds whoever leads a region meanwhile, and takes no storage node's word for it.
  */
 final class FlushAll {
-  private static final Logger LOG = LoggerFactory.getLogger(FlushAll.class);
   private static final int MAX_OUTSTANDING = 256;
 
   /** The flush is done whether or not this controller reaches the store. */
@@ -37,6 +33,8 @@ final class FlushAll {
 
   private final Surroundings around;
   private final RegionMap regions;
+  private final FlushNotes notes;
+  private final Runnable onNoted = this::finish;
   private final Supplier<List<Integer>> strandedChildren;
   private final Consumer<List<String>> onDone;
 
@@ -57,11 +55,13 @@ final class FlushAll {
   FlushAll(
       Surroundings around,
       RegionMap regions,
+      FlushNotes notes,
       Supplier<List<Integer>> strandedChildren,
       Consumer<List<String>> onDone) {
     this.strandedChildren = strandedChildren;
     this.around = around;
     this.regions = regions;
+    this.notes = notes;
     this.onDone = onDone;
     regions.all().forEach(region -> targets.put(region.id, -1L));
     confirm();
@@ -116,6 +116,7 @@ final class FlushAll {
 
   void cancel() {
     ended = true;
+    notes.forget(onNoted);
     cancelCalls();
   }
 
@@ -179,17 +180,7 @@ final class FlushAll {
   /** The cluster may be stopped as soon as it has answered, before its topics have noted these. */
   private void note() {
     notingSince = OptionalLong.of(around.ticks().now());
-    CheckpointNote note = new CheckpointNote(List.copyOf(checkpoints.values()));
-    around
-        .loop()
-        .offload(
-            Loop.Pool.IO,
-            () -> note.store(around.context().store(), CheckpointNote.OF_FLUSH),
-            _ -> finish(),
-            failure -> {
-              LOG.warn("cannot note a flush's checkpoints: {}", failure.toString());
-              finish();
-            });
+    notes.store(new CheckpointNote(List.copyOf(checkpoints.values())), onNoted);
   }
 
   private void finish() {

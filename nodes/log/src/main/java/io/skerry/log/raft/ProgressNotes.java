@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores a leader's {@link ProgressNote} when it has changed: every 10 s, and sooner at first, for
  * a cluster that runs only briefly. Another instance does so for its {@link CheckpointNote}, every
- * half second. Nothing waits for either.
+ * half second, backing off to 10 s while that fails. Nothing waits for either.
  */
 final class ProgressNotes {
   private static final Logger LOG = LoggerFactory.getLogger(ProgressNotes.class);
@@ -106,7 +106,6 @@ final class ProgressNotes {
       return;
     }
     storing = true;
-    intervalTicks = Math.min(intervalTicks + FIRST_INTERVAL_TICKS, lastIntervalTicks);
     context
         .loop()
         .offload(
@@ -118,9 +117,11 @@ final class ProgressNotes {
             done -> {
               storing = false;
               stored = done;
+              intervalTicks = Math.min(intervalTicks + FIRST_INTERVAL_TICKS, lastIntervalTicks);
             },
             failure -> {
               storing = false;
+              intervalTicks = Math.min(intervalTicks + FIRST_INTERVAL_TICKS, LAST_INTERVAL_TICKS);
               LOG.debug("topic {} cannot note its progress: {}", topic, failure.toString());
             });
   }

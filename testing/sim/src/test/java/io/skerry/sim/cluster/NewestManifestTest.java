@@ -12,6 +12,7 @@ import io.skerry.gateway.WriteResult;
 import io.skerry.log.ForcedRecovery;
 import io.skerry.log.LogSettings;
 import io.skerry.logclient.Baseline;
+import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.sim.history.History;
@@ -109,6 +110,38 @@ final class NewestManifestTest {
     write(1, 1);
     flush();
     assertThat(manifests()).hasSize(2);
+  }
+
+  @Test
+  void flushesShareOnePutWhileTheStoreHangsAndTheLastIsNotedAfterIt() throws IOException {
+    List<String> puts = new ArrayList<>();
+    store.failPuts(
+        key -> {
+          puts.add(key);
+          return key.equals(CheckpointNote.ofTopic(0));
+        });
+    store.silence("c1", true);
+    for (int second = 1; second <= 5; second++) {
+      write(second, second);
+      flush();
+    }
+    assertThat(puts).containsOnlyOnce(CheckpointNote.OF_FLUSH);
+
+    String newest = manifests().getLast().key();
+    store.silence("c1", false);
+    world.runFor(PATIENCE);
+    assertThat(CheckpointNote.committed(store, 0, Baseline.load(store, 0)))
+        .anyMatch(key -> key.key().startsWith(newest));
+  }
+
+  @Test
+  void aLeaderBacksOffWhileItsNoteFails() {
+    List<String> tries = new ArrayList<>();
+    store.failPuts(key -> key.equals(CheckpointNote.ofTopic(0)) && tries.add(key));
+    write(1, 1);
+    flush();
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(tries).hasSizeBetween(6, 20);
   }
 
   /** The salvaged log has the later claim, and lacks a checkpoint that its own history committed. */
