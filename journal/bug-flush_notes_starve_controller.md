@@ -6,7 +6,7 @@
 
 **Cause.** Each flush began a put of its own. It answers after 2 s without it, and then no longer counts against the limit on flushes.
 
-**Fix.** `FlushNotes` has one put in flight. The flushes that end meanwhile share the next, which stores the last one's note. A topic's leader had one put at a time, but tried a failing
+**Fix** (28a20407). `FlushNotes` has one put in flight. The flushes that end meanwhile share the next, which stores the last one's note. A topic's leader had one put at a time, but tried a failing
 one twice a second for ever. It now backs off to 10 s.
 
 **Tests.** `flushesShareOnePutWhileTheStoreHangsAndTheLastIsNotedAfterIt` and `aLeaderBacksOffWhileItsNoteFails` of `NewestManifestTest` failed without the fix.

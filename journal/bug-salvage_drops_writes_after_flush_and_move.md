@@ -7,7 +7,7 @@
 **Cause.** A `Graft` takes claims and records from behind the damage, and no checkpoints. So the log had a later epoch than a manifest that was noted as committed, and lacked its checkpoint.
 `HighWaterMark.fits` took that for proof of another history, and replayed nothing.
 
-**Fix.** An origin no longer says whether its manifest was committed. That also removes `second_force_forgets_committed_manifest`, in which a second `force-recovery` lost the mark.
+**Fix** (7bceba06). An origin no longer says whether its manifest was committed. That also removes `second_force_forgets_committed_manifest`, in which a second `force-recovery` lost the mark.
 
 The notes still hold up a log that is not forced. They cannot hold up a salvaged one: a baseline voids the notes before it, a forced topic commits no checkpoint of a later epoch, and only a forced topic is salvaged.
 
