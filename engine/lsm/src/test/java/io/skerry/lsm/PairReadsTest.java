@@ -358,6 +358,15 @@ final class PairReadsTest {
   }
 
   @Test
+  void aLateScrapeOfTheSecondReplicaAddsNoSample() throws IOException {
+    for (int scrape = 0; scrape < 20; scrape++) {
+      write("a", 100 + 15 * scrape, scrape);
+      write("b", 102 + 15 * scrape + (scrape == 9 ? 13 : 0), scrape);
+    }
+    assertThat(shown()).hasSize(20);
+  }
+
+  @Test
   void pointsThatAreDeletedBesideARangeDoNotChangeWhatItShows() throws IOException {
     long step = SECOND / 10;
     for (int sample = 0; sample < 12_000; sample++) {
@@ -543,7 +552,8 @@ final class PairReadsTest {
       }
       write("b", 15 * scrape + 3, scrape);
     }
-    // Claimed samples may be the unmarked ones' sender's, so none is hidden for their sake.
+    // Claimed samples may be the unmarked ones' sender's, so none is hidden for their sake. That is
+    // the known issue pair_counted_twice_by_old_gateway.
     List<Integer> besideClaims = List.of(0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 6, 7, 8, 9);
     assertThat(shown().values())
         .map(Double::intValue)
@@ -616,7 +626,15 @@ final class PairReadsTest {
     SeriesSnapshot view = view();
     var whole = read(view, Selection.of(), SMALL).get(nameOf("m1"));
     if (withClaims) {
-      assertThat(whole).hasSize(50 + 60);
+      // The known issue pair_backlog_counted_twice_before_finalize: none is lost, and all show.
+      NavigableMap<Long, Double> all = new TreeMap<>();
+      for (int scrape = 0; scrape < 60; scrape++) {
+        all.put((15L * scrape + skew) * SECOND, 1000.0 + scrape);
+        if (scrape < 25 || scrape > 34) {
+          all.put(15L * scrape * SECOND, 1000.0 + scrape);
+        }
+      }
+      assertThat(whole).hasSize(50 + 60).isEqualTo(all);
     } else {
       assertThat(List.copyOf(whole.values())).isSorted().hasSizeBetween(59, 61);
     }

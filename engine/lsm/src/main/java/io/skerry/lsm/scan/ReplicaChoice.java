@@ -183,20 +183,22 @@ final class ReplicaChoice {
     if (interval == FAR) {
       interval = interval(shown, before < after ? next - 1 : next, nanos);
     }
-    // Holes on both sides, as deletes leave, can make the interval seem long.
+    // Holes, as deletes leave, can make the interval seem long. A point that is far from two shown
+    // ones that each have a twin of their own was missed, whatever the interval.
+    long nearer = Math.min(before, after);
     boolean missed =
-        hasOwnTwin(shown, next - 1, copy, at - 1, nanos)
-            && hasOwnTwin(shown, next, copy, at + 1, nanos);
+        3 * apart(shown, next - 1, copy, at - 1, nanos) < nearer
+            && 3 * apart(shown, next, copy, at + 1, nanos) < nearer;
     return (missed || !isSameScrape(before, after, interval))
         && !(before <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next - 1, 1))
         && !(after <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next, -1));
   }
 
-  /** Whether a shown point is far nearer to another sample of the copy than to a time. */
-  private static boolean hasOwnTwin(Points shown, int edge, Points copy, int other, long nanos) {
-    return isWithinReach(shown, edge, nanos)
-        && isWithinReach(copy, other, nanos)
-        && 3 * distance(copy, other, shown.timestamps()[edge]) < distance(shown, edge, nanos);
+  /** From a shown point to a sample of the copy, if both are within reach of a time. */
+  private static long apart(Points shown, int edge, Points copy, int other, long nanos) {
+    return isWithinReach(shown, edge, nanos) && isWithinReach(copy, other, nanos)
+        ? distance(copy, other, shown.timestamps()[edge])
+        : FAR;
   }
 
   /** Whether it is within half an interval of a shown point, or those two leave no gap. */
