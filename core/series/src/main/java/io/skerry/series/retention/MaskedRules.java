@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -39,17 +38,24 @@ final class MaskedRules {
       Condition blank,
       String salt,
       Set<String> digests,
-      Set<MaskedPattern.Run> runs,
-      Set<MaskedPattern.Shape> shapes) {}
+      MaskedPattern.Search runs) {}
 
   private record Compiled(List<Test> onLabels, List<Matcher> onMetric) {}
+
+  /** An expression that is exact for the values that have just these of its runs. */
+  private record Unmasked(Test test, Map<MaskedPattern.Run, String> found) {
+    Matcher compile() {
+      String pattern = MaskedPattern.unmask(test.blank.value(), test.salt, found);
+      return new Condition(test.blank.type(), test.blank.label(), pattern).compile();
+    }
+  }
 
   private record Salted(String salt, String value) {}
 
   private final List<Compiled> rules;
   private final List<byte[]> labels;
   private final Map<List<String>, int[]> byValues = new ConcurrentHashMap<>();
-  private final Map<Condition, Matcher> expressions = new ConcurrentHashMap<>();
+  private final Map<Unmasked, Matcher> expressions = new ConcurrentHashMap<>();
 
   MaskedRules(List<MaskedRule> masked) {
     List<String> names =
@@ -71,15 +77,15 @@ final class MaskedRules {
       if (blank.label().equals(Labels.METRIC_NAME)) {
         onMetric.add(blank.compile());
       } else {
-        List<MaskedPattern.Run> runs = MaskedPattern.runsOf(blank.value(), rule.salt());
+        var runs = new MaskedPattern.Search();
+        MaskedPattern.runsOf(blank.value(), rule.salt()).forEach(runs::add);
         onLabels.add(
             new Test(
                 names.indexOf(blank.label()),
                 blank,
                 rule.salt(),
                 Set.copyOf(masked.digests()),
-                Set.copyOf(runs),
-                runs.stream().map(MaskedPattern.Run::shape).collect(Collectors.toSet())));
+                runs));
       }
     }
     return new Compiled(onLabels, onMetric);
@@ -148,13 +154,12 @@ final class MaskedRules {
       return test.digests.contains(digest) != negated;
     }
     Map<MaskedPattern.Run, String> found = new HashMap<>();
-    test.shapes.forEach(shape -> shape.find(value, test.runs, found));
-    String exactForValue = MaskedPattern.unmask(test.blank.value(), test.salt, found);
+    test.runs.find(value, found);
     if (expressions.size() >= EXPRESSIONS_REMEMBERED_MAX) {
       expressions.clear();
     }
     return expressions
-        .computeIfAbsent(new Condition(type, test.blank.label(), exactForValue), Condition::compile)
+        .computeIfAbsent(new Unmasked(test, found), Unmasked::compile)
         .matches(value);
   }
 }

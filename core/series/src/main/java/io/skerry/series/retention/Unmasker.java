@@ -27,8 +27,7 @@ public final class Unmasker {
   private final Set<String> salts = new HashSet<>();
   private final Set<String> wanted = new HashSet<>();
   private final Map<String, String> valueOfDigest = new ConcurrentHashMap<>();
-  private final Map<String, Set<MaskedPattern.Shape>> shapesOfLabel = new HashMap<>();
-  private final Set<MaskedPattern.Run> wantedRuns = new HashSet<>();
+  private final Map<String, MaskedPattern.Search> searches = new HashMap<>();
   private final Map<MaskedPattern.Run, String> textOfRun = new ConcurrentHashMap<>();
 
   /** Takes the lines of deletes, oldest first. */
@@ -48,8 +47,7 @@ public final class Unmasker {
     if (masked.hasPattern()) {
       for (MaskedPattern.Run run : MaskedPattern.runsOf(masked.condition().value(), salt)) {
         labels.add(label);
-        wantedRuns.add(run);
-        shapesOfLabel.computeIfAbsent(label, _ -> new HashSet<>()).add(run.shape());
+        searches.computeIfAbsent(label, _ -> new MaskedPattern.Search()).add(run);
       }
     } else if (!masked.digests().isEmpty()) {
       labels.add(label);
@@ -70,9 +68,10 @@ public final class Unmasker {
           valueOfDigest.put(digest, value);
         }
       }
-      shapesOfLabel
-          .getOrDefault(label, Set.of())
-          .forEach(shape -> shape.find(value, wantedRuns, textOfRun));
+      MaskedPattern.Search search = searches.get(label);
+      if (search != null) {
+        search.find(value, textOfRun);
+      }
     }
   }
 

@@ -2,9 +2,12 @@ package io.skerry.series.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.skerry.series.Matcher;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +105,23 @@ class AuditLineTest {
       }
     }
     assertThat(matches).isGreaterThan(1000);
+  }
+
+  /** Each digest allocates, so memory stands for time. */
+  @Test
+  void aSearchForRunsHashesFewPartsOfAValue() {
+    Matcher pattern = new Matcher(Matcher.Type.REGEX, "c", "(lab|test|staging)-.*-sandbox");
+    Unmasker unmasker = new Unmasker(List.of(line(pattern)));
+    var random = new SplittableRandom(1);
+    List<String> values =
+        Stream.generate(() -> "eu-north-" + new UUID(random.nextLong(), random.nextLong()))
+            .limit(10_000)
+            .toList();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    values.forEach(value -> unmasker.offer("c", value));
+    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / values.size())
+        .isLessThan(15_000);
   }
 
   private static String text(List<String> parts, int most, SplittableRandom random) {
