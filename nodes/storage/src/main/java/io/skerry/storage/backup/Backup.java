@@ -103,7 +103,9 @@ public final class Backup {
       accountForRegions(RegionLayout.of(cluster, settings), manifests, previous);
       List<String> pages = copyAuditLog();
       int level = new LevelStore(copier.source()).readableLevel();
-      if (level >= AuditLine.PATTERNS_MASKED_LEVEL) {
+      // The pages are shared, and 0.5.0 must be able to restore the backups of its level.
+      int oldestLevel = new Backups(target).oldest().map(Catalog::formatLevel).orElse(level);
+      if (oldestLevel >= AuditLine.PATTERNS_MASKED_LEVEL) {
         AuditLog.maskPatterns(target);
       }
       ClusterSettings noted =

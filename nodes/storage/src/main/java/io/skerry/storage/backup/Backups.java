@@ -49,7 +49,15 @@ public final class Backups {
 
   /** The newest whose catalog can be read. */
   public Optional<Catalog> latest() throws IOException {
-    for (long number : numbers().reversed()) {
+    return firstSound(numbers().reversed());
+  }
+
+  Optional<Catalog> oldest() throws IOException {
+    return firstSound(numbers());
+  }
+
+  private Optional<Catalog> firstSound(List<Long> numbers) throws IOException {
+    for (long number : numbers) {
       Optional<Catalog> catalog = catalog(number);
       if (catalog.isPresent()) {
         return catalog;

@@ -96,11 +96,22 @@ final class AuditAfterFinalizeTest {
   }
 
   @Test
-  void theNextBackupHidesThemInItsCopyOfTheAudit() throws IOException {
+  void aBackupLeavesTheAuditReadableForThoseOfTheLastRelease() throws IOException {
+    List<AuditLine> shared = AuditLog.load(backups, 0);
     finalizeUpgrade();
     backUp();
+    assertThat(AuditLog.load(backups, 0)).containsAll(shared);
+  }
+
+  @Test
+  void onceThoseArePrunedTheNextBackupHidesThemInItsCopyOfTheAudit() throws IOException {
+    finalizeUpgrade();
+    Backup backup = new Backup(new Copier(store, backups, Workforce.SERIAL));
+    backup.run(0);
+    backup.prune(1);
+    backUp();
     assertThat(AuditLog.load(backups, 0).toString()).contains("H{").doesNotContain(NAME);
-    assertThat(new Backups(backups).verify(2, Workforce.SERIAL).problems()).isEmpty();
+    assertThat(new Backups(backups).verify(3, Workforce.SERIAL).problems()).isEmpty();
   }
 
   private void finalizeUpgrade() throws IOException {
