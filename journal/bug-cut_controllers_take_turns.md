@@ -14,4 +14,4 @@ A controller that makes way for a standby now lets it join first, since only one
 
 **Cost.** Heartbeats have one more field. Nodes of 0.5.0 lack it, so the turns go on while any runs. The first takeover still happens, since a death must not wait for hearsay.
 If the active controller dies during the cut, the takeover takes about 5 s. A deposed controller waits 3 s for a successor that refuses connections before it was ever heard.
-By reading, an active controller that is cut from its only standby and also loses the object store stays active until either is mended.
+An active controller that is cut from its only standby and also loses the object store [stays active](bug-cut_controller_without_store_stays_active.md) until either is mended.

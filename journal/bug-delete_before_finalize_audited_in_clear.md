@@ -7,7 +7,7 @@
 **Cause.** Below format level 3 a line has its expression in clear, so that 0.5.0 can restore by it. Nothing masked it once that reason had gone.
 
 **Fix** (3275dace). At level 3 the controller masks the lines in the settings, and then rewrites each page that has such a line. A `--purge` is answered only after that. Each controller looks again as it takes over, since a
-restore or a late upload may have brought such a page. `backup` does the same to its target, and a purge on a versioned bucket now waits for the audit's old versions too.
+restore or a late upload may have brought such a page. `backup` does the same to its target, [once that has no older backup](bug-new_backup_spoils_audit_for_last_release.md), and a purge on a versioned bucket now waits for the audit's old versions too.
 
 A page keeps its key, since catalogs and readers know it by that. One line can thus be met both in clear and masked, so readers compare lines by their masked form.
 
@@ -20,6 +20,6 @@ The checksum in a rewritten page's key is that of its first content. No reader c
 
 **What failed.** At first every controller looked, even in a cluster with no delete. Those calls changed the schedule of `QuarantineTest.aRegionThatKillsLongAfterItsReplayIsHeldTooUntilItStops`, whose case
 with followers then had 17 deaths where it allows 15. The needless calls are gone, but that limit holds only for some seeds: of 24, 6 exceeded it without this fix and 8 with the calls, with up to 23 deaths.
-The likely cause, which was not confirmed or fixed, is that another region has the same leader and follower, so that `LateDeaths` can blame neither.
+Another region had the same leader and follower, so that `LateDeaths` could [blame neither](bug-late_killer_hides_behind_neighbour.md).
 
 **Not chosen.** Storing the masked page under a new key. Every backup that lists the old one would count it as lost.

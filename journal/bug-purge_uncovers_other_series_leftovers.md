@@ -19,5 +19,5 @@ A seeded test of the fix found one more: the warning ended too early if a shorte
 **Tests.** `RetentionGapsTest.aPurgeThatForgetsARuleUncoversNoLeftoversAndHidesNothingThatTheRuleKept` and `LapsesTest.lapsesHideAllThatFilesCouldDropAndNothingElse`, both seen to fail without the fix.
 `LapsesTest` also compares masked rules with clear ones, for each kind of matcher.
 
-**Cost.** The record of a lapse has one more field, at format level 3. A read of the lapsed time in older files hashes each value of the rule's labels, and for a regular expression each part of the value. 4,096 outcomes are remembered.
-Speed was not measured. As in the audit, a value that can be guessed can be checked against its digest.
+**Cost.** The record of a lapse has one more field, at format level 3. A read of the lapsed time in older files hashes each value of the rule's labels, and for a regular expression [some parts](bug-purge_makes_old_reads_time_out.md) of the value. 4,096 outcomes are remembered.
+ As in the audit, a value that can be guessed can be checked against its digest.

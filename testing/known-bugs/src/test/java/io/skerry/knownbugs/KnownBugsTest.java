@@ -38,6 +38,7 @@ class KnownBugsTest {
         "faketime",
         "minio",
         "prometheus",
+        "curl",
         "openssl");
     Process probe = new ProcessBuilder(Script.FOLDER.resolve("probe").toString()).start();
     assumeTrue(probe.waitFor() == 0, "the scripts need root, namespaces and loop devices");
