@@ -16,7 +16,7 @@ If one reaches beyond the best log, its holder adopts that log, copies the remna
 **What is left,** all from reading.
 - The whole damaged batch is lost, and a damaged last batch still passes for a torn one. The command cannot name the loss, since it sees no disk.
 - Only one voter's remnant is used.
-- Checkpoints behind the damage are left to the baseline, and a claim in the damaged batch leaves its owner unknown. If the region has flushed since, its entries may then pass for another history's, and are given up as before.
+- Checkpoints behind the damage are left to the baseline, and a claim in the damaged batch leaves its owner unknown. If the region has flushed since, its entries may then pass for another history's, and are given up as before. [A later fix](bug-salvage_drops_writes_after_two_flushes_and_move.md) narrows that.
 - A peer with gaps of its own, or with a conflicting uncommitted entry, fetches before it installs a snapshot. It stays in recovery until the region has flushed past the gap. Of two voters, force the topic again without it.
 
 **Not taken.** A filler in place of the lost entries would give two logs different entries at one position. Mending one byte by the checksum would pass the script, and not help with a bad sector.

@@ -13,6 +13,9 @@ checkpoint is of another history. It serves nothing, also if another process hel
 **Tried for a forced log, and taken back.** `force-recovery` marked a noted manifest's origin as committed, and nothing was replayed over it. The script held, but
 [a salvaged log lost its own writes](bug-salvage_drops_writes_after_flush_and_move.md), which takes fewer faults. A second `force-recovery` also forgot the mark, since the first one's baseline voids the notes.
 
+A salvage now [takes most of its own checkpoints](bug-salvage_drops_writes_after_two_flushes_and_move.md), but [not all](bug-salvage_drops_writes_after_damaged_checkpoint.md), so the mark would still cost a salvaged log writes that it keeps today.
+Not tried: bring the mark back, carry it from one baseline to the next, and have a `Graft` take any manifest that passes without it.
+
 **Test.** Both cases of `RollbackTest.aLogThatLacksWhatAnotherHistoryCommittedIsHeld` failed without the fix.
 
 **Cost.** Two more gets for each replica at a start.

@@ -3,6 +3,10 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.log.state.HighWaterMark;
+import io.skerry.log.state.Snapshot;
+import io.skerry.log.state.TopicRegions;
+import io.skerry.log.state.TopicState;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;
@@ -12,6 +16,7 @@ import io.skerry.logclient.Waiver;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +79,30 @@ class BaselineTest {
     ManifestKey manifest = stored(1, 2, 6, new Origin(1, 0, 8, finished));
     assertThat(forceTo(List.of(manifest)).checkpoint())
         .isEqualTo(new Checkpoint(2, expected, manifest.key()));
+  }
+
+  /** The entries behind one voter's damage may be of another history than the best log. */
+  @ParameterizedTest
+  @CsvSource({
+    "2, true, 4, true",
+    "2, false, 4, false",
+    "3, false, 10, true",
+    "3, false, 4, false",
+    "1, false, 0, false"
+  })
+  void aSalvageIsOfferedOnlyAManifestThatTheLogBeforeItMayHaveLedTo(
+      long epoch, boolean ownClaim, long inherited, boolean offered) throws IOException {
+    ManifestKey manifest = stored(epoch, 2, 6, new Origin(ownClaim ? ownClaim() : 1, inherited, 7));
+    new Baseline(BASELINE_EPOCH, List.of(manifest)).store(world.store(), 0);
+    Snapshot initial = Snapshot.initial(world.cluster(), 0);
+    List<RegionState> regions = new ArrayList<>(initial.regions());
+    regions.set(0, state());
+    TopicState log =
+        new TopicState(
+            TopicRegions.of(world.cluster(), 0),
+            new Snapshot(initial.position(), List.of(), initial.membership(), regions));
+    assertThat(HighWaterMark.read(world.store(), world.cluster(), 0, true).successors(log))
+        .isEqualTo(offered ? List.of(manifest) : List.of());
   }
 
   @Test

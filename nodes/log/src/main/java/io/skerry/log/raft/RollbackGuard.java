@@ -194,6 +194,11 @@ public final class RollbackGuard {
     return markReached || mark != null;
   }
 
+  /** Empty until it is read, and again once a leader's state has reached it. */
+  Optional<HighWaterMark> mark() {
+    return Optional.ofNullable(mark);
+  }
+
   boolean reached() {
     return reached;
   }

@@ -1,7 +1,9 @@
 package io.skerry.log.raft;
 
 import io.skerry.log.state.Graft;
+import io.skerry.log.state.HighWaterMark;
 import io.skerry.log.state.Position;
+import io.skerry.log.state.TopicState;
 import io.skerry.log.store.RegionIndex;
 import io.skerry.log.store.Remnant;
 import io.skerry.log.store.TopicLog;
@@ -64,9 +66,12 @@ final class Salvage {
   }
 
   /** Copies the remnant's entries to files of their own. The log must be the best. */
-  void begin() {
+  void begin(HighWaterMark mark) {
     List<Integer> ids = log.regions().stream().map(RegionIndex::region).toList();
-    Graft begun = new Graft(log.projected().snapshot(), ids, log.remnant().orElseThrow().entries());
+    TopicState state = log.projected();
+    Graft begun =
+        new Graft(
+            state.snapshot(), ids, log.remnant().orElseThrow().entries(), mark.successors(state));
     graft = begun;
     for (Graft.Run run : begun.runs()) {
       RegionIndex region = Objects.requireNonNull(log.region(run.region()));

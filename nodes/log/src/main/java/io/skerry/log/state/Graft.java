@@ -3,6 +3,9 @@ package io.skerry.log.state;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.AppendRecords;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.logclient.Origin;
 import io.skerry.logclient.Owner;
 import io.skerry.logclient.RegionState;
 import java.util.ArrayList;
@@ -10,13 +13,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A state that goes on with entries from behind a stretch of the log that is lost. A record names
  * its own epoch and sequence, so each region gets those that its latest owner could have built on,
- * and has a gap where some are lost. Checkpoints are left to the baseline.
+ * and has a gap where some are lost.
+ *
+ * <p>A checkpoint in those entries may have been fenced by a lost claim, and its manifest deleted.
+ * So a region takes only the baseline's manifest, and only if the entries can follow it for
+ * certain. Any other case is left to the {@link HighWaterMark}.
  */
 public final class Graft {
   /** Consecutive entries of a region, each as a varint length and its bytes. */
@@ -27,42 +36,77 @@ public final class Graft {
     final NavigableMap<Long, Slice> entries = new TreeMap<>();
     long epoch;
     Owner owner;
+    @Nullable ManifestKey manifest;
+    Checkpoint lastPublished;
+    boolean followsManifest;
 
     Region(RegionState before) {
       this.before = before;
       epoch = before.epoch();
       owner = before.owner();
+      lastPublished = before.checkpoint();
     }
 
     /** If the claim of this epoch is lost, the earlier owner's records may have been fenced. */
     void reach(long later) {
       if (later > epoch) {
+        compareWithManifest();
         entries.clear();
         epoch = later;
         owner = Owner.NONE;
       }
     }
 
+    /**
+     * Runs as an epoch ends. The manifest's checkpoint may be lost, or never have been sent. It is
+     * enough that the owner wrote it, with no entry and no finished delete beyond this log's.
+     */
+    void compareWithManifest() {
+      if (!followsManifest
+          && manifest != null
+          && manifest.epoch() == epoch
+          && manifest.sequence() < next()) {
+        Origin origin = manifest.checkpoint().origin().orElseThrow();
+        followsManifest =
+            origin.claim() == owner.claimOf(epoch)
+                && HighWaterMark.hasFinishedDeletes(lastPublished, origin);
+      }
+    }
+
+    long next() {
+      return entries.isEmpty() ? before.nextSequence() : entries.lastKey() + 1;
+    }
+
     RegionState after() {
-      long next = entries.isEmpty() ? before.nextSequence() : entries.lastKey() + 1;
-      return new RegionState(epoch, owner, next, before.checkpoint());
+      return manifest != null && followsManifest && manifest.epoch() <= epoch
+          ? new RegionState(
+              epoch, owner, Math.max(next(), manifest.sequence() + 1), manifest.checkpoint())
+          : new RegionState(epoch, owner, next(), before.checkpoint());
     }
   }
 
   private final Snapshot base;
   private final Map<Integer, Region> regions = new LinkedHashMap<>();
 
-  /** Takes the regions' ids in the order of the snapshot. */
-  public Graft(Snapshot base, List<Integer> ids, List<Entry> entries) {
+  /**
+   * @param ids of the regions, in the order of the snapshot
+   * @param manifests the {@link HighWaterMark#successors} of the snapshot
+   */
+  public Graft(Snapshot base, List<Integer> ids, List<Entry> entries, List<ManifestKey> manifests) {
     this.base = base;
     for (int place = 0; place < ids.size(); place++) {
       regions.put(ids.get(place), new Region(base.regions().get(place)));
+    }
+    for (ManifestKey manifest : manifests) {
+      Objects.requireNonNull(regions.get(manifest.region())).manifest = manifest;
     }
     for (Entry entry : entries) {
       if (entry.command() instanceof Command.Records(Slice records)) {
         append(records);
       } else if (entry.command() instanceof Command.Claim claim) {
         claim(claim);
+      } else if (entry.command() instanceof Command.Publish publish) {
+        publish(publish);
       }
     }
   }
@@ -89,8 +133,23 @@ public final class Graft {
     Region region = regions.get(claim.region());
     if (region != null && claim.expectedEpoch() >= region.epoch) {
       region.reach(claim.expectedEpoch());
+      region.compareWithManifest();
       region.epoch++;
       region.owner = claim.owner();
+    }
+  }
+
+  private void publish(Command.Publish publish) {
+    Region region = regions.get(publish.region());
+    if (region != null && region.manifest != null) {
+      Checkpoint sent = publish.checkpoint();
+      Checkpoint stored = region.manifest.checkpoint();
+      region.followsManifest |=
+          sent.key().equals(stored.key())
+              && sent.origin().map(Origin::claim).equals(stored.origin().map(Origin::claim));
+      if (publish.epoch() >= region.epoch) {
+        region.lastPublished = sent;
+      }
     }
   }
 

@@ -92,6 +92,24 @@ public final class HighWaterMark {
         : Optional.of(new Command.Advance(baseline.epoch(), moved));
   }
 
+  /** The baseline's manifests that a log may have come to after this state. Each has an origin. */
+  public List<ManifestKey> successors(TopicState state) {
+    return baseline.manifests().stream()
+        .filter(manifest -> regions.contains(manifest.region()))
+        .filter(manifest -> succeeds(manifest, state.region(manifest.region())))
+        .toList();
+  }
+
+  private boolean succeeds(ManifestKey manifest, RegionState region) {
+    return manifest.epoch() >= region.epoch()
+        && manifest.supersedes(region.checkpoint())
+        && manifest
+            .checkpoint()
+            .origin()
+            .filter(origin -> !origin.forced() && fits(manifest, origin, region))
+            .isPresent();
+  }
+
   /** The last of a log's entries that must not be replayed over a manifest, wherever that is. */
   private long unfitThrough(ManifestKey manifest, RegionState region) {
     boolean fits =
@@ -117,13 +135,17 @@ public final class HighWaterMark {
     }
     // This log has all that the epoch committed. So if it is of that history, the manifest never
     // was, and no delete has finished that it has and the log's checkpoint lacks.
+    return hasFinishedDeletes(checkpoint, origin)
+        && manifest.version() <= checkpoint.version() + 1
+        && (checkpoint.version() == 0 || keys.contains(checkpoint.key()));
+  }
+
+  static boolean hasFinishedDeletes(Checkpoint checkpoint, Origin origin) {
     long deleted =
         checkpoint.version() == 0
             ? 0
             : checkpoint.origin().map(Origin::deletedThrough).orElse(Long.MAX_VALUE);
-    return origin.finishedDelete() <= deleted
-        && manifest.version() <= checkpoint.version() + 1
-        && (checkpoint.version() == 0 || keys.contains(checkpoint.key()));
+    return origin.finishedDelete() <= deleted;
   }
 
   /**

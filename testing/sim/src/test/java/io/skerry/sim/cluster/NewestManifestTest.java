@@ -144,7 +144,9 @@ final class NewestManifestTest {
     assertThat(tries).hasSizeBetween(6, 20);
   }
 
-  /** The salvaged log has the later claim, and lacks a checkpoint that its own history committed. */
+  /**
+   * The salvaged log has the later claim, and lacks a checkpoint that its own history committed.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSalvagedLogKeepsTheWritesAfterAFlushAndAClaim(boolean checkpointDamaged)
@@ -152,6 +154,25 @@ final class NewestManifestTest {
     write("damaged", 0, 1);
     world.runFor(Duration.ofSeconds(1));
     flush();
+    assertThatASalvageKeepsTheWritesAfterAClaim(checkpointDamaged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesAfterTwoFlushes(boolean checkpointDamaged) throws IOException {
+    write("damaged", 0, 1);
+    world.runFor(Duration.ofSeconds(1));
+    flush();
+    write("early", 1, 1);
+    world.runFor(Duration.ofSeconds(1));
+    flush();
+    // As the deletion delay would.
+    manifests().reversed().stream().skip(1).map(ManifestKey::key).forEach(store::delete);
+    assertThatASalvageKeepsTheWritesAfterAClaim(checkpointDamaged);
+  }
+
+  private void assertThatASalvageKeepsTheWritesAfterAClaim(boolean checkpointDamaged)
+      throws IOException {
     SimHost storage = world.hosts(Role.STORAGE).getFirst();
     world.runFor(Duration.ofSeconds(1));
     storage.losePower();
