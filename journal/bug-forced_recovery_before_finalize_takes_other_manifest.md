@@ -1,4 +1,4 @@
 # Open: before the finalize, a forced recovery can take another history's manifest
 
 No manifest names its origin until then, so no cure of [`forced_recovery_takes_lower_epochs_manifest`](bug-forced_recovery_takes_lower_epochs_manifest.md) that rests on origins would help. An independent test showed it on real processes, in 4 runs of 4,
-with [this script](../testing/known-bugs/scripts/forced_recovery_before_finalize_takes_other_manifest.py). Its control finalizes, and leaves out the restart that would show that other bug.
+with [this script](../testing/known-bugs/scripts/forced_recovery_before_finalize_takes_other_manifest.py). The other history flushes twice there, so that the control differs only in finalizing, and does not meet that other bug.

@@ -2,8 +2,8 @@
 
 Promised (P7, docs/runbook.md): what is flushed survives a forced recovery, and a manifest's position counts only in its own history.
 The cluster was formatted by 0.5.0, and every node runs the new release. Every log disk goes back by a few writes and a restart, of which the store has no trace.
-The cluster serves, overwrites one of those points and flushes. Then the latest disks are put back, and forced on.
-The control finalizes first, and has no restart in the lost history, which would give forced_recovery_takes_lower_epochs_manifest.
+The cluster serves, overwrites one of those points and flushes. It does so twice, since one flush would give forced_recovery_takes_lower_epochs_manifest.
+Then the latest disks are put back, and forced on. The control finalizes first.
 """
 import glob, os, shutil
 from lib import BIN, CONTROL, Cluster, ms, until, verdict
@@ -28,10 +28,10 @@ assert until(lambda: c.write(f'a v=0 {now}')[0] == 204) and c.post('/admin/flush
 c.down()
 copy('', '.old')
 c.up()
-assert until(lambda: c.write(f'a v=1 {now + 1}')[0] == 204)
-if not CONTROL:
-    c.down()  # the later entries then define their own series, and can be read without this one
-    c.up()
+for _ in range(2):
+    assert until(lambda: c.write(f'a v=1 {now + 1}')[0] == 204)
+c.down()  # the later entries then define their own series, and can be read without these
+c.up()
 for line in 'b v=2', 'c v=3', 'd v=4', 'a v=5':
     assert until(lambda: c.write(f'{line} {now + 1}')[0] == 204)
 c.down()
@@ -40,7 +40,8 @@ copy('.old', '')
 for note in glob.glob(c.store + '/log/progress/*'):  # as if the leader's next note had not been due yet
     os.remove(note)
 c.up()
-assert until(lambda: c.write(f'a v=9 {now + 1}')[0] == 204) and c.post('/admin/flush')[0] == 200
+for _ in range(2):
+    assert until(lambda: c.write(f'a v=9 {now + 1}')[0] == 204) and c.post('/admin/flush')[0] == 200
 c.down()
 copy('.latest', '')
 code, said = c.run('force-recovery', '--store', c.store, '--all-topics', '--accept-data-loss')
