@@ -7,7 +7,7 @@
 **Cause.** A `Graft` took no checkpoints, so the log's was behind the manifest of an earlier epoch. `HighWaterMark.fits` took that for proof of another history, and replayed nothing.
 [Before there was a salvage](bug-forced_recovery_drops_journal_tail.md), these writes were lost too.
 
-**Fix** (HASH). A `Graft` gives a region the baseline's manifest as its checkpoint on either of two proofs.
+**Fix** (ffd8dec7). A `Graft` gives a region the baseline's manifest as its checkpoint on either of two proofs.
 - An entry behind the damage publishes it, with the same key and claim.
 - Its writer owned the region in this log, and the log has reached its last entry and its finished deletes. That covers a damaged checkpoint and a deposed leader's upload.
 
