@@ -24,7 +24,10 @@ class RenamedBucketStepTest {
   @Test
   void itKeepsWhatWasCorrectedSinceTheUpgrade() throws Exception {
     try (var cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 1")) {
-      assertThat(cluster.write("m,db=grid/raw v=111 1000000\nm,db=grid/raw v=333 2000000").statusCode())
+      assertThat(
+              cluster
+                  .write("m,db=grid/raw v=111 1000000\nm,db=grid/raw v=333 2000000")
+                  .statusCode())
           .isEqualTo(204);
       assertThat(cluster.write("m,db=grid,rp=raw v=222 1000000").statusCode()).isEqualTo(204);
       run(cluster.url(), step());

@@ -13,8 +13,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A regular expression with {@code \H{LENGTH:DIGEST:HINT}} for each run of plain text, or {@code \h}
- * where it ignores case. No release can compile that, so none takes it for another expression.
+ * A regular expression with {@code \H{LENGTH:DIGEST:HINT}} for each run of plain text, or {@code
+ * \h} where it ignores case. No release can compile that, so none takes it for another expression.
  *
  * <p>A run that no value holds takes part in no match. So whoever has the values can rebuild an
  * expression that is exact for them, by hashing their parts.
@@ -22,7 +22,8 @@ import java.util.regex.Pattern;
 final class MaskedPattern {
   /** It takes other escapes too, so as not to begin in the middle of one. */
   private static final Pattern ESCAPE =
-      Pattern.compile("\\\\(?:([Hh])\\{([1-9][0-9]{0,8}):([0-9a-f]{32}):([0-9]{1,3})}|.)", Pattern.DOTALL);
+      Pattern.compile(
+          "\\\\(?:([Hh])\\{([1-9][0-9]{0,8}):([0-9a-f]{32}):([0-9]{1,3})}|.)", Pattern.DOTALL);
 
   private static final String NO_CHARACTER = "[^\\s\\S]";
 
@@ -54,7 +55,8 @@ final class MaskedPattern {
     void find(String value, Map<Run, String> found) {
       hints.forEach(
           (shape, itsHints) -> {
-            int[] text = (shape.ignoresCase ? LiteralRuns.fold(value) : value).codePoints().toArray();
+            int[] text =
+                (shape.ignoresCase ? LiteralRuns.fold(value) : value).codePoints().toArray();
             for (int start = 0; start + shape.length <= text.length; start++) {
               int hint = hintOf(text, start, shape.length);
               if (itsHints.get(hint)) {

@@ -34,11 +34,7 @@ final class MaskedRules {
    * @param runs those of its expression, if it has no digests
    */
   private record Test(
-      int label,
-      Condition blank,
-      String salt,
-      Set<String> digests,
-      MaskedPattern.Search runs) {}
+      int label, Condition blank, String salt, Set<String> digests, MaskedPattern.Search runs) {}
 
   private record Compiled(List<Test> onLabels, List<Matcher> onMetric) {}
 
@@ -158,8 +154,6 @@ final class MaskedRules {
     if (expressions.size() >= EXPRESSIONS_REMEMBERED_MAX) {
       expressions.clear();
     }
-    return expressions
-        .computeIfAbsent(new Unmasked(test, found), Unmasked::compile)
-        .matches(value);
+    return expressions.computeIfAbsent(new Unmasked(test, found), Unmasked::compile).matches(value);
   }
 }
