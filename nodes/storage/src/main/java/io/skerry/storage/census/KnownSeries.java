@@ -61,9 +61,10 @@ final class KnownSeries {
     private @Nullable Long reachDueNanos;
 
     // Moments, by the count in KnownSeries.now: when the last read to end was begun, when the last
-    // to succeed was, and the latest question that waits for one.
+    // to succeed was, when the last failure came, and the latest question that waits for a read.
     private long triedAt;
     private long readAt;
+    private long failedAt;
     private long wantedAt;
     private boolean reading;
 
@@ -93,18 +94,23 @@ final class KnownSeries {
           || sinceMillis == EARLIEST_MILLIS;
     }
 
-    /** As {@link #catchUp}, with a read that {@link #covers} a time. */
-    void catchUpFrom(long oldestMillis, long moment) {
+    /** Sees to a read that {@link #covers} a time, which the table does not yet. */
+    void readBackTo(long oldestMillis) {
       if (reachDueNanos == null) {
         reachDueNanos = loop.nowNanos() + REACH_PATIENCE.toNanos();
       }
-      if (!hasTried(moment)) {
-        reachBack(oldestMillis);
-        catchUp(moment);
+      reachBack(oldestMillis);
+      if (!reading) {
+        read();
       }
     }
 
-    /** Whether a read further back is wanted, and has neither failed nor taken too long. */
+    /** Whether a read has failed since a moment, or the table has been dropped. */
+    boolean hasFailed(long moment) {
+      return failedAt > moment || isDropped();
+    }
+
+    /** Whether a read further back is wanted, and has neither failed slowly nor taken too long. */
     boolean isReachingBack() {
       return reachDueNanos != null && loop.nowNanos() - reachDueNanos < 0;
     }
@@ -178,14 +184,21 @@ final class KnownSeries {
         sinceMillis = since;
         extent = added.get().extent;
         takeIn(added.get().hashes);
-        catchUp(wantedAt);
+        if (wantedSinceMillis < since) {
+          read();
+        } else {
+          catchUp(wantedAt);
+        }
       } else if (hashes == null) {
         dropAfter(RETRY_UNREADABLE);
       } else {
         // An old file that cannot be read must not stop the writes that do not need it.
         wantedSinceMillis = sinceMillis;
+        failedAt = now();
         if (reachDueNanos != null) {
-          reachDueNanos = loop.nowNanos();
+          // Questions outwait a quick failure. Slow ones would have a backlog refused for ever.
+          long waitedNanos = loop.nowNanos() - reachDueNanos + REACH_PATIENCE.toNanos();
+          reachDueNanos = waitedNanos < SeriesMessage.PATIENCE.toNanos() ? null : loop.nowNanos();
         }
         catchUp(wantedAt);
       }
@@ -249,10 +262,9 @@ final class KnownSeries {
 
   /**
    * Begins to read the table if there is none, or if the region has since had another leader.
-   *
-   * @param oldestMillis of the write that a new table is to judge, if any
+   * That read takes in no older files, since every row passes unchecked until it ends.
    */
-  Table of(int region, long epoch, Optional<Long> oldestMillis) {
+  Table of(int region, long epoch) {
     Table table = tables.get(region);
     if (table != null && table.epoch >= epoch) {
       return table;
@@ -261,7 +273,6 @@ final class KnownSeries {
     }
     Table next = new Table(region, epoch);
     tables.put(region, next);
-    oldestMillis.ifPresent(next::reachBack);
     next.read();
     return next;
   }

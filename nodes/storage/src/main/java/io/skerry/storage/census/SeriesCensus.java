@@ -32,6 +32,9 @@ public final class SeriesCensus {
     /** The tables that are being read for it. */
     final Set<KnownSeries.Table> awaited = new LinkedHashSet<>();
 
+    /** Those that are being read further back for it. */
+    final Set<KnownSeries.Table> reaching = new LinkedHashSet<>();
+
     Question(Address from, SeriesMessage.Count count) {
       this.from = from;
       this.count = count;
@@ -40,7 +43,9 @@ public final class SeriesCensus {
     boolean waits() {
       awaited.removeIf(
           table -> table.hashes() == null ? !table.isAwaited() : table.hasTried(moment));
-      return !awaited.isEmpty();
+      reaching.removeIf(
+          table -> table.hasFailed(moment) || table.covers(count.oldestMillis().orElseThrow()));
+      return !awaited.isEmpty() || !reaching.isEmpty();
     }
   }
 
@@ -116,18 +121,20 @@ public final class SeriesCensus {
     boolean unsure = false;
     Optional<Long> oldest = question.count.oldestMillis();
     for (var rows = new SeriesHashes.Reader(question.count.rows()); rows.next(); ) {
-      KnownSeries.Table table = known.of(rows.region(), rows.epoch(), oldest);
+      KnownSeries.Table table = known.of(rows.region(), rows.epoch());
       HashFilter hashes = table.hashes();
       if (hashes == null) {
         question.awaited.add(table);
         unchecked++;
       } else if (oldest.isPresent() && !table.covers(oldest.get()) && hasNewSeries(rows, hashes)) {
-        table.catchUpFrom(oldest.get(), question.moment);
-        question.awaited.add(table);
         unchecked++;
-        for (int field = 0; table.isReachingBack() && field < rows.fields(); field++) {
-          if (hashes.isNew(rows.series(field))) {
-            pending.add(rows.series(field));
+        if (!table.hasFailed(question.moment)) {
+          table.readBackTo(oldest.get());
+          question.reaching.add(table);
+          for (int field = 0; table.isReachingBack() && field < rows.fields(); field++) {
+            if (hashes.isNew(rows.series(field))) {
+              pending.add(rows.series(field));
+            }
           }
         }
       } else if (mayHaveNewSeries(rows, hashes)) {
@@ -182,7 +189,7 @@ public final class SeriesCensus {
     int bit = 0;
     int unpaid = 0;
     for (var rows = new SeriesHashes.Reader(learn.rows()); rows.next(); ) {
-      KnownSeries.Table table = known.of(rows.region(), rows.epoch(), Optional.empty());
+      KnownSeries.Table table = known.of(rows.region(), rows.epoch());
       for (int field = 0; field < rows.fields(); field++) {
         table.add(rows.series(field));
         unpaid += newFields.get(bit++) && paid.pay(rows.series(field)) ? 1 : 0;

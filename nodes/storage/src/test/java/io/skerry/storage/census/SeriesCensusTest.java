@@ -42,6 +42,7 @@ class SeriesCensusTest {
   private Loop storageLoop;
   private boolean readable = true;
   private long readableSinceNanos = Long.MIN_VALUE;
+  private Duration readTime = Duration.ZERO;
 
   @Test
   void seriesAreNewUntilTheyArePaidForAndTablesEndWithTheirEpoch() {
@@ -104,6 +105,22 @@ class SeriesCensusTest {
   }
 
   @Test
+  void readsThatFailSlowlyHoldUpABacklogOnlyOnce() {
+    start(1 << 20);
+    assertThat(count(rows(1, 1, 1))).isEqualTo(2);
+    readable = false;
+    readTime = Duration.ofSeconds(5);
+    Optional<Long> oldest = Optional.of(storageLoop.wallMillis() - Duration.ofDays(3).toMillis());
+    for (int attempt = 0; attempt < 3; attempt++) {
+      send(new SeriesMessage.Count(attempt, rows(2, 1, 1), oldest));
+      world.runFor(Duration.ofMinutes(2));
+    }
+    assertThat(answers)
+        .extracting(answer -> ((SeriesMessage.Counted) answer).pendingSeries())
+        .containsExactly(2, 0, 0);
+  }
+
+  @Test
   void filtersOfAnyKindAndSizeKeepEveryMemberWhenJoined() {
     for (int ownHalvings = 0; ownHalvings < 4; ownHalvings++) {
       for (int otherHalvings = 0; otherHalvings < 4; otherHalvings++) {
@@ -129,11 +146,11 @@ class SeriesCensusTest {
   private void start(long memoryBytes) {
     RegionSource regions =
         (ids, _, onDone) ->
-            onDone.accept(
+            storageLoop.after(readTime, () -> onDone.accept(
                 List.of(
                     readable
                         ? new RegionSource.Pinned(ids[0], new Empty())
-                        : new RegionSource.NotHere(ids[0], Optional.empty())));
+                        : new RegionSource.NotHere(ids[0], Optional.empty()))));
     storage.start(
         node -> {
           storageLoop = node.loop();

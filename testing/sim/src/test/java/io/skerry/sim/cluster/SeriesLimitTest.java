@@ -259,8 +259,52 @@ final class SeriesLimitTest {
     assertCharged(120);
   }
 
+  @Test
+  void oldRowsKeepToTheLimitIfTheyAreTheFirstThatALeaderIsAskedAbout() {
+    storeABacklogAndMoveUnasked();
+    world.store().setLatency(ofSeconds(10));
+    assertThat(write(TOKEN, 2100, 2200)).isEqualTo("Refused");
+    age = Duration.ZERO;
+    assertThat(write(TOKEN, 1000, 1020)).as("live rows need not wait").isEqualTo("Stored");
+    age = Duration.ofDays(3);
+    assertThat(repeated(0, 100)).isEqualTo("Stored");
+    assertThat(repeated(2100, 2200)).isEqualTo("Stored");
+    assertThat(repeated(2200, 2300)).isEqualTo("100 left out");
+    assertCharged(220);
+  }
+
+  @Test
+  void aNewLeaderWithASoundStoreJudgesItsFirstOldRows() {
+    storeABacklogAndMoveUnasked();
+    assertThat(write(TOKEN, 90, 110)).isEqualTo("Stored");
+    assertCharged(110);
+  }
+
+  @Test
+  void readsOfOldFilesThatFailedQuicklyFreeNoRowsDuringTheNext() {
+    storeABacklogAndMove();
+    world.store().setErrorChance(1);
+    List<Sent> sent = IntStream.range(0, 8).mapToObj(n -> send(n % 2, TOKEN, 0, 50)).toList();
+    assertThat(sent.stream().map(this::ending)).containsOnly("Stored");
+    assertThat(write(TOKEN, 50, 90)).isEqualTo("Stored");
+    world.store().setErrorChance(0);
+    world.store().setLatency(ofSeconds(10));
+    assertThat(write(TOKEN, 2100, 2200)).isEqualTo("Refused");
+    assertThat(repeated(2100, 2200)).isEqualTo("Stored");
+    assertThat(repeated(0, 100)).isEqualTo("Stored");
+    assertCharged(220);
+  }
+
   /** Uses 120 of 250, and leaves leaders that have read only the last two days. */
   private void storeABacklogAndMove() {
+    storeABacklogAndMoveUnasked();
+    age = Duration.ZERO;
+    assertThat(write(TOKEN, 1000, 1020)).isEqualTo("Stored");
+    age = Duration.ofDays(3);
+  }
+
+  /** Uses 100 of 250, and leaves leaders that have read nothing. */
+  private void storeABacklogAndMoveUnasked() {
     start(14);
     limit(250);
     age = Duration.ofDays(3);
@@ -271,9 +315,6 @@ final class SeriesLimitTest {
       call(new AdminRequest.Move(region, "s2"));
     }
     world.runFor(ofSeconds(2));
-    age = Duration.ZERO;
-    assertThat(write(TOKEN, 1000, 1020)).isEqualTo("Stored");
-    age = Duration.ofDays(3);
   }
 
   /** As an agent does after 503, for about two minutes. */
