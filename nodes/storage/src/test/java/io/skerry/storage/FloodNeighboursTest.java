@@ -75,6 +75,65 @@ class FloodNeighboursTest {
   }
 
   @Test
+  void aReplayThatDoesNotFitBringsNoStormOfFlushes() {
+    Rig rig = new Rig(5, 22, SETTINGS);
+    IntStream.range(2, 22).forEach(region -> rig.move(region, "s2"));
+    refuseRegionsBelow(rig, 1);
+    fill(rig, 0, 85);
+    rig.write(0, 100, (int) BUDGET / 400);
+    IntStream.range(2, 22).forEach(region -> fill(rig, region, 2));
+    rig.host("s1").losePower();
+    IntStream.range(0, 2).forEach(region -> rig.lead("s2", region));
+    rig.world.store().setLatency(Duration.ofMillis(200));
+    rig.keepWriting(50, () -> rig.sender.write(rig.world.random().nextInt(2, 22), 1_000));
+    rig.runMillis(20_000);
+
+    double before = rig.metric("s2", "flushes_total");
+    rig.runMillis(10_000);
+    assertThat(rig.node("s2").regions().get(0).settled()).isFalse();
+    assertThat(rig.metric("s2", "flushes_total") - before).isLessThan(30);
+  }
+
+  @Test
+  void aRefusedRegionIsTriedAgainAmongEndlessSmallFlushes() {
+    Rig rig = new Rig(6, 22, SETTINGS);
+    refuseRegionsBelow(rig, 1);
+    fill(rig, 0, 13);
+    rig.world.store().setLatency(Duration.ofMillis(100));
+    rig.keepWriting(
+        200,
+        () -> {
+          for (int region = 1; region < 22; region++) {
+            rig.sender.write(region);
+            rig.askToFlush(region);
+          }
+        });
+    rig.runMillis(5_000);
+
+    refuseRegionsBelow(rig, 0);
+    rig.runMillis(5_000);
+    assertThat(rig.manifest(0).files()).isNotEmpty();
+  }
+
+  @Test
+  void regionsThatFailSlowlyLeaveTheOthersTheirTurns() {
+    Rig rig = new Rig(7, 13, SETTINGS);
+    refuseRegionsBelow(rig, 12);
+    rig.world.store().setLatency(Duration.ofSeconds(2));
+    for (int region = 0; region < 12; region++) {
+      fill(rig, region, 3);
+      rig.askToFlush(region);
+    }
+    for (int round = 0; round < 2; round++) {
+      int files = rig.manifest(12).files().size();
+      fill(rig, 12, 5);
+      rig.askToFlush(12);
+      rig.world.await(
+          "a flush", Duration.ofMinutes(2), () -> rig.manifest(12).files().size() > files);
+    }
+  }
+
+  @Test
   void inAnOutageOfTheStoreAFullRegionIsClosedToAllAndStaysReadable() {
     Rig rig = new Rig(3, 4, SETTINGS);
     rig.write(1, 1, 0);
@@ -90,6 +149,12 @@ class FloodNeighboursTest {
     assertThat(rig.sender.limitsAtLeaderOf(0))
         .containsExactly(Room.Limit.closing(0, Room.Closure.MEMORY));
     rig.assertWhole(0);
+  }
+
+  private static void refuseRegionsBelow(Rig rig, int end) {
+    rig.world
+        .store()
+        .failPuts(key -> IntStream.range(0, end).mapToObj(ObjectKeys::prefix).anyMatch(key::startsWith));
   }
 
   private static void fill(Rig rig, int region, int percent) {

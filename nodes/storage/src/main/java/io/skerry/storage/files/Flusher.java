@@ -259,6 +259,7 @@ public final class Flusher {
     if (++turn.failuresInARow == FAILURES_UNTIL_FAILING) {
       doubts++;
     }
+    turn.servedBytes = Math.min(turn.servedBytes, endOfQueue());
     turn.resting = true;
     var rest = turn.backoff.next();
     services
@@ -277,6 +278,19 @@ public final class Flusher {
     } else {
       services.loop().after(rest.dividedBy(8), this::freeSlot);
     }
+  }
+
+  /**
+   * Where a region goes after a failure. Charged in full, it would wait for as many bytes of small
+   * flushes. Not charged at all, a few that fail slowly would keep every slot.
+   */
+  private long endOfQueue() {
+    return 1
+        + queue.stream()
+            .map(Checkpointer::turn)
+            .filter(turn -> turn.failuresInARow == 0)
+            .mapToLong(turn -> turn.servedBytes)
+            .reduce(servedBytes, Math::max);
   }
 
   private void freeSlot() {

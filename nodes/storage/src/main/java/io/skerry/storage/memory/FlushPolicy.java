@@ -7,7 +7,7 @@ import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Chooses which of a node's regions to flush: the large, the old, and the largest for room. */
 final class FlushPolicy {
@@ -16,6 +16,9 @@ final class FlushPolicy {
 
   /** When so many regions fail to flush, no more are tried just to see. */
   private static final int REGIONS_UNTIL_OUTAGE = 4;
+
+  /** A failover's replay, and the level at which it has stopped for lack of room. */
+  record Replay(Leader leader, long level) {}
 
   private final Services services;
   private final Flusher flusher;
@@ -32,14 +35,14 @@ final class FlushPolicy {
     expiring = new ExpiringBuffers(services);
   }
 
-  void review(List<Leader> leaders, long followerBytes, LongStream awaitedLevels) {
+  void review(List<Leader> leaders, long followerBytes, Stream<Replay> waiting) {
     liveBytes = 0;
     for (Leader leader : leaders) {
       liveBytes += freeableBytes(leader);
     }
     flushLargeAndOld(leaders);
     expiring.among(leaders).forEach(this::flush);
-    flushForRoom(leaders, followerBytes, awaitedLevels);
+    flushForRoom(leaders, followerBytes, waiting);
   }
 
   /** Flushes a small buffer, which tells a store that is away from one that refuses a region. */
@@ -84,12 +87,12 @@ final class FlushPolicy {
    * Live buffers get what is left by those that are not freed on demand. A region that already
    * waits for a flush is passed over, so that an outage does not end in a heap of tiny files.
    */
-  private void flushForRoom(List<Leader> leaders, long followerBytes, LongStream awaitedLevels) {
+  private void flushForRoom(List<Leader> leaders, long followerBytes, Stream<Replay> waiting) {
     long otherBytes = memory.bufferBytes() - liveBytes;
     long level = memory.creditLevel();
     if (leaders.stream().anyMatch(leader -> flusher.failsAlone(leader.checkpointer()))) {
       // That region frees nothing, so only the others can make room for a replay.
-      level = awaitedLevels.filter(awaited -> awaited > otherBytes).reduce(level, Math::min);
+      level = waiting.filter(replay -> replay.level() - otherBytes > leastRoomFor(replay)).map(Replay::level).reduce(level, Math::min);
     }
     long allowed =
         Math.min(
@@ -112,6 +115,14 @@ final class FlushPolicy {
         liveBytes -= leader.liveBytes();
       }
     }
+  }
+
+  /**
+   * New writes would fill less room than this while it is being made, and so end in ever smaller
+   * files. A replay that can flush needs it only for a while, and may have to pass one that cannot.
+   */
+  private long leastRoomFor(Replay replay) {
+    return memory.chunkBytes() / (flusher.fails(replay.leader().checkpointer()) ? 2 : 4);
   }
 
   private long freeableBytes(Leader leader) {

@@ -14,7 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Shares a node's write memory between its leaders, followers and replays, from one look at all
@@ -86,7 +86,7 @@ public final class Governor {
             && memory.used() < memory.slowLevel();
     evictFollowersForLeaders();
     evictFollowersInOutage();
-    flushes.review(leaders, followerBytes, awaitedLevels());
+    flushes.review(leaders, followerBytes, waitingReplays());
     if (leaders.stream().anyMatch(hotRegions::awaitsVerdictOnStore)) {
       flushes.tryStore(leaders);
     }
@@ -174,13 +174,12 @@ public final class Governor {
     }
   }
 
-  /** The levels at which failovers' replays have stopped for lack of room. */
-  private LongStream awaitedLevels() {
+  private Stream<FlushPolicy.Replay> waitingReplays() {
     return led.stream()
         .filter(region -> region.role() instanceof Leader leader && leader.replaying())
         .filter(region -> !region.held() && !region.data().unreadable())
-        .mapToLong(this::replayLevel)
-        .filter(level -> memory.used() >= level);
+        .map(region -> new FlushPolicy.Replay((Leader) region.role(), replayLevel(region)))
+        .filter(replay -> memory.used() >= replay.level());
   }
 
   /**
