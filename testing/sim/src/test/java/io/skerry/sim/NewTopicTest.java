@@ -11,6 +11,7 @@ import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
+import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
@@ -90,6 +91,70 @@ class NewTopicTest {
     spares.forEach(id -> cluster.start(world.host(id)));
     assertThat(world.runUntil(PATIENCE, () -> operator.finishedSplits() == 1)).isTrue();
     clients.readEveryRegion(PATIENCE);
+  }
+
+  @Test
+  void aTopicThatHasTakenWritesIsNeverCalledNew() {
+    SimCluster cluster = new SimCluster(1, new Shape(5, 1, 1, 1, 1, 1, 0, 1 << 20, 1));
+    SimWorld world = cluster.world();
+    Clients clients = new Clients(cluster);
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    clients.writeEveryRegion(PATIENCE);
+    world.runFor(Duration.ofSeconds(2));
+
+    // The controller dies before it can retire the parent.
+    Operator operator = new Operator(cluster);
+    operator.splitAnyRegion();
+    world.await(
+        "the seal",
+        PATIENCE,
+        () -> world.store().list("").stream().anyMatch(key -> key.endsWith(".sealed")));
+    world.hosts(Role.CONTROLLER).forEach(SimHost::kill);
+    world.runFor(Duration.ofSeconds(2));
+    clients.writeEveryRegion(PATIENCE);
+
+    world.hosts().forEach(SimHost::losePower);
+    world.hosts().stream()
+        .filter(host -> host != world.host("l4") && host != world.host("l5"))
+        .forEach(cluster::start);
+    world.runFor(PATIENCE);
+    List<AdminReply> replies = new ArrayList<>();
+    operator.call(new AdminRequest.ListProblems(), replies::add);
+    world.await("the problems", PATIENCE, () -> replies.size() == 1);
+    assertThat(((AdminReply.Problems) replies.getFirst()).problems())
+        .noneMatch(problem -> problem.text().contains("empty directory"))
+        .anyMatch(problem -> problem.blocking() && problem.text().contains("log topic 1"));
+  }
+
+  @Test
+  void aDrainWaitsForASplitThatMayBeNamingItsNode() {
+    SimCluster cluster = new SimCluster(1, new Shape(5, 1, 1, 1, 1, 1, 0, 1 << 20, 1));
+    SimWorld world = cluster.world();
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    world.runFor(Duration.ofSeconds(2));
+
+    world.store().setLatency(Duration.ofSeconds(1));
+    Operator operator = new Operator(cluster);
+    operator.splitAnyRegion();
+    world.runFor(Duration.ofMillis(100));
+    List<AdminReply> drained = new ArrayList<>();
+    for (String spare : List.of("l4", "l5")) {
+      operator.call(
+          new AdminRequest.Drain(spare),
+          reply -> {
+            drained.add(reply);
+            if (reply instanceof AdminReply.Done) {
+              world.host(spare).kill();
+            }
+          });
+    }
+    world.runFor(Duration.ofMillis(500));
+    world.store().setLatency(Duration.ofMillis(5));
+    world.await("the drains", PATIENCE, () -> drained.size() == 2);
+    assertThat(drained).containsOnly(new AdminReply.Done());
+    world.await("the split", PATIENCE, () -> operator.finishedSplits() == 1);
   }
 
   @Test

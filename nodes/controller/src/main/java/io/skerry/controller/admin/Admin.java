@@ -381,7 +381,8 @@ public final class Admin {
   }
 
   private void checkDrain(long id, Member node, Topics topics) {
-    boolean known = node.role() != Role.LOG || topics.allLed();
+    // A split that is being stored may name the node as a founder.
+    boolean known = node.role() != Role.LOG || (topics.allLed() && splitter.settled());
     if (!node.record.drained()) {
       answer(id, conflict(node.id() + " was undrained before it was empty"));
     } else if (known && views.empty(node, topics)) {

@@ -76,7 +76,11 @@ public final class Views {
     ClusterSpec cluster = around.cluster();
     int added = topic - cluster.topics();
     int first = cluster.firstAddedRegion() + added * ClusterSpec.REGIONS_PER_TOPIC;
-    return added < 0 || (first < regions.layout().idLimit() && !awaitsSeal(first));
+    // Only placements are durable: a new controller knows no epoch that no node reports.
+    return added < 0
+        || (first < regions.layout().idLimit() && !awaitsSeal(first))
+        || regions.all().stream()
+            .anyMatch(region -> region.topic == topic && !region.placement.leader().isEmpty());
   }
 
   /**

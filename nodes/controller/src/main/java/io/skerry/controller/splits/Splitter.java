@@ -127,7 +127,7 @@ public final class Splitter {
   }
 
   /** Whether the layout is up to date, with no change to it on its way. */
-  boolean settled() {
+  public boolean settled() {
     return settings.loaded() && storing == 0;
   }
 
