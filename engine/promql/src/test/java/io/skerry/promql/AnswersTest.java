@@ -2,6 +2,7 @@ package io.skerry.promql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.promql.model.Row;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.Printer;
@@ -32,6 +33,46 @@ class AnswersTest {
           """)
   void aSubquerySeesBothSidesOfOrAsOneSeries(String query, String expected) {
     assertAnswer(query, LAST_MINUTE, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          min_over_time((abs(g > 0) or 0 * five)[4m:1m]) > 0;               ''
+          sum(avg_over_time((abs(g > 0) or 0 * five)[4m:1m]));              {} [0.75]
+          max(changes((abs(g > 0) or 0 * five)[4m:1m]));                    {} [2.0]
+          last_over_time((abs(g > 0) or 0 * five)[4m:1m]);                  {} [2.0]
+          sum(changes((sum without (q) (g) > 0 or g * 5)[4m:1m]));          {} [3.0]
+          min_over_time(abs({__name__=~"old|new"})[4m:1m]) > 0;             ''
+          sum(avg_over_time(abs({__name__=~"old|new"})[4m:1m]));            {} [3.0]
+          sum(changes(max_over_time({__name__=~"old|new"}[1m])[4m:1m]));    {} [1.0]
+          """)
+  void aSubqueryJoinsMetricsThatHaveLostTheirNames(String query, String expected) {
+    assertAnswer(query, LAST_MINUTE, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          last_over_time((g > 0 or -five)[4m:1m]);                 g{} [2.0] {} [-5.0]
+          count(last_over_time({__name__=~"old|new"}[4m:1m]));     {} [2.0]
+          sum(max_over_time(abs({__name__=~"g|five"})[4m:1m]));    {} [7.0]
+          """)
+  void aSubqueryKeepsApartMetricsThatHaveNamesOrOverlap(String query, String expected) {
+    assertAnswer(query, LAST_MINUTE, expected);
+  }
+
+  /** The windows hold one metric, both in turn, both at once, and both at once. */
+  @Test
+  void anOverlapKeepsMetricsApartOnlyInTheWindowsThatHoldIt() {
+    assertAnswer(
+        "sum(max_over_time((abs(g > -2) or on (__name__) abs(five unless g == -1))[2m:1m]))",
+        new QueryTimes(0, 180_000, 60_000),
+        "{} [5.0, 5.0, 6.0, 7.0]");
   }
 
   @ParameterizedTest
@@ -85,6 +126,8 @@ class AnswersTest {
     for (int minute = 0; minute < values.length; minute++) {
       store.add(Labels.of("__name__", "g"), minute * 60_000L, values[minute]);
       store.add(Labels.of("__name__", "five"), minute * 60_000L, 5);
+      store.add(Labels.of("__name__", "old"), minute * 60_000L, minute < 2 ? 0 : Row.ABSENT);
+      store.add(Labels.of("__name__", "new"), minute * 60_000L, minute < 2 ? Row.ABSENT : 6);
     }
     var shards = store.shards(2, new Random(1));
     for (boolean pushDown : List.of(true, false)) {

@@ -289,6 +289,10 @@ public final class Planner {
   }
 
   private static List<Row> runStage(Stage stage, List<Row> input, Run run) {
+    List<Row> joined =
+        stage instanceof Stage.OverSubquery subquery
+            ? SeriesParts.take(subquery, input, run.budget())
+            : List.of();
     UnaryOperator<double[]> function =
         stage.start(run.budget(), run.budget(), new Window(), _ -> null);
     List<Row> rows = new ArrayList<>();
@@ -303,7 +307,8 @@ public final class Planner {
         rows.add(new Row(row.labels(), row.dropName(), values));
       }
     }
-    return rows;
+    rows.addAll(joined);
+    return joined.isEmpty() ? rows : RowSet.relabel(rows, row -> row, run.budget());
   }
 
   /** Marks the rows, which joins those that only the mark kept apart. */

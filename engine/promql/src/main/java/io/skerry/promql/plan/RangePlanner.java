@@ -37,7 +37,7 @@ final class RangePlanner {
       Grid ends = subquery.shift().apply(times);
       Grid inner = innerTimes(subquery, ends);
       return planner.addStage(
-          innerPlan(subquery, inner),
+          withWholeSeries(innerPlan(subquery, inner)),
           first,
           second,
           (a, b) ->
@@ -114,6 +114,15 @@ final class RangePlanner {
     }
     planner.checkOnly(subquery.inner());
     return new VectorPlan.Local(_ -> new ArrayList<>());
+  }
+
+  /** Ends push-down if the rows may be {@link SeriesParts}, as a node sees one at a time. */
+  private VectorPlan withWholeSeries(VectorPlan plan) {
+    return plan instanceof VectorPlan.Pushed(Fragment fragment)
+            && fragment.pipeline().dropsName()
+            && !fragment.hasOneMetric()
+        ? new VectorPlan.Local(planner.rows(plan))
+        : plan;
   }
 
   /** The multiples of the subquery's step that fall in any of its windows. */
