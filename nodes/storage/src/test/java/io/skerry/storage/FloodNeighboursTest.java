@@ -76,6 +76,16 @@ class FloodNeighboursTest {
 
   @Test
   void aReplayThatDoesNotFitBringsNoStormOfFlushes() {
+    assertThat(flushesBesideAStuckReplay(200, 1_000, 10_000)).isLessThan(30);
+  }
+
+  @Test
+  void flushesThatGainAReplayNothingDoNotKeepASlowStoreBusy() {
+    double most = 4 * 60; // Each slot takes a second over a flush.
+    assertThat(flushesBesideAStuckReplay(500, 1_500, 60_000)).isLessThan(most * 5 / 6);
+  }
+
+  private static double flushesBesideAStuckReplay(int callMillis, int padding, int forMillis) {
     Rig rig = new Rig(5, 22, SETTINGS);
     IntStream.range(2, 22).forEach(region -> rig.move(region, "s2"));
     refuseRegionsBelow(rig, 1);
@@ -84,14 +94,14 @@ class FloodNeighboursTest {
     IntStream.range(2, 22).forEach(region -> fill(rig, region, 2));
     rig.host("s1").losePower();
     IntStream.range(0, 2).forEach(region -> rig.lead("s2", region));
-    rig.world.store().setLatency(Duration.ofMillis(200));
-    rig.keepWriting(50, () -> rig.sender.write(rig.world.random().nextInt(2, 22), 1_000));
+    rig.world.store().setLatency(Duration.ofMillis(callMillis));
+    rig.keepWriting(50, () -> rig.sender.write(rig.world.random().nextInt(2, 22), padding));
     rig.runMillis(20_000);
 
     double before = rig.metric("s2", "flushes_total");
-    rig.runMillis(10_000);
+    rig.runMillis(forMillis);
     assertThat(rig.node("s2").regions().get(0).settled()).isFalse();
-    assertThat(rig.metric("s2", "flushes_total") - before).isLessThan(30);
+    return rig.metric("s2", "flushes_total") - before;
   }
 
   @Test
@@ -154,7 +164,8 @@ class FloodNeighboursTest {
   private static void refuseRegionsBelow(Rig rig, int end) {
     rig.world
         .store()
-        .failPuts(key -> IntStream.range(0, end).mapToObj(ObjectKeys::prefix).anyMatch(key::startsWith));
+        .failPuts(
+            key -> IntStream.range(0, end).mapToObj(ObjectKeys::prefix).anyMatch(key::startsWith));
   }
 
   private static void fill(Rig rig, int region, int percent) {

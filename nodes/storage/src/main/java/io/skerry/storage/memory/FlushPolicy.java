@@ -7,7 +7,6 @@ import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Chooses which of a node's regions to flush: the large, the old, and the largest for room. */
 final class FlushPolicy {
@@ -16,6 +15,11 @@ final class FlushPolicy {
 
   /** When so many regions fail to flush, no more are tried just to see. */
   private static final int REGIONS_UNTIL_OUTAGE = 4;
+
+  /** Room is made for replays for so long after they last advanced, and then once in a period. */
+  private static final long TRY_NANOS = 5_000_000_000L;
+
+  private static final long TRY_PERIOD_NANOS = 30_000_000_000L;
 
   /** A failover's replay, and the level at which it has stopped for lack of room. */
   record Replay(Leader leader, long level) {}
@@ -28,6 +32,11 @@ final class FlushPolicy {
   /** What the live buffers will hold once the flushes begun so far have frozen theirs. */
   private long liveBytes;
 
+  /** The sum of the sequences at which replays wait, and since when it has stood still. */
+  private long waitingAt;
+
+  private long waitingSinceNanos;
+
   FlushPolicy(Services services, Flusher flusher) {
     this.services = services;
     this.flusher = flusher;
@@ -35,7 +44,7 @@ final class FlushPolicy {
     expiring = new ExpiringBuffers(services);
   }
 
-  void review(List<Leader> leaders, long followerBytes, Stream<Replay> waiting) {
+  void review(List<Leader> leaders, long followerBytes, List<Replay> waiting) {
     liveBytes = 0;
     for (Leader leader : leaders) {
       liveBytes += freeableBytes(leader);
@@ -87,12 +96,17 @@ final class FlushPolicy {
    * Live buffers get what is left by those that are not freed on demand. A region that already
    * waits for a flush is passed over, so that an outage does not end in a heap of tiny files.
    */
-  private void flushForRoom(List<Leader> leaders, long followerBytes, Stream<Replay> waiting) {
+  private void flushForRoom(List<Leader> leaders, long followerBytes, List<Replay> waiting) {
     long otherBytes = memory.bufferBytes() - liveBytes;
     long level = memory.creditLevel();
-    if (leaders.stream().anyMatch(leader -> flusher.failsAlone(leader.checkpointer()))) {
+    if (leaders.stream().anyMatch(leader -> flusher.failsAlone(leader.checkpointer()))
+        && triesFor(waiting)) {
       // That region frees nothing, so only the others can make room for a replay.
-      level = waiting.filter(replay -> replay.level() - otherBytes > leastRoomFor(replay)).map(Replay::level).reduce(level, Math::min);
+      level =
+          waiting.stream()
+              .filter(replay -> replay.level() - otherBytes > leastRoomFor(replay))
+              .map(Replay::level)
+              .reduce(level, Math::min);
     }
     long allowed =
         Math.min(
@@ -115,6 +129,17 @@ final class FlushPolicy {
         liveBytes -= leader.liveBytes();
       }
     }
+  }
+
+  /** On a slow store, new writes can take all the room that flushes make. */
+  private boolean triesFor(List<Replay> waiting) {
+    long at = waiting.stream().mapToLong(replay -> replay.leader().data().applied()).sum();
+    long now = services.loop().nowNanos();
+    if (at != waitingAt) {
+      waitingAt = at;
+      waitingSinceNanos = now;
+    }
+    return (now - waitingSinceNanos) % TRY_PERIOD_NANOS < TRY_NANOS;
   }
 
   /**

@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Shares a node's write memory between its leaders, followers and replays, from one look at all
@@ -174,12 +173,13 @@ public final class Governor {
     }
   }
 
-  private Stream<FlushPolicy.Replay> waitingReplays() {
+  private List<FlushPolicy.Replay> waitingReplays() {
     return led.stream()
         .filter(region -> region.role() instanceof Leader leader && leader.replaying())
         .filter(region -> !region.held() && !region.data().unreadable())
         .map(region -> new FlushPolicy.Replay((Leader) region.role(), replayLevel(region)))
-        .filter(replay -> memory.used() >= replay.level());
+        .filter(replay -> memory.used() >= replay.level())
+        .toList();
   }
 
   /**
