@@ -12,4 +12,4 @@ Found by an independent test of storage nodes' memory, in two forms: this one, a
 
 **Test.** `FloodNeighboursTest.calmBuffersAreFlushedForTheReplayOfARegionThatCannotFlush`, which fails without the fix. Its first two forms did not reach the bug: with a few large buffers, the one that is flushed to try the store made room by itself.
 
-**Cost.** Some smaller files while such a replay waits. Uploads that hang and do not fail are [not seen as failing](bug-hung_uploads_stop_shuffled_writes.md).
+**Cost.** Some smaller files while such a replay waits, and at first [a storm of them](bug-flush_storm_starves_replay.md). Uploads that hang and do not fail are [not seen as failing](bug-hung_uploads_stop_shuffled_writes.md).
