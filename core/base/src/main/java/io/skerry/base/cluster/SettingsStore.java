@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 public final class SettingsStore {
   public static final String PREFIX = "cluster/settings/";
   private static final int ATTEMPTS = 8;
+  private static final int EMPTY_LISTINGS = 4;
   private static final StoredFormat<ClusterSettings> FORMAT =
       StoredFormat.of("skerry-settings", 1, ClusterSettings.class);
 
@@ -119,7 +120,16 @@ public final class SettingsStore {
     }
   }
 
+  /**
+   * A listing that a change overtakes may show neither the old version nor the new. Each such
+   * listing takes a change of its own, so only several in a row mean that there are no settings.
+   */
   private static List<String> versions(ObjectStore store) throws IOException {
-    return store.list(PREFIX).stream().filter(key -> key.matches(PREFIX + "[0-9a-f]{16}")).toList();
+    List<String> keys = List.of();
+    for (int listing = 0; listing < EMPTY_LISTINGS && keys.isEmpty(); listing++) {
+      keys =
+          store.list(PREFIX).stream().filter(key -> key.matches(PREFIX + "[0-9a-f]{16}")).toList();
+    }
+    return keys;
   }
 }

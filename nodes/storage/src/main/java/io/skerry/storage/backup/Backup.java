@@ -226,6 +226,10 @@ public final class Backup {
   public int prune(int keep) throws IOException {
     target.clearUploads();
     List<Long> numbers = Catalog.numbers(target);
+    if (numbers.isEmpty()) {
+      // Another run replaced this one's catalog during the listing, and needs the same files.
+      return 0;
+    }
     List<Long> dropped = numbers.subList(0, Math.max(0, numbers.size() - keep));
     Set<String> garbage = new TreeSet<>(superseded);
     for (long number : numbers.subList(dropped.size(), numbers.size())) {

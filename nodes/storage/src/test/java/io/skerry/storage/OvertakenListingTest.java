@@ -1,0 +1,87 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.Setting;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.storage.backup.Backup;
+import io.skerry.storage.backup.Backups;
+import io.skerry.storage.backup.Copier;
+import io.skerry.storage.backup.Workforce;
+import io.skerry.testkit.SimStore;
+import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Test;
+
+/** A listing may show neither an object nor the one that replaces it meanwhile. */
+class OvertakenListingTest {
+  private static final Setting<Long> SIZE = Setting.of("size", Long.class, 0L);
+
+  private final Rig rig = new Rig(1, 2);
+  private final SimStore source = rig.world.store();
+  private final Queue<Callable<?>> duringListings = new ArrayDeque<>();
+
+  @Test
+  void settingsThatAreReplacedDuringListingsAreFound() throws IOException {
+    ObjectStore store = overtaken(source, SettingsStore.PREFIX);
+    long first = grow().version();
+
+    duringListings.addAll(List.of(this::grow, this::grow, this::grow));
+    assertThat(SettingsStore.load(store).get(SIZE)).isEqualTo(4);
+    duringListings.add(this::grow);
+    assertThat(SettingsStore.loadAfter(store, first).map(later -> later.get(SIZE))).contains(5L);
+    duringListings.add(this::grow);
+    assertThat(SettingsStore.update(store, same -> same).get(SIZE)).isEqualTo(6);
+  }
+
+  @Test
+  void pruningThatAnotherBackupOvertakesLeavesThatOneWhole() throws IOException {
+    SimStore backups = new SimWorld(0, rig.world.cluster()).store();
+    rig.world.cluster().format(source);
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    backUp(backups);
+    Backup slow = backUp(overtaken(backups, "backup/catalogs/"));
+
+    duringListings.add(() -> backUp(backups).prune(1));
+    slow.prune(1);
+    assertThat(new Backups(backups).numbers()).containsExactly(3L);
+    assertThat(new Backups(backups).verify(3, Workforce.SERIAL).problems()).isEmpty();
+  }
+
+  private ClusterSettings grow() throws IOException {
+    return SettingsStore.update(source, old -> old.with(SIZE, old.get(SIZE) + 1));
+  }
+
+  private Backup backUp(ObjectStore target) throws IOException {
+    Backup backup = new Backup(new Copier(source, target, Workforce.SERIAL));
+    backup.run(0);
+    return backup;
+  }
+
+  /** Reads a folder's names, and then leaves out the objects that are gone, as MinIO does. */
+  private ObjectStore overtaken(SimStore store, String folder) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (!method.getName().equals("list")
+              || !arguments[0].equals(folder)
+              || duringListings.isEmpty()) {
+            return method.invoke(store, arguments);
+          }
+          List<String> names = store.list(folder);
+          duringListings.remove().call();
+          return names.stream().filter(store.list(folder)::contains).toList();
+        };
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, handler);
+  }
+}
