@@ -59,8 +59,23 @@ class CopiedClusterBackupTest {
   }
 
   @Test
-  void aClusterThatHasMovedGoesOnWhateverItLeftBehind() throws Exception {
+  void aCopyIsRefusedThoughItHasEveryStartOfTheOriginal() throws Exception {
+    try (var second = start(copy)) {
+      assertRefused(second);
+    }
+    try (var first = start(original)) {
+      assertThat(backUp(first)).contains("backup 2 is in");
+    }
+  }
+
+  @Test
+  void aClusterThatHasMovedGoesOnOnceItsOldStoreIsSetAside() throws Exception {
     try (var moved = start(copy)) {
+      Path old = original.resolve("cluster/store");
+      assertThatIOException()
+          .isThrownBy(() -> backUp(moved))
+          .withMessageContaining("rename " + old + " or its cluster/spec");
+      Files.move(old.resolve("cluster/spec"), old.resolve("cluster/spec.moved"));
       assertThat(backUp(moved)).contains("backup 2 is in");
     }
     Files.move(copy, dir.resolve("third"));

@@ -155,11 +155,8 @@ public final class BackupCommand extends AdminCommand {
     ObjectStore target = s3.create(to);
     Copier copier = new Copier(source, target, new CopyThreads());
     Backup backup = new Backup(copier);
-    if (new CopyCheck(target, s3).isCopy(source)) {
-      throw new IOException(
-          "the target holds backups of another copy of this cluster, which has run apart from this"
-              + " one; back up to another place");
-    }
+    new CopyCheck(target, s3).requireOriginal(source);
+    boolean servesStarts = source.servesStarts();
     JsonNode flushed =
         postWithProgress(
             client, admin + "/flush?manifests=true", () -> "waiting for every region to flush");
@@ -168,7 +165,7 @@ public final class BackupCommand extends AdminCommand {
         withProgress(
             () -> backup.run(startedMillis, source.location()),
             () -> CopyThreads.describe(copier.progress().counts()));
-    if (source.servesStarts()) {
+    if (servesStarts) {
       BackedUpStarts.note(source, target);
     }
     int deleted = keep == null ? 0 : backup.prune(keep);

@@ -23,26 +23,45 @@ record CopyCheck(ObjectStore backups, S3Options s3) {
         && BackedUpStarts.notedIn(backups).ruleOut(cluster);
   }
 
-  /** The same, or whether the store that was backed up has run since the copy was made. */
+  /** The same, or whether the store that was backed up is still there beside this cluster's. */
   boolean isCopy(GatewayStore cluster) throws IOException {
+    return isEarlierCopy(cluster) || otherOrigin(cluster).isPresent();
+  }
+
+  /** Throws for a {@linkplain #isCopy copy}. */
+  void requireOriginal(GatewayStore cluster) throws IOException {
+    String refusal = "the target holds backups of another copy of this cluster, ";
     if (isEarlierCopy(cluster)) {
-      return true;
+      throw new IOException(
+          refusal + "which has run apart from this one; back up to another place");
     }
+    Optional<String> origin = otherOrigin(cluster);
+    if (origin.isPresent()) {
+      throw new IOException(
+          refusal
+              + ("which is still in %1$s; back up to another place. If the cluster has moved from"
+                      + " there and nothing runs on the old store, rename %1$s or its cluster/spec")
+                  .formatted(origin.get()));
+    }
+  }
+
+  /**
+   * Where the latest backup came from, if that still holds the cluster and is not its store by
+   * another name. A copy must start its log nodes to run, and only its own store records that.
+   */
+  private Optional<String> otherOrigin(GatewayStore cluster) throws IOException {
     Optional<Catalog> latest = new Backups(backups).latest();
     String origin = latest.map(backup -> backup.source().store()).orElse("");
     if (origin.isEmpty() || origin.equals(cluster.location()) || !cluster.servesStarts()) {
-      return false;
+      return Optional.empty();
     }
-    Optional<BackedUpStarts> starts = startsIn(origin, latest.orElseThrow().cluster());
-    return starts.isPresent() && starts.get().ruleOut(cluster);
-  }
-
-  /** Empty if it cannot be read from here, as a store that has moved cannot. */
-  private Optional<BackedUpStarts> startsIn(String location, ClusterSpec cluster) {
+    BackedUpStarts starts = BackedUpStarts.of(cluster);
     try {
-      ObjectStore store = s3.open(location);
-      return holds(store, cluster) ? Optional.of(BackedUpStarts.of(store)) : Optional.empty();
+      ObjectStore store = s3.open(origin);
+      boolean isOther = holds(store, latest.orElseThrow().cluster()) && starts.ruleOut(store);
+      return isOther ? Optional.of(origin) : Optional.empty();
     } catch (IOException | MalformedException | StartupException _) {
+      // A store that has moved cannot be read either.
       return Optional.empty();
     }
   }

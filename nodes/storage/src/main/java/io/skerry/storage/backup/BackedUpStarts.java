@@ -10,6 +10,8 @@ import io.skerry.base.format.Since;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts of the log nodes of the cluster that a store of backups is for. They tell it from a copy,
@@ -18,6 +20,7 @@ import java.util.List;
  */
 @Since(3)
 public record BackedUpStarts(List<Incarnation> starts) {
+  private static final Logger LOG = LoggerFactory.getLogger(BackedUpStarts.class);
   private static final String KEY = Catalog.FOLDER + "starts";
   private static final StoredFormat<BackedUpStarts> FORMAT =
       StoredFormat.of("skerry-backup-starts", 1, BackedUpStarts.class);
@@ -37,8 +40,17 @@ public record BackedUpStarts(List<Incarnation> starts) {
     }
   }
 
+  /** Follows a finished backup, so a failure is no error. The earlier note then stays. */
+  public static void note(ObjectStore cluster, ObjectStore backups) {
+    try {
+      store(cluster, backups);
+    } catch (IOException failure) {
+      LOG.warn("cannot store {}, which the next backup tries again: {}", KEY, failure.getMessage());
+    }
+  }
+
   /** Leaves out the starts of earlier releases, which the cluster's own store may forget. */
-  public static void note(ObjectStore cluster, ObjectStore backups) throws IOException {
+  private static void store(ObjectStore cluster, ObjectStore backups) throws IOException {
     List<Incarnation> noted = notedIn(backups).starts();
     List<Incarnation> lasting = new ArrayList<>();
     for (Incarnation start : of(cluster).starts()) {
