@@ -10,7 +10,7 @@
 
 **Not taken.** Refusing whenever the store that was backed up has another name and still holds the cluster. That refuses a second mount point, and a move that left the old objects behind. It also misses a copy under the same path on another machine.
 
-**Left.** A copy made since the latest backup, whose original has not run again or cannot be read by the command, looks exactly like a move and is accepted. The original is then the one that is refused. A gateway of 0.5.0 serves no starts, so nothing is refused through it.
+**Left.** A copy made since the latest backup, whose original has not run again or cannot be read by the command, looks exactly like a move and is accepted. The original is then the one that is refused. A gateway of 0.5.0 serves no starts, so nothing is refused through it. [A later fix](bug-fresh_copy_prunes_originals_backups.md) refuses every copy whose original can be read under another name.
 
 **Test.** `CopiedClusterBackupTest`. Its cases of a refused copy and of a restore into a copy fail without the fix. The third moves a store in three ways, and passes with and without.
 
