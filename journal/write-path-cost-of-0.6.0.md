@@ -44,3 +44,28 @@ The same method, with no untimed round. All 18 checks passed.
 Gzip gets 12% fewer points per CPU-second, and the gateway's median CPU per point rose by 25%. Remote write gets 4% fewer, with the gateway's CPU per point up by 8%.
 Its median is just below the start's range, but the gap is smaller than that range. Grouped lines differ by less than the runs do. However, the start's first
 grouped run (3.44) was the machine's first and was slow, as in both earlier measurements, and its other two beat all three of the candidate's. Nothing was profiled.
+
+## At 76d93cc4
+
+The same method, with no untimed round. All 18 checks passed. Nothing was profiled, and fixes after 76d93cc4 were not measured.
+
+| M points per CPU-second | 835166c9 | 76d93cc4 | Ratio of medians | Median p99, ms |
+| --- | --- | --- | --- | --- |
+| Grouped lines | 3.55, 4.18, 4.49 | 4.67, 4.03, 4.01 | 0.96 | 28.5 and 28.3 |
+| `--shuffled --gzip` | 3.69, 3.44, 3.78 | 3.29, 3.56, 3.25 | 0.89 | 30.4 and 30.9 |
+| `--shuffled --remote-write` | 0.76, 0.69, 0.87 | 0.84, 0.77, 0.82 | 1.07 | 55.7 and 49.2 |
+
+The runs' ranges overlap for all three loads, and only gzip's median lies outside the start's range. The gateway's median CPU per point rose by 17% for gzip
+and 7% for grouped lines, and fell by 7% for remote write. The start's first grouped run was again its slowest.
+
+## The four together
+
+| Median points per CPU-second, over 835166c9's | 92a14337 | 2713b24f | effa5469 | 76d93cc4 |
+| --- | --- | --- | --- | --- |
+| Grouped lines | 1.06 | 0.99 | 0.93 | 0.96 |
+| `--shuffled --gzip` | 0.85 | 0.84 | 0.88 | 0.89 |
+| `--shuffled --remote-write` | 1.06 | 0.89 | 0.96 | 1.07 |
+
+Gzip lost every time: 11 to 16% of its points per CPU-second, which is 12 to 19% more CPU per point. Remote write's loss of 11% did not repeat. Its ratio
+falls on both sides of 1, and the start's own runs span 0.69 to 0.92, so a cost of a few percent is neither shown nor ruled out. Nor is one for grouped lines,
+where the slow first run counts against the start. The candidates differ, so these are not four repeats of one comparison.
