@@ -261,8 +261,8 @@ final class KnownSeries {
   }
 
   /**
-   * Begins to read the table if there is none, or if the region has since had another leader.
-   * That read takes in no older files, since every row passes unchecked until it ends.
+   * Begins to read the table if there is none, or if the region has since had another leader. That
+   * read takes in no older files, since every row passes unchecked until it ends.
    */
   Table of(int region, long epoch) {
     Table table = tables.get(region);

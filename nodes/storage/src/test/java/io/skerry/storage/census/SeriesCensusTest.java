@@ -146,11 +146,14 @@ class SeriesCensusTest {
   private void start(long memoryBytes) {
     RegionSource regions =
         (ids, _, onDone) ->
-            storageLoop.after(readTime, () -> onDone.accept(
-                List.of(
-                    readable
-                        ? new RegionSource.Pinned(ids[0], new Empty())
-                        : new RegionSource.NotHere(ids[0], Optional.empty()))));
+            storageLoop.after(
+                readTime,
+                () ->
+                    onDone.accept(
+                        List.of(
+                            readable
+                                ? new RegionSource.Pinned(ids[0], new Empty())
+                                : new RegionSource.NotHere(ids[0], Optional.empty()))));
     storage.start(
         node -> {
           storageLoop = node.loop();
