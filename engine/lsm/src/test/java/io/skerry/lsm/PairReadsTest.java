@@ -338,32 +338,22 @@ final class PairReadsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0", "1", "-1", "3"})
-  void deletesNearASampleThatFillsAGapLeaveItShown(int offset) throws IOException {
-    for (int scrape = 0; scrape < 30; scrape++) {
-      if (scrape != 1) {
-        write("a", 100 + 15 * scrape, scrape);
-      }
-      write("b", 100 + 15 * scrape + offset, scrape);
-    }
-    flush();
-    NavigableMap<Long, Double> expected = shown();
-    List<Long> times = List.copyOf(expected.keySet());
-    assertThat(times).hasSize(30);
-    for (int[] range : new int[][] {{2, 3}, {5, 14}}) {
-      delete(times.get(range[0]), times.get(range[1]));
-      expected.subMap(times.get(range[0]), true, times.get(range[1]), true).clear();
-    }
-    assertThat(shown()).isEqualTo(expected);
-  }
-
-  @Test
-  void aLateScrapeOfTheSecondReplicaAddsNoSample() throws IOException {
+  @CsvSource({"2000, 13000, 0", "2000, 7000, 0", "100, 15000, 1000", "-100, 15000, 1000"})
+  void aStallOfTheSecondReplicaAddsNoSample(
+      long skewMillis, long stallMillis, long nextLateMillis) {
+    Map<Integer, Long> late = Map.of(9, stallMillis, 10, nextLateMillis);
+    NavigableMap<Long, Double> ofTheFirst = new TreeMap<>();
     for (int scrape = 0; scrape < 20; scrape++) {
-      write("a", 100 + 15 * scrape, scrape);
-      write("b", 102 + 15 * scrape + (scrape == 9 ? 13 : 0), scrape);
+      long nanos = (100 + 15L * scrape) * SECOND;
+      ofTheFirst.put(nanos, (double) scrape);
+      writeAt(METER, "a", nanos, (double) scrape);
+      writeAt(
+          METER,
+          "b",
+          nanos + (skewMillis + late.getOrDefault(scrape, 0L)) * 1_000_000,
+          (double) scrape);
     }
-    assertThat(shown()).hasSize(20);
+    assertThat(shown()).isEqualTo(ofTheFirst);
   }
 
   @Test

@@ -183,22 +183,9 @@ final class ReplicaChoice {
     if (interval == FAR) {
       interval = interval(shown, before < after ? next - 1 : next, nanos);
     }
-    // Holes, as deletes leave, can make the interval seem long. A point that is far from two shown
-    // ones that each have a twin of their own was missed, whatever the interval.
-    long nearer = Math.min(before, after);
-    boolean missed =
-        3 * apart(shown, next - 1, copy, at - 1, nanos) < nearer
-            && 3 * apart(shown, next, copy, at + 1, nanos) < nearer;
-    return (missed || !isSameScrape(before, after, interval))
+    return !isSameScrape(before, after, interval)
         && !(before <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next - 1, 1))
         && !(after <= NEIGHBOURS * interval && runsBackwards(copy, at, shown, next, -1));
-  }
-
-  /** From a shown point to a sample of the copy, if both are within reach of a time. */
-  private static long apart(Points shown, int edge, Points copy, int other, long nanos) {
-    return isWithinReach(shown, edge, nanos) && isWithinReach(copy, other, nanos)
-        ? distance(copy, other, shown.timestamps()[edge])
-        : FAR;
   }
 
   /** Whether it is within half an interval of a shown point, or those two leave no gap. */
