@@ -11,3 +11,5 @@
 **Test.** `AuditAfterFinalizeTest.aBackupLeavesTheAuditReadableForThoseOfTheLastRelease`, which failed without the fix. The test of masking now prunes the older backups first. The script holds.
 
 **Cost.** Such expressions stay in clear in the target [for as long as it keeps those backups](bug-backup_catalog_keeps_clear_expression.md). Each backup reads one more catalog.
+
+**What is left.** An erasure that the target [first learns of after the finalize](bug-backup_copies_masked_page_for_last_release.md) arrives masked.

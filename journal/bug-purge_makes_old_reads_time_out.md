@@ -12,4 +12,6 @@
 
 **Cost.** A masked run has one more field, at format level 3, in the audit too. It tells nothing that a guess could not check against the digest. In one run on a busy machine the count took 5.2 s, against 1.2 s before the purge.
 
+**What is left.** [Dozens of such rules](bug-purge_slows_reads_by_many_rules.md) still do it.
+
 **Not chosen.** Reusing the digest and comparing bytes would gain a small factor only. Hashing only where a run can stand needs the expression's structure, and is no help for `.*name.*`.

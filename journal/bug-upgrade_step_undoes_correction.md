@@ -6,7 +6,7 @@
 
 **Cause.** An import is an ordinary write, and the step cannot run before the gateways are upgraded.
 
-**Fix** (f37b2e9e). The step first exports what the new name has, and imports that last.
+**Fix** (f37b2e9e). The step first exports what the new name has, and imports that last, now [in the same import](bug-upgrade_step_stops_at_retention.md).
 
 **Test.** `RenamedBucketStepTest.itKeepsWhatWasCorrectedSinceTheUpgrade` runs the changelog's own text, and failed on the old. The script holds.
 

@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import static io.skerry.bench.store.StoreClient.escape;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +33,23 @@ class RenamedBucketStepTest {
       assertThat(cluster.write("m,db=grid,rp=raw v=222 1000000").statusCode()).isEqualTo(204);
       run(cluster.url(), step());
       assertThat(run(cluster.url(), "skerry export '{rp=\"raw\"}'")).contains("[222,333]");
+    }
+  }
+
+  @Test
+  void itDoesSoThoughAnOldPointHasExpiredSinceTheExport() throws Exception {
+    try (var cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 1")) {
+      long now = System.currentTimeMillis() * 1_000_000;
+      String lines =
+          "m,db=grid/raw v=1 1000000\nm,db=grid/raw v=111 %d\nm,db=grid,rp=raw v=222 %d"
+              .formatted(now, now);
+      assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
+      // Only the new name has the period, so the export still has the point that it excludes.
+      cluster
+          .client()
+          .post("/admin/retention?period=1d&confirm=true&match=" + escape("{rp='raw'}"));
+      assertThatThrownBy(() -> run(cluster.url(), step())).hasMessageContaining("retention");
+      assertThat(run(cluster.url(), "skerry export '{rp=\"raw\"}'")).contains("[222]");
     }
   }
 
