@@ -3,6 +3,7 @@ package io.skerry.promql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.promql.model.Row;
+import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.Printer;
@@ -14,6 +15,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cases that Prometheus' own test scripts lack. */
 class AnswersTest {
@@ -45,9 +47,8 @@ class AnswersTest {
           max(changes((abs(g > 0) or 0 * five)[4m:1m]));                    {} [2.0]
           last_over_time((abs(g > 0) or 0 * five)[4m:1m]);                  {} [2.0]
           sum(changes((sum without (q) (g) > 0 or g * 5)[4m:1m]));          {} [3.0]
-          min_over_time(abs({__name__=~"old|new"})[4m:1m]) > 0;             ''
-          sum(avg_over_time(abs({__name__=~"old|new"})[4m:1m]));            {} [3.0]
-          sum(changes(max_over_time({__name__=~"old|new"}[1m])[4m:1m]));    {} [1.0]
+          min_over_time(abs(old or new)[4m:1m]) > 0;                        ''
+          sum(avg_over_time(abs(old or new)[4m:1m]));                       {} [3.0]
           """)
   void aSubqueryJoinsMetricsThatHaveLostTheirNames(String query, String expected) {
     assertAnswer(query, LAST_MINUTE, expected);
@@ -64,6 +65,38 @@ class AnswersTest {
           """)
   void aSubqueryKeepsApartMetricsThatHaveNamesOrOverlap(String query, String expected) {
     assertAnswer(query, LAST_MINUTE, expected);
+  }
+
+  /** Both metrics are always there, and the filter leaves them no step in common. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "%s or missing", "label_replace(%s, 'q', 'x', '', '')"})
+  void aSubqueryKeepsApartTheMetricsOfOneSelector(String form) {
+    String inner = form.formatted("max_over_time({__name__=~'g|falling'}[1m]) > 0");
+    assertAnswer("sum(max_over_time((" + inner + ")[4m:1m]))", LAST_MINUTE, "{} [6.0]");
+  }
+
+  @Test
+  void aSubqueryWithNoMetricNameRunsOnTheNodes() {
+    String query = "max(max_over_time(rate({job='a'}[3h])[30d:]))";
+    assertThat(TestStore.plan(query, LAST_MINUTE, true, TestStore.budget()).fragments())
+        .singleElement()
+        .matches(
+            fragment ->
+                fragment.pipeline().stages().stream()
+                    .anyMatch(Stage.OverSubquery.class::isInstance));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{__name__=~'old|new'}", "(old or new)"})
+  void aSubqueryMayHoldAMetricWithAndWithoutItsName(String metrics) {
+    assertAnswer(
+        "absent_over_time((%1$s and g == 1 or 0 * %1$s)[2m:1m])".formatted(metrics),
+        new QueryTimes(0, 180_000, 60_000),
+        "");
+    assertAnswer(
+        "absent_over_time((%1$s and g == -2 or 0 * %1$s)[2m:1m])".formatted(metrics),
+        new QueryTimes(0, 180_000, 60_000),
+        "");
   }
 
   /** The windows hold one metric, both in turn, both at once, and both at once. */
@@ -125,6 +158,7 @@ class AnswersTest {
     double[] values = {-2, -1, 1, 2};
     for (int minute = 0; minute < values.length; minute++) {
       store.add(Labels.of("__name__", "g"), minute * 60_000L, values[minute]);
+      store.add(Labels.of("__name__", "falling"), minute * 60_000L, -2 * values[minute]);
       store.add(Labels.of("__name__", "five"), minute * 60_000L, 5);
       store.add(Labels.of("__name__", "old"), minute * 60_000L, minute < 2 ? 0 : Row.ABSENT);
       store.add(Labels.of("__name__", "new"), minute * 60_000L, minute < 2 ? Row.ABSENT : 6);

@@ -127,6 +127,16 @@ public final class Planner {
       ScalarPlan first,
       ScalarPlan second,
       BiFunction<Scalars, Scalars, Stage> bind) {
+    return addStage(input, first, second, false, bind);
+  }
+
+  /** The same, for a subquery's function, whose rows may be {@link SeriesParts}. */
+  VectorPlan addStage(
+      VectorPlan input,
+      ScalarPlan first,
+      ScalarPlan second,
+      boolean joinParts,
+      BiFunction<Scalars, Scalars, Stage> bind) {
     if (pushDown
         && input instanceof VectorPlan.Pushed(Fragment fragment)
         && takeForSending(first, second)) {
@@ -135,8 +145,10 @@ public final class Planner {
     }
     var rows = rows(input);
     return new VectorPlan.Local(
-        run ->
-            runStage(bind.apply(first.evaluate(run), second.evaluate(run)), rows.apply(run), run));
+        run -> {
+          Stage stage = bind.apply(first.evaluate(run), second.evaluate(run));
+          return runStage(stage, joinParts, rows.apply(run), run);
+        });
   }
 
   /** Counts two scalars as part of the fragments, unless they need data or there is no room. */
@@ -288,9 +300,9 @@ public final class Planner {
         run -> Join.evaluate(binary, left.apply(run), right.apply(run), budget));
   }
 
-  private static List<Row> runStage(Stage stage, List<Row> input, Run run) {
+  private static List<Row> runStage(Stage stage, boolean joinParts, List<Row> input, Run run) {
     List<Row> joined =
-        stage instanceof Stage.OverSubquery subquery
+        joinParts && stage instanceof Stage.OverSubquery subquery
             ? SeriesParts.take(subquery, input, run.budget())
             : List.of();
     UnaryOperator<double[]> function =

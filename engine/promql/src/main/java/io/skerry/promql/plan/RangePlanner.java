@@ -36,10 +36,17 @@ final class RangePlanner {
     if (range instanceof Expr.Subquery subquery) {
       Grid ends = subquery.shift().apply(times);
       Grid inner = innerTimes(subquery, ends);
+      int fetched = planner.fragments().size();
+      VectorPlan input = innerPlan(subquery, inner);
+      // Metrics that one selector finds stay apart, here as on the nodes.
+      boolean joinParts =
+          input instanceof VectorPlan.Local
+              && planner.fragments().stream().skip(fetched).allMatch(Fragment::hasOneMetric);
       return planner.addStage(
-          withWholeSeries(innerPlan(subquery, inner)),
+          input,
           first,
           second,
+          joinParts,
           (a, b) ->
               new Stage.OverSubquery(
                   inner, new RangeCall(function, times, ends, subquery.rangeMillis(), a, b)));
@@ -114,15 +121,6 @@ final class RangePlanner {
     }
     planner.checkOnly(subquery.inner());
     return new VectorPlan.Local(_ -> new ArrayList<>());
-  }
-
-  /** Ends push-down if the rows may be {@link SeriesParts}, as a node sees one at a time. */
-  private VectorPlan withWholeSeries(VectorPlan plan) {
-    return plan instanceof VectorPlan.Pushed(Fragment fragment)
-            && fragment.pipeline().dropsName()
-            && !fragment.hasOneMetric()
-        ? new VectorPlan.Local(planner.rows(plan))
-        : plan;
   }
 
   /** The multiples of the subquery's step that fall in any of its windows. */

@@ -73,10 +73,27 @@ final class SeriesParts {
         }
       }
       series.values().removeIf(parts -> parts.size() == 1);
+      if (stage.dropsName()) {
+        leaveOutPartsOfNamedRows(series, rows, budget);
+      }
       var evaluator = new SeriesParts(stage, budget, scratch);
       series.forEach((labels, parts) -> evaluator.evaluate(labels, parts, results));
     }
     return results;
+  }
+
+  /** The caller joins such a part with its named row. One more result for it would clash. */
+  private static void leaveOutPartsOfNamedRows(
+      Map<Labels, List<Row>> series, List<Row> rows, QueryBudget budget) {
+    for (Row row : rows) {
+      budget.check();
+      if (!endsNameless(row)) {
+        series.computeIfPresent(
+            row.labels().without(Labels.METRIC_NAME),
+            (_, parts) ->
+                parts.stream().anyMatch(part -> part.labels().equals(row.labels())) ? null : parts);
+      }
+    }
   }
 
   private static boolean endsNameless(Row row) {
