@@ -11,10 +11,11 @@
 **Cause.** A row keeps a name that is due to go until the query ends. The subquery's function ran on each row, where Prometheus has one series.
 
 **Fix.** 2e06d32e. `SeriesParts` joins rows that differ only in such names, in each window that holds several of them and no time at which two have a value.
-A subquery is not pushed onto a fragment that drops names and has no exact metric name. No type that travels to storage nodes changed.
+It also ended push-down for selectors with no exact metric name. That and the join caused three bugs: [refusals](bug-subquery_without_name_refused.md), [wrong joins](bug-subquery_joins_distinct_metrics.md) and
+[a clash](bug-subquery_join_conflicts_with_named_row.md). Since 8a065688 the join needs every selector in the subquery to name one metric. No type that travels to storage nodes changed.
 
 **Test.** `AnswersTest.aSubqueryJoinsMetricsThatHaveLostTheirNames` and `anOverlapKeepsMetricsApartOnlyInTheWindowsThatHoldIt`, plainly and pushed down.
-All nine cases fail without the fix. Random queries beside Prometheus 2.42, on real processes:
+The nine cases of 2e06d32e failed without it. Random queries beside Prometheus 2.42, on real processes, before and after that commit:
 
 | Queries | | Asked | Other numbers | Only Skerry fails | Only Prometheus fails |
 | --- | --- | --: | --: | --: | --: |
@@ -25,10 +26,11 @@ All nine cases fail without the fix. Random queries beside Prometheus 2.42, on r
 | Of every kind | Before | 1,517 | 0 | 0 | 0 |
 | | After | 1,428 | 0 | 0 | 0 |
 
-**Cost.** `max_over_time(rate({job="a"}[5m])[1d:])` and the like now send every inner step of every series to the gateway, at 8 bytes of query memory each.
-A large one that ran on the nodes can get 422. An exact metric name keeps the push-down. Time was not measured.
+After 8a065688, Prometheus answered 3,392 more random queries. Against the code before 2e06d32e, 203 became right and none became wrong or failed. 45 stayed wrong and 146 stayed refused.
 
-**What is left.** Skerry still answers some queries that a default Prometheus refuses for equal label sets, because it drops names late. The manual lists that difference.
+**Cost.** One hash table for such a subquery on the gateway. Not measured.
+
+**What is left.** The third form is [open](bug-subquery_over_renamed_metric.md). Skerry still answers some queries that a default Prometheus refuses for equal label sets, because it drops names late. The manual lists that difference.
 
 **Not chosen.** Joining only rows that overlap nowhere: a step of a range query would then differ from the instant query. Failing on an overlap, as Prometheus does:
 `sum(max_over_time(rate({job="a"}[5m])[1h:]))` works today. Joining on the nodes: those of 0.5.0 would not.
