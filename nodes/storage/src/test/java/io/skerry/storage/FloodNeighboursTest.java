@@ -144,6 +144,46 @@ class FloodNeighboursTest {
   }
 
   @Test
+  void aRegionThatHasRestedFlushesAheadOfThoseThatKeepFailing() {
+    Rig rig = besideSmallRegionsThatFailSlowly();
+    awaitFlush(rig, 12, Duration.ofSeconds(10));
+    rig.runMillis(30_000);
+    awaitFlush(rig, 12, Duration.ofSeconds(4));
+  }
+
+  @Test
+  void aBusyRegionKeepsFlushingBesideSmallOnesThatFailSlowly() {
+    Rig rig = besideSmallRegionsThatFailSlowly();
+    for (int round = 0; round < 10; round++) {
+      awaitFlush(rig, 12, Duration.ofSeconds(10));
+      rig.runMillis(500L * round);
+    }
+  }
+
+  private static Rig besideSmallRegionsThatFailSlowly() {
+    Rig rig = new Rig(8, 13, SETTINGS);
+    refuseRegionsBelow(rig, 12);
+    rig.world.store().setLatency(Duration.ofMillis(500));
+    for (int region = 0; region < 12; region++) {
+      rig.write(region, 1, 0);
+      rig.askToFlush(region);
+    }
+    rig.world.await(
+        "a failure of each",
+        Duration.ofMinutes(1),
+        () -> rig.metric("s1", "store_failures_total") >= 12);
+    return rig;
+  }
+
+  private static void awaitFlush(Rig rig, int region, Duration within) {
+    double flushes = rig.metric(rig.owner(region), "flushes_total");
+    fill(rig, region, 10);
+    rig.askToFlush(region);
+    rig.world.await(
+        "a flush", within, () -> rig.metric(rig.owner(region), "flushes_total") > flushes);
+  }
+
+  @Test
   void inAnOutageOfTheStoreAFullRegionIsClosedToAllAndStaysReadable() {
     Rig rig = new Rig(3, 4, SETTINGS);
     rig.write(1, 1, 0);

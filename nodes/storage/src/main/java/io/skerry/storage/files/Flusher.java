@@ -140,11 +140,19 @@ public final class Flusher {
       if (!turn.resting
           && !(turn.slow && region.publishing())
           && turn.running.size() < (queue.size() > 1 ? 1 : SLOTS_PER_REGION)
-          && (best == null || startOf(turn) < startOf(best.turn()))) {
+          && (best == null || placeOf(turn) < placeOf(best.turn()))) {
         best = region;
       }
     }
     return best;
+  }
+
+  /**
+   * In an outage, a region that has not failed goes first. Its flush either ends the outage or
+   * fails, so it passes the others only once.
+   */
+  private long placeOf(Turn turn) {
+    return isOutage() && turn.failuresInARow == 0 ? Long.MIN_VALUE : startOf(turn);
   }
 
   private long startOf(Turn turn) {
