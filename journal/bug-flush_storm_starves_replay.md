@@ -23,4 +23,4 @@ The same case now cuts 18 files of 239 KiB, and is readable 1.5 s after the stor
 **Cost.** A stuck replay that would fit only in the last sixteenth below its level can wait for the store. One that heavy writes kept from its room can wait 25 s longer after they end.
 
 **Left.** With 95% of the budget stuck, uploads of 0.5 s and steady writes, the replay [waits for the store](bug-large_failover_waits_for_flushes.md), as before.
-In a simulated test, with or without this fix, twelve regions whose tiny buffers took seconds to fail kept a healthy region's flush waiting for over two minutes. By reading, that is because they are charged only their few bytes. It was not tried on real processes.
+Regions that failed slowly [kept a healthy region waiting](bug-refused_regions_delay_rested_flush.md), which has since been fixed.
