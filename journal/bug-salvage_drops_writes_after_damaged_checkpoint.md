@@ -5,6 +5,7 @@
 
 **How it shows.** A region finishes a delete, moves and takes 20 writes. Two log disks are lost, and the survivor has a bad byte in the delete's checkpoint. None of the 20 is left.
 From reading, the same can happen without a delete, if the damage takes the last checkpoint together with its writer's claim or the last entry that it flushed.
+The delete need not have finished, and may be purged: [every delete in the lost checkpoint counts](bug-salvage_replays_over_purged_delete.md). So does one in a deposed leader's upload.
 
 **Cause.** Nothing that is left shows that this log committed the manifest, and `HighWaterMark.fits` takes it for another history's.
 

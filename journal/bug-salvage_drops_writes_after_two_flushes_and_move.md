@@ -11,7 +11,7 @@
 - An entry behind the damage publishes it, with the same key and claim.
 - Its writer owned the region in this log, and the log has reached its last entry and its finished deletes. That covers a damaged checkpoint and a deposed leader's upload.
 
-The manifest must also fit the log before the damage, since that may be another voter's.
+The manifest must also fit the log before the damage, since that may be another voter's. Counting only finished deletes [was a mistake](bug-salvage_replays_over_purged_delete.md).
 
 **Tests.** Both cases of `NewestManifestTest.soItDoesAfterTwoFlushes` failed without the fix. `GraftTest` and `BaselineTest` have the manifests that must not be taken. The script holds. So did one that salvages
 the latest disks after another history has flushed twice, in the same epoch or a lower one: nothing was replayed.

@@ -80,6 +80,32 @@ class GraftTest {
     }
   }
 
+  /** A forced recovery cannot tell that a purged delete has reached the region. */
+  @Test
+  void aDeleteBeyondTheLogsCountsThoughItIsNotKnownToHaveFinished() {
+    ManifestKey manifest = manifest(WRITER, 0).with(new Origin(WRITER.claimOf(1), 0, 7));
+    ManifestKey withoutOrigin = ManifestKey.of(CLUSTER, 0, 1, 2, 2, 4);
+    ManifestKey without = withoutOrigin.with(new Origin(WRITER.claimOf(1), 0, 6));
+    ManifestKey with = withoutOrigin.with(new Origin(WRITER.claimOf(1), 0, 7));
+    for (ManifestKey last : List.of(withoutOrigin, without, with)) {
+      RegionState state =
+          over(manifest, claim(0, WRITER), record(1, 5, 1), publish(last), claim(1, OTHER));
+      assertThat(state.checkpoint())
+          .isEqualTo(last.equals(with) ? manifest.checkpoint() : Checkpoint.NONE);
+    }
+  }
+
+  /** The next owner has finished the delete later in the log, and the store lost its manifest. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "7, false"})
+  void aFencedCheckpointCountsOnlyIfItBringsNoDelete(long delete, boolean taken) {
+    ManifestKey manifest = manifest(WRITER, delete);
+    ManifestKey lost =
+        ManifestKey.of(CLUSTER, 0, 2, 3, 4, 6).with(new Origin(OTHER.claimOf(2), 6, delete));
+    assertThat(over(manifest, claim(1, OTHER), publish(lost), publish(manifest)).checkpoint())
+        .isEqualTo(taken ? manifest.checkpoint() : Checkpoint.NONE);
+  }
+
   /** Region 0's third, of the first epoch and five entries. */
   private static ManifestKey manifest(Owner writer, long delete) {
     return ManifestKey.of(CLUSTER, 0, 1, 3, 3, 5)

@@ -59,7 +59,7 @@ public final class Graft {
 
     /**
      * Runs as an epoch ends. The manifest's checkpoint may be lost, or never have been sent. It is
-     * enough that the owner wrote it, with no entry and no finished delete beyond this log's.
+     * enough that the owner wrote it, with no entry and no delete beyond this log's.
      */
     void compareWithManifest() {
       if (!followsManifest
@@ -67,10 +67,14 @@ public final class Graft {
           && manifest.epoch() == epoch
           && manifest.sequence() < next()) {
         Origin origin = manifest.checkpoint().origin().orElseThrow();
-        followsManifest =
-            origin.claim() == owner.claimOf(epoch)
-                && HighWaterMark.hasFinishedDeletes(lastPublished, origin);
+        followsManifest = origin.claim() == owner.claimOf(epoch) && hasDeletesOf(origin);
       }
+    }
+
+    /** Every delete counts, since a purged one no longer shows as {@link Origin#finishedDelete}. */
+    boolean hasDeletesOf(Origin origin) {
+      return origin.deletedThrough()
+          <= lastPublished.origin().map(Origin::deletedThrough).orElse(0L);
     }
 
     long next() {
@@ -144,12 +148,15 @@ public final class Graft {
     if (region != null && region.manifest != null) {
       Checkpoint sent = publish.checkpoint();
       Checkpoint stored = region.manifest.checkpoint();
-      region.followsManifest |=
-          sent.key().equals(stored.key())
-              && sent.origin().map(Origin::claim).equals(stored.origin().map(Origin::claim));
-      if (publish.epoch() >= region.epoch) {
+      Origin origin = stored.origin().orElseThrow();
+      if (publish.epoch() >= region.epoch && publish.epoch() <= region.manifest.epoch()) {
         region.lastPublished = sent;
       }
+      // If it was fenced, the next owner may have applied its delete to later entries too.
+      region.followsManifest |=
+          sent.key().equals(stored.key())
+              && sent.origin().filter(it -> it.claim() == origin.claim()).isPresent()
+              && region.hasDeletesOf(origin);
     }
   }
 

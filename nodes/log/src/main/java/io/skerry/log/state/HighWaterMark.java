@@ -140,7 +140,7 @@ public final class HighWaterMark {
         && (checkpoint.version() == 0 || keys.contains(checkpoint.key()));
   }
 
-  static boolean hasFinishedDeletes(Checkpoint checkpoint, Origin origin) {
+  private static boolean hasFinishedDeletes(Checkpoint checkpoint, Origin origin) {
     long deleted =
         checkpoint.version() == 0
             ? 0
