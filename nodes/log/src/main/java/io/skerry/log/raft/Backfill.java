@@ -68,7 +68,7 @@ final class Backfill {
   /** By region. */
   private final Map<Integer, Lack> lacks = new TreeMap<>();
 
-  /** Regions that a peer could not supply in this tick. */
+  /** Regions that a peer could not supply in this round. */
   private final Set<Integer> resting = new HashSet<>();
 
   /** The peers' fetches that wait for the disk. One that is repeated must not add to its work. */
@@ -77,6 +77,11 @@ final class Backfill {
   private final Metrics.Counter fetchedBytes;
   private @Nullable Snapshot target;
   private String source = "";
+  private boolean sourceLacks;
+
+  /** A source is asked for every gap before the next is, or lost entries could starve the rest. */
+  private boolean roundOver;
+
   private boolean complete;
   private boolean searchScheduled;
   private long damageSeen;
@@ -159,15 +164,22 @@ final class Backfill {
   }
 
   void tick() {
-    resting.clear();
     if (replica.host().store().readsMoving()) {
       serving.forEach(asker -> replica.send(asker.peer, new PeerMessage.FetchQueued(asker.region)));
     }
-    if (fetches
-        .values()
-        .removeIf(fetch -> !fetch.storing && fetch.silence.tick(fetch.peer) >= TICKS_UNTIL_RETRY)) {
+    boolean silent =
+        fetches
+            .values()
+            .removeIf(
+                fetch -> !fetch.storing && fetch.silence.tick(fetch.peer) >= TICKS_UNTIL_RETRY);
+    if (silent) {
       budget().onAnswer(0);
+    }
+    if (silent || (roundOver && sourceLacks)) {
       turnToNextPeer();
+    }
+    if (silent || roundOver) {
+      resting.clear();
     }
     long damage = replica.host().store().damageFound();
     if (!complete || damage != damageSeen) {
@@ -193,6 +205,7 @@ final class Backfill {
       }
     }
     complete = gaps.isEmpty();
+    roundOver = gaps.stream().allMatch(gap -> resting.contains(gap.region));
     if (!complete) {
       askWithinBudget(gaps);
     }
@@ -243,6 +256,7 @@ final class Backfill {
   }
 
   private void turnToNextPeer() {
+    sourceLacks = false;
     List<String> peers = replica.peers();
     source = peers.isEmpty() ? "" : peers.get((peers.indexOf(source) + 1) % peers.size());
   }
@@ -278,9 +292,7 @@ final class Backfill {
     boolean flushed = region.floor() >= fetch.from;
     if (!flushed) {
       peersThatLack(fetched.region(), fetch.from).add(from);
-    }
-    if (!flushed && from.equals(source)) {
-      turnToNextPeer();
+      sourceLacks |= from.equals(source);
     }
     finish(region, flushed);
   }
