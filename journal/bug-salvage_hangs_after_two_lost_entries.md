@@ -8,7 +8,7 @@ The script, which tries eight starts, showed it in 3 runs of 3.
 **Cause.** `Backfill` has one source for all regions and two fetches in flight, and turned to the next peer at each empty answer. So it asked the survivor for the two lost entries and the other empty replica for the control region, for ever.
 It also began again at the first region in every tick, so many lost entries or a slow link kept it from the later regions.
 
-**Fix** (HASH2). It works in rounds. A source is asked for every gap, and only then is the next peer tried. A silent source is still left after a second.
+**Fix** (f48fad80). It works in rounds. A source is asked for every gap, and only then is the next peer tried. A silent source is still left after a second.
 
 **Tests.** The cases of `SalvagedRegionsTest` with 30 lost entries and a slow link failed without the fix. The script holds, with and without its trigger.
 

@@ -8,7 +8,7 @@ The latest disk of one log node is put back, damaged before the failover's claim
 **Cause.** A `Graft` took a manifest whose `Origin.finishedDelete` was not beyond the log's. That is 0 once the delete is purged, since it is found from the delete's selectors.
 `HighWaterMark.fits` would have seen the purge's second manifest, but is not asked about a manifest that is already the checkpoint.
 
-**Fix** (HASH1). A `Graft` compares `Origin.deletedThrough`, which a purge leaves alone. It does so also for a checkpoint that a later claim had fenced, which it took without looking at deletes.
+**Fix** (80e84610). A `Graft` compares `Origin.deletedThrough`, which a purge leaves alone. It does so also for a checkpoint that a later claim had fenced, which it took without looking at deletes.
 
 **Tests.** `GraftTest.aDeleteBeyondTheLogsCountsThoughItIsNotKnownToHaveFinished` and `aFencedCheckpointCountsOnlyIfItBringsNoDelete` failed without the fix. The script holds, with and without the purge.
 
