@@ -158,6 +158,30 @@ class NewTopicTest {
   }
 
   @Test
+  void aDrainDoesNotWaitForASplitWhoseEndCannotBeStored() {
+    SimCluster cluster = new SimCluster(1, new Shape(7, 1, 1, 1, 1, 1, 0, 1 << 20, 1));
+    SimWorld world = cluster.world();
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    world.runFor(Duration.ofSeconds(2));
+
+    Operator operator = new Operator(cluster);
+    operator.splitAnyRegion();
+    world.await(
+        "the seal",
+        PATIENCE,
+        () -> world.store().list("").stream().anyMatch(key -> key.endsWith(".sealed")));
+    world.hosts(Role.CONTROLLER).forEach(host -> world.store().cutOff(host.id(), true));
+    world.runFor(Duration.ofSeconds(2));
+
+    List<AdminReply> drained = new ArrayList<>();
+    operator.call(new AdminRequest.Drain("l7"), drained::add);
+    world.await("the drain", PATIENCE, () -> drained.size() == 1);
+    assertThat(drained).containsOnly(new AdminReply.Done());
+    assertThat(operator.finishedSplits()).isZero();
+  }
+
+  @Test
   void itsFirstElectionIsNoOutage() {
     for (long seed = 0; seed < 40; seed++) {
       SimCluster cluster = new SimCluster(seed, new Shape(3, 3, 1, 1, 1, 1, 0, 1 << 20, 1));

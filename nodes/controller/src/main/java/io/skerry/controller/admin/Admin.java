@@ -381,8 +381,7 @@ public final class Admin {
   }
 
   private void checkDrain(long id, Member node, Topics topics) {
-    // A split that is being stored may name the node as a founder.
-    boolean known = node.role() != Role.LOG || (topics.allLed() && splitter.settled());
+    boolean known = node.role() != Role.LOG || (topics.allLed() && !splitter.mayName(node));
     if (!node.record.drained()) {
       answer(id, conflict(node.id() + " was undrained before it was empty"));
     } else if (known && views.empty(node, topics)) {

@@ -78,6 +78,9 @@ public final class Splitter {
   /** The children whose first checkpoint, with their parent's data, the log has shown. */
   private final Set<Integer> inherited = new HashSet<>();
 
+  /** The founders that each split on its way to the settings would give a new topic. */
+  private final List<List<String>> proposedFounders = new ArrayList<>();
+
   private long settingsVersion = -1;
   private int storing;
   private boolean stopped;
@@ -126,8 +129,13 @@ public final class Splitter {
     waiters.remove(callId);
   }
 
+  /** Whether a split that is being stored may name the node as a founder. */
+  public boolean mayName(Member node) {
+    return proposedFounders.stream().anyMatch(founders -> founders.contains(node.id()));
+  }
+
   /** Whether the layout is up to date, with no change to it on its way. */
-  public boolean settled() {
+  boolean settled() {
     return settings.loaded() && storing == 0;
   }
 
@@ -233,6 +241,7 @@ public final class Splitter {
       Consumer<AdminReply> onStored) {
     List<Integer> ids = parents.stream().map(region -> region.id).toList();
     List<String> founders = chooseFounders();
+    proposedFounders.add(founders);
     ClusterSpec cluster = around.cluster();
     LOG.info("splitting regions {}, since {}", ids, reason);
     ids.forEach(id -> starts.put(id, new Start(around.loop().wallMillis(), reason)));
@@ -249,7 +258,10 @@ public final class Splitter {
                 store(
                     splits ->
                         note.apply(beginning(new RegionLayout(cluster, splits), ids, founders)),
-                    onStored);
+                    reply -> {
+                      proposedFounders.remove(founders);
+                      onStored.accept(reply);
+                    });
               }
             });
   }
