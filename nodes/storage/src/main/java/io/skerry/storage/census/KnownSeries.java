@@ -163,8 +163,10 @@ final class KnownSeries {
       long begunAt = now();
       long since = wantedSinceMillis;
       SeriesSnapshot.Extent earlier = since == sinceMillis ? extent : SeriesSnapshot.Extent.NOTHING;
+      boolean furtherBack = hashes != null && since < sinceMillis;
       scans.run(
           region,
+          furtherBack,
           snapshot -> readBeyond(snapshot, earlier, since * 1_000_000),
           added -> onRead(added, begunAt, since));
     }

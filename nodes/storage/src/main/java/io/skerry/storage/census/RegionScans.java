@@ -4,6 +4,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.query.node.RegionSource;
 import io.skerry.series.SeriesSnapshot;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -16,10 +17,16 @@ final class RegionScans {
   private static final Logger LOG = LoggerFactory.getLogger(RegionScans.class);
   static final int RUNNING_MAX = 4;
 
+  /** Slow jobs leave a place to the others. */
+  private static final int SLOW_RUNNING_MAX = RUNNING_MAX - 1;
+
+  private record Queued(boolean slow, Runnable start) {}
+
   private final Loop loop;
   private final RegionSource regions;
-  private final Queue<Runnable> queued = new ArrayDeque<>();
+  private final Queue<Queued> queued = new ArrayDeque<>();
   private int running;
+  private int slowRunning;
 
   RegionScans(Loop loop, RegionSource regions) {
     this.loop = loop;
@@ -31,22 +38,30 @@ final class RegionScans {
   }
 
   /** Calls back later, with nothing if the region is not led here or cannot be read. */
-  <T> void run(int region, Function<SeriesSnapshot, T> job, Consumer<Optional<T>> onDone) {
+  <T> void run(
+      int region, boolean slow, Function<SeriesSnapshot, T> job, Consumer<Optional<T>> onDone) {
     Consumer<Optional<T>> finish =
         result -> {
           running--;
+          slowRunning -= slow ? 1 : 0;
           onDone.accept(result);
           startNext();
         };
-    queued.add(
-        () -> regions.pin(new int[] {region}, false, all -> scan(all.getFirst(), job, finish)));
+    Runnable start =
+        () -> regions.pin(new int[] {region}, false, all -> scan(all.getFirst(), job, finish));
+    queued.add(new Queued(slow, start));
     startNext();
   }
 
   private void startNext() {
-    if (running < RUNNING_MAX && !queued.isEmpty()) {
-      running++;
-      loop.post(queued.remove());
+    for (Iterator<Queued> jobs = queued.iterator(); running < RUNNING_MAX && jobs.hasNext(); ) {
+      Queued next = jobs.next();
+      if (!next.slow || slowRunning < SLOW_RUNNING_MAX) {
+        jobs.remove();
+        running++;
+        slowRunning += next.slow ? 1 : 0;
+        loop.post(next.start);
+      }
     }
   }
 

@@ -76,6 +76,7 @@ public final class SeriesCensus {
       case SeriesMessage.Probe probe when probes.pending() < PROBES_MAX ->
           probes.run(
               probe.region(),
+              /* slow= */ false,
               snapshot -> FirstPoint.is(probe, snapshot),
               first ->
                   first.ifPresent(

@@ -121,6 +121,32 @@ class SeriesCensusTest {
   }
 
   @Test
+  void readsOfOlderFilesLeaveRoomForAnotherRegionsReads() {
+    start(1 << 20);
+    Slice known = rows(1, REGIONS - 1, 1);
+    count(known);
+    send(new SeriesMessage.Learn(known, 0, new long[0]));
+    readTime = Duration.ofSeconds(10);
+    Optional<Long> oldest = Optional.of(storageLoop.wallMillis() - Duration.ofDays(3).toMillis());
+    var backlog = new SeriesMessage.Count(2, rows(2, REGIONS - 1, 1), oldest);
+    send(backlog);
+    world.runFor(SeriesMessage.PATIENCE);
+
+    // The last region is read for the first time, and then again to catch up.
+    readTime = Duration.ZERO;
+    for (int read = 0; read < 2; read++) {
+      var live = counted(rows(1, REGIONS, 1));
+      assertThat(live.newSeries()).isEqualTo(2);
+      assertThat(live.unsure()).isFalse();
+    }
+
+    world.runFor(Duration.ofSeconds(10));
+    send(backlog);
+    var old = (SeriesMessage.Counted) answers.removeLast();
+    assertThat(List.of(old.newSeries(), old.uncheckedRows())).containsExactly(14, 0);
+  }
+
+  @Test
   void filtersOfAnyKindAndSizeKeepEveryMemberWhenJoined() {
     for (int ownHalvings = 0; ownHalvings < 4; ownHalvings++) {
       for (int otherHalvings = 0; otherHalvings < 4; otherHalvings++) {
