@@ -8,6 +8,7 @@ import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Backups;
+import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.testkit.SimStore;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A listing may show neither an object nor the one that replaces it meanwhile. */
 class OvertakenListingTest {
@@ -28,6 +31,7 @@ class OvertakenListingTest {
   private final Rig rig = new Rig(1, 2);
   private final SimStore source = rig.world.store();
   private final Queue<Callable<?>> duringListings = new ArrayDeque<>();
+  private boolean showsWhatIsGone;
 
   @Test
   void settingsThatAreReplacedDuringListingsAreFound() throws IOException {
@@ -57,6 +61,19 @@ class OvertakenListingTest {
     assertThat(new Backups(backups).verify(3, Workforce.SERIAL).problems()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLatestBackupIsFoundThoughAnotherReplacesIt(boolean listed) throws IOException {
+    SimStore backups = new SimWorld(0, rig.world.cluster()).store();
+    rig.world.cluster().format(source);
+    backUp(backups);
+
+    showsWhatIsGone = listed;
+    duringListings.add(() -> backUp(backups).prune(1));
+    assertThat(new Backups(overtaken(backups, "backup/catalogs/")).latest().map(Catalog::number))
+        .contains(2L);
+  }
+
   private ClusterSettings grow() throws IOException {
     return SettingsStore.update(source, old -> old.with(SIZE, old.get(SIZE) + 1));
   }
@@ -78,7 +95,9 @@ class OvertakenListingTest {
           }
           List<String> names = store.list(folder);
           duringListings.remove().call();
-          return names.stream().filter(store.list(folder)::contains).toList();
+          return showsWhatIsGone
+              ? names
+              : names.stream().filter(store.list(folder)::contains).toList();
         };
     return (ObjectStore)
         Proxy.newProxyInstance(

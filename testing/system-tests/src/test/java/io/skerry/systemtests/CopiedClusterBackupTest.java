@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
+import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,6 +99,30 @@ class CopiedClusterBackupTest {
       skerry("delete", url(second), "--yes", "--purge", "--match={customer=\"b\"}");
       assertThat(skerry("restore", "--from=" + backups, url(second), "--match=meter_kwh"))
           .contains("restored 1 points of 1 series");
+    }
+  }
+
+  @Test
+  void aRestoreIntoAMovedClusterLeavesOutItsErasuresWhateverTheClocksSay() throws Exception {
+    Installed.require("faketime");
+    Path other = dir.resolve("other");
+    try (var first = start(original)) {
+      Programs.run(
+          "env",
+          "FAKETIME_DONT_FAKE_MONOTONIC=1",
+          "faketime",
+          "-f",
+          "+10m",
+          Programs.skerry(),
+          "backup",
+          url(first),
+          "--to=" + backups);
+    }
+    Programs.run("cp", "-a", original.toString(), other.toString());
+    try (var moved = start(other)) {
+      skerry("delete", url(moved), "--yes", "--purge", "--match={customer=\"b\"}");
+      assertThat(skerry("restore", "--from=" + backups, url(moved), "--match=meter_kwh"))
+          .contains("restored 2 points of 2 series");
     }
   }
 

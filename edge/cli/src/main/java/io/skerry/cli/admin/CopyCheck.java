@@ -8,6 +8,7 @@ import io.skerry.runtime.StartupException;
 import io.skerry.storage.backup.BackedUpStarts;
 import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
+import io.skerry.storage.backup.LaterErasures.Kinship;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -23,12 +24,14 @@ record CopyCheck(ObjectStore backups, S3Options s3) {
         && BackedUpStarts.notedIn(backups).ruleOut(cluster);
   }
 
-  /** The same, or whether the store that was backed up is still there beside this cluster's. */
-  boolean isCopy(GatewayStore cluster) throws IOException {
-    return isEarlierCopy(cluster) || otherOrigin(cluster).isPresent();
+  Kinship kinshipOf(GatewayStore cluster) throws IOException {
+    if (isEarlierCopy(cluster)) {
+      return Kinship.EARLIER_COPY;
+    }
+    return otherOrigin(cluster).isPresent() ? Kinship.MOVED_OR_COPY : Kinship.SAME;
   }
 
-  /** Throws for a {@linkplain #isCopy copy}. */
+  /** Throws for what is or may be a copy. */
   void requireOriginal(GatewayStore cluster) throws IOException {
     String refusal = "the target holds backups of another copy of this cluster, ";
     if (isEarlierCopy(cluster)) {

@@ -15,6 +15,7 @@ import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.DataLossException;
 import io.skerry.storage.backup.LaterErasures;
+import io.skerry.storage.backup.LaterErasures.Kinship;
 import io.skerry.storage.backup.Progress;
 import io.skerry.storage.backup.Restore;
 import java.io.IOException;
@@ -142,13 +143,13 @@ public final class RestoreCommand extends AdminCommand {
       GatewayStore running = GatewayStore.connect(client, admin);
       CopyCheck copies = new CopyCheck(source, s3);
       boolean hasSameId = CopyCheck.holds(running, scan.backup().cluster());
-      boolean isCopy = hasSameId && copies.isCopy(running);
-      scan.erasures().learnFrom(running, isCopy);
+      Kinship kinship = hasSameId ? copies.kinshipOf(running) : Kinship.SAME;
+      scan.erasures().learnFrom(running, kinship);
       learnErasures(
           scan.erasures(),
           client,
           copies,
-          hasSameId && !isCopy ? Optional.empty() : new Backups(source).latest());
+          hasSameId && kinship == Kinship.SAME ? Optional.empty() : new Backups(source).latest());
       long series;
       try {
         series =
@@ -224,7 +225,7 @@ public final class RestoreCommand extends AdminCommand {
       if (ClusterSpec.load(named).isEmpty()) {
         throw new StartupException(erasuresFrom + " holds no cluster");
       }
-      erasures.learnFrom(named, copies.isEarlierCopy(named));
+      erasures.learnFrom(named, copies.isEarlierCopy(named) ? Kinship.EARLIER_COPY : Kinship.SAME);
     } else if (latest.isPresent()) {
       try {
         erasures.learnFrom(originOf(latest.get(), copies));

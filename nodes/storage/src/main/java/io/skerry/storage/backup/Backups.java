@@ -49,7 +49,15 @@ public final class Backups {
 
   /** The newest whose catalog can be read. */
   public Optional<Catalog> latest() throws IOException {
-    return firstSound(numbers().reversed());
+    // A run that ends meanwhile may prune what was listed, or leave a listing empty.
+    for (List<Long> listed = numbers(); ; ) {
+      Optional<Catalog> found = firstSound(listed.reversed());
+      List<Long> again = found.isPresent() ? listed : numbers();
+      if (again.equals(listed)) {
+        return found;
+      }
+      listed = again;
+    }
   }
 
   Optional<Catalog> oldest() throws IOException {

@@ -30,6 +30,15 @@ import java.util.stream.Stream;
  * for a purge. Any other delete may have been a mistake, and a restore undoes it.
  */
 public final class LaterErasures {
+  /** What a cluster with the backup's id is to the one that was backed up. */
+  public enum Kinship {
+    SAME,
+    /** It was copied before the latest backup, so only clocks tell which erasures are later. */
+    EARLIER_COPY,
+    /** It may be either the same, moved, or a copy. */
+    MOVED_OR_COPY
+  }
+
   private final String clusterId;
   private final long afterId;
   private final long sinceMillis;
@@ -79,15 +88,15 @@ public final class LaterErasures {
 
   /** Takes in the audit log of a cluster's own store. */
   public void learnFrom(ObjectStore cluster) throws IOException {
-    learnFrom(cluster, false);
+    learnFrom(cluster, Kinship.SAME);
   }
 
   /** The same. A copy of the cluster counts as another, since each has its own later deletes. */
-  public void learnFrom(ObjectStore cluster, boolean isCopy) throws IOException {
+  public void learnFrom(ObjectStore cluster, Kinship kinship) throws IOException {
     List<AuditLine> lines = read(cluster);
     boolean hasSameId =
         ClusterSpec.load(cluster).filter(spec -> spec.id().equals(clusterId)).isPresent();
-    if (hasSameId && !isCopy) {
+    if (hasSameId && kinship == Kinship.SAME) {
       own.addAll(lines);
       return;
     }
@@ -100,7 +109,8 @@ public final class LaterErasures {
               || (!hasSameId && line.deleted().orElseThrow().salt().equals(clusterId));
       // Ids rise even if the clock is set back.
       since |= !inherited && line.askedAtMillis() >= sinceMillis;
-      if (inherited ? line.id() > afterId : since) {
+      boolean idTells = inherited || (hasSameId && kinship == Kinship.MOVED_OR_COPY);
+      if ((idTells && line.id() > afterId) || (!inherited && since)) {
         later.add(line);
       }
     }
