@@ -6,7 +6,7 @@
 
 **Cause.** A founder counts as holding a replica only once the settings name it.
 
-**Fix** (3dc3161d). A log node's drain is not answered while a split is being stored.
+**Fix** (3dc3161d). A log node's drain is not answered while a split is being stored. That was too wide, and is [now limited to the founders that it proposes](bug-drain_waits_for_finished_split.md).
 
 **Test.** `NewTopicTest.aDrainWaitsForASplitThatMayBeNamingItsNode`, which failed without the fix. The script holds.
 
