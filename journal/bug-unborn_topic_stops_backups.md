@@ -13,4 +13,5 @@
 **Cost.** None on the write path.
 
 **What is left.** Splits wait until the founders are started again, if only on empty directories. Until then they cannot be forgotten. A split that 0.5.0 left in that state has placed its children, so it still holds up flushes, and `status` takes its topic for one that has lost its quorum.
+So does one whose founders [die just after its children are placed](bug-placed_children_stop_flushes.md).
 The new advice was at first [given for a used topic too](bug-status_calls_used_topic_unborn.md).
