@@ -125,6 +125,15 @@ class CommandFilesTest {
   }
 
   @Test
+  void upTakesTheLayoutOfAStartThatWasGivenNoOption() throws IOException {
+    // The nodes' logs cannot be written, so each start ends just before its first node.
+    Files.createFile(dir.resolve("logs"));
+    assertThat(run("up --port 0 --dir DIR")).isOne();
+    assertThat(dir.resolve("layout.properties")).exists();
+    assertThat(complaint("up --port 0 --dir DIR")).contains("logs is not a directory");
+  }
+
+  @Test
   void aRefusedInitOrUpChangesNoSetting() throws IOException {
     assertThat(run("init --store DIR/store --log-nodes m1,m2,m3 --retention 1d")).isZero();
     long before = settings().version();

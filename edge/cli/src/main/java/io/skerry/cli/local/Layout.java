@@ -38,7 +38,8 @@ final class Layout {
     try (Reader text = Files.newBufferedReader(directory.resolve(FILE))) {
       saved.load(text);
     }
-    if (saved.isEmpty()) {
+    // A start that was given no option has left only the comment.
+    if (Files.size(directory.resolve(FILE)) == 0) {
       throw new StartupException(
           directory.resolve(FILE)
               + " is empty: delete it, and give the store and the counts of nodes again");
