@@ -93,6 +93,20 @@ class FailoverTest {
   }
 
   @Test
+  void waitsOutALongFailureTimeout() {
+    var cluster = ModelCluster.running(3, 12, 3, STILL.withFailureTimeout(Duration.ofSeconds(30)));
+    long epochs = cluster.epochs();
+    cluster.world.host("s1").pause();
+    cluster.run(25_000);
+    cluster.world.host("s1").resume();
+    cluster.run(10_000);
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+
+    cluster.world.host("s1").pause();
+    cluster.await("it is down", 46_000, () -> cluster.stateOf("s1").equals("down"));
+  }
+
+  @Test
   void isAsQuickWhenTheControllerLosesPowerWithTheNode() {
     for (int seed = 0; seed < 20; seed++) {
       var cluster = ModelCluster.running(seed, 12, 3, STILL);

@@ -268,7 +268,8 @@ public final class Roster {
 
   private boolean deaf(Member member) {
     long since = member.process == null ? member.presenceChangedAt : member.process.lastInStepAt;
-    return around.ticks().since(since) > DEAF_TICKS;
+    // A silent node takes in nothing either, and is owed the whole failure timeout.
+    return around.ticks().since(since) > Math.max(DEAF_TICKS, around.liveness().patience());
   }
 
   private void markDown(Member member, String cause) {
