@@ -30,7 +30,12 @@ import java.util.concurrent.Executor;
 /** The one place that picks Netty's transport: epoll on Linux, NIO elsewhere. */
 public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
-  private static final int BACKLOG = 4096;
+
+  /** How many clients may wait for a listener to accept them. Linux lets in one more. */
+  public static final int BACKLOG = 4096;
+
+  /** One poll finds at least this many of a loop's ready sockets, the longest waiting first. */
+  public static final int EVENTS_PER_POLL = EPOLL ? 4096 : 256;
 
   /** Linux's {@code struct tcp_info}, of which Netty's own copy ends before the fields needed. */
   private static final ChannelOption<ByteBuffer> TCP_INFO =

@@ -133,7 +133,11 @@ class LateChangesTest {
     cluster.run(40_000);
     var held =
         new Requester(
-            "held", Duration.ofSeconds(35), Duration.ZERO, onResult -> onResult.accept(true));
+            "held",
+            Duration.ofSeconds(35),
+            Duration.ZERO,
+            Duration.ZERO,
+            onResult -> onResult.accept(true));
     ModelCluster.Pending late = sendThroughSecond(size(7), held);
     cluster.run(2_000);
     assertThat(late.reply).asString().contains("out of date");
@@ -148,11 +152,36 @@ class LateChangesTest {
     cluster.run(1_500);
     var held =
         new Requester(
-            "held", Duration.ofMillis(1_500), Duration.ZERO, onResult -> onResult.accept(true));
+            "held",
+            Duration.ofMillis(1_500),
+            Duration.ZERO,
+            Duration.ZERO,
+            onResult -> onResult.accept(true));
     ModelCluster.Pending late = sendThroughSecond(DELETE, held);
     cluster.run(12_000);
     assertThat(late.reply).asString().contains("out of date");
     assertThat(stored().get(Deletes.SETTING).list()).isEmpty();
+  }
+
+  @Test
+  void aBacklogDoesNotHideThePauseBeforeIt() throws IOException {
+    second.pause();
+    cluster.run(35_000);
+    second.resume();
+    cluster.run(4_000);
+    ModelCluster.Pending late = sendThroughSecond(DELETE, unreadFor(Duration.ofSeconds(39)));
+    cluster.run(12_000);
+    assertThat(late.reply).asString().contains("out of date");
+    assertThat(stored().get(Deletes.SETTING).list()).isEmpty();
+
+    sendThroughSecond(size(7), unreadFor(Duration.ofSeconds(10)));
+    cluster.run(2_000);
+    assertThat(stored().get(SIZE)).isEqualTo(7);
+  }
+
+  private static Requester unreadFor(Duration time) {
+    return new Requester(
+        "late", Duration.ZERO, time, Duration.ZERO, onResult -> onResult.accept(true));
   }
 
   @Test
@@ -248,7 +277,8 @@ class LateChangesTest {
   }
 
   private static Requester silentFor(Duration time) {
-    return new Requester("proxy", Duration.ZERO, time, onResult -> onResult.accept(true));
+    return new Requester(
+        "proxy", Duration.ZERO, Duration.ZERO, time, onResult -> onResult.accept(true));
   }
 
   @Test

@@ -134,7 +134,7 @@ public final class GatewayNode implements Node {
 
   /** Writes rows that were routed with {@link #partitioner}, and have only just been read. */
   public void write(RoutedRows rows, WriteListener listener) {
-    write(rows, pauses.arrivalOf(loop.nowNanos(), Duration.ZERO), listener);
+    write(rows, pauses.arrivalOf(loop.nowNanos()), listener);
   }
 
   /** Writes rows whose deadlines count from an earlier moment. */

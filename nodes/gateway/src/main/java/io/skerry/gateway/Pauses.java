@@ -27,17 +27,23 @@ public final class Pauses {
     loop.every(PULSE, this::pulse);
   }
 
+  /** The earliest that a request which begins now, with no backlog before it, may have come. */
+  long arrivalOf(long nowNanos) {
+    return arrivalOf(nowNanos, Duration.ZERO, nowNanos);
+  }
+
   /**
    * The earliest that a request which is complete now may have been so. For any thread.
    *
    * @param beganNanos when its turn on its connection came
    * @param held for how long it may have waited for that turn
+   * @param unreadSinceNanos it may have lain unread through any pause that ended later
    */
-  public long arrivalOf(long beganNanos, Duration held) {
+  public long arrivalOf(long beganNanos, Duration held, long unreadSinceNanos) {
     Standstills known = latest;
     long nowNanos = loop.nowNanos();
     Standstills pauses = known.at(nowNanos);
-    long readNanos = beganNanos - held.toNanos();
+    long readNanos = Standstills.countsAsRead(beganNanos - held.toNanos(), unreadSinceNanos);
     return pauses.stillNanos(readNanos) > NOTICED_NANOS
         ? pauses.earliestArrival(readNanos)
         : nowNanos - held.toNanos();
@@ -46,7 +52,7 @@ public final class Pauses {
   /** Whether a request that began now would be taken for one that waited out a pause. */
   boolean justEnded() {
     long nowNanos = loop.nowNanos();
-    return nowNanos - arrivalOf(nowNanos, Duration.ZERO) > NOTICED_NANOS;
+    return nowNanos - arrivalOf(nowNanos) > NOTICED_NANOS;
   }
 
   private void pulse() {

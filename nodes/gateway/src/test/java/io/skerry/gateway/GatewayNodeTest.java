@@ -417,6 +417,21 @@ class GatewayNodeTest {
   }
 
   @Test
+  void aBacklogDoesNotHideThePauseBeforeIt() {
+    pauseFor(ofSeconds(31));
+    rig.world.runFor(ofSeconds(10));
+    assertThat(ageOfWriteUnreadFor(ofSeconds(41))).isGreaterThan(ofSeconds(31));
+    assertThat(ageOfWriteUnreadFor(ofSeconds(9))).isZero();
+  }
+
+  @Test
+  void aBacklogAfterAShortPauseAgesNoWrite() {
+    pauseFor(ofMillis(1100));
+    rig.world.runFor(ofSeconds(10));
+    assertThat(ageOfWriteUnreadFor(ofSeconds(12))).isZero();
+  }
+
+  @Test
   void aWriteThatLayInASuspendedGatewayIsNeverStored() {
     suspendGateway();
     Sent sentAtOnce = rig.write(0);
@@ -456,7 +471,14 @@ class GatewayNodeTest {
 
   private Duration ageOfWriteHeldFor(Duration held) {
     long nowNanos = rig.context.loop().nowNanos();
-    return Duration.ofNanos(nowNanos - rig.gateway.pauses().arrivalOf(nowNanos, held));
+    return Duration.ofNanos(nowNanos - rig.gateway.pauses().arrivalOf(nowNanos, held, nowNanos));
+  }
+
+  private Duration ageOfWriteUnreadFor(Duration time) {
+    long nowNanos = rig.context.loop().nowNanos();
+    return Duration.ofNanos(
+        nowNanos
+            - rig.gateway.pauses().arrivalOf(nowNanos, Duration.ZERO, nowNanos - time.toNanos()));
   }
 
   private void pauseFor(Duration time) {

@@ -81,7 +81,9 @@ final class AdminCalls {
     var message =
         new ControlMessage.Call(loop.random().nextLong(), request, true, requester.name());
     long heldNanos = requester.held().toNanos();
-    long readNanos = loop.nowNanos() - heldNanos;
+    long nowNanos = loop.nowNanos();
+    long readNanos =
+        Standstills.countsAsRead(nowNanos - heldNanos, nowNanos - requester.unread().toNanos());
     OptionalLong unreadSince =
         heldNanos > Standstills.PAUSE_NANOS || pauses.stillNanos(readNanos) > 0
             ? OptionalLong.of(pauses.earliestArrival(readNanos))

@@ -8,16 +8,18 @@ import java.util.function.Consumer;
  *
  * @param name for the audit
  * @param held for how long the request may have lain behind others on its connection
+ * @param unread it may have waited through any pause that ended less than this long ago
  * @param greatestAge how long ago it can have been sent, if the network has held it up
  */
-public record Requester(String name, Duration held, Duration greatestAge, Presence presence) {
+public record Requester(
+    String name, Duration held, Duration unread, Duration greatestAge, Presence presence) {
   /** One in the gateway's own process, who never gives up. */
   public static final Requester PATIENT =
       new Requester("gateway", onResult -> onResult.accept(true));
 
   /** One whose request has only just been sent. */
   public Requester(String name, Presence presence) {
-    this(name, Duration.ZERO, Duration.ZERO, presence);
+    this(name, Duration.ZERO, Duration.ZERO, Duration.ZERO, presence);
   }
 
   /** A way to look at the requester. */

@@ -5,8 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The process's recent pauses, as the gaps between a loop's pulses show them. Every socket that had
- * bytes waiting in a pause is read within a second of running time after it. Immutable.
+ * The process's recent pauses, as the gaps between a loop's pulses show them. Bytes that are read
+ * within a second of running time after one may have waited through it. For those that a backlog
+ * keeps longer there is {@link #countsAsRead}. Immutable.
  */
 public final class Standstills {
   /** A longer gap between pulses is a pause. */
@@ -38,6 +39,14 @@ public final class Standstills {
   private Standstills(long pulseNanos, List<Pause> pauses) {
     this.pulseNanos = pulseNanos;
     this.pauses = pauses;
+  }
+
+  /**
+   * The time to judge bytes by, so that every pause that ended after {@code unreadSinceNanos}
+   * counts, however much later they were read.
+   */
+  public static long countsAsRead(long readNanos, long unreadSinceNanos) {
+    return readNanos + Math.min(0, unreadSinceNanos + BACKLOG_NANOS - readNanos);
   }
 
   /** What is known after another pulse. They must be due at least every 500 ms. */

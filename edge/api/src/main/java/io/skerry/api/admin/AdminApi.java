@@ -188,6 +188,7 @@ public final class AdminApi {
     return new Requester(
         exchange.caller().name() + " at " + exchange.remoteHost(),
         exchange.held(),
+        Duration.ofNanos(System.nanoTime() - exchange.unreadSinceNanos()),
         exchange.greatestAge(),
         exchange::checkClientWaits);
   }

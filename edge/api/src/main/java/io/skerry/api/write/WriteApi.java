@@ -179,7 +179,8 @@ public final class WriteApi {
       this.exchange = exchange;
       this.decoder = decoder;
       this.style = style;
-      arrivedNanos = pauses.arrivalOf(exchange.beganNanos(), exchange.held());
+      arrivedNanos =
+          pauses.arrivalOf(exchange.beganNanos(), exchange.held(), exchange.unreadSinceNanos());
     }
 
     @Override

@@ -74,6 +74,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final SocketChannel channel;
   private final LoopChoice loops;
   private final SocketBacklog backlog;
+  private final PausedBytes paused;
   private final ArrayDeque<ParkedPart> pipelined = new ArrayDeque<>(0);
   private @Nullable Call call;
   private @Nullable Future<?> deadlineCheck;
@@ -93,7 +94,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.server = server;
     this.channel = channel;
     backlog = new SocketBacklog(channel);
-    channel.pipeline().addFirst(backlog);
+    paused = new PausedBytes(channel, server.catchUp());
+    channel.pipeline().addFirst(backlog, paused);
     loops = new LoopChoice(channel.eventLoop(), server.batchingLoops());
   }
 
@@ -134,13 +136,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       park((HttpObject) message);
       backlog.stopReading();
     } else {
-      accept((HttpObject) message, backlog.ageNanos());
+      accept((HttpObject) message, backlog.ageNanos(), paused.unreadSinceNanos());
     }
   }
 
   /** One request may always wait, since the answer before it may have promised to keep alive. */
   private void park(HttpObject part) {
-    var parked = ParkedPart.of(part, System.nanoTime() - backlog.ageNanos(), server.bodyBudget());
+    long arrivedNanos = System.nanoTime() - backlog.ageNanos();
+    var parked = ParkedPart.of(part, arrivedNanos, paused.unreadSinceNanos(), server.bodyBudget());
     if (part instanceof HttpRequest && !parked.fits() && pipelinedRequests > 0) {
       overflowed = true;
       ReferenceCountUtil.release(parked.part());
@@ -186,13 +189,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     close();
   }
 
-  private void accept(HttpObject part, long heldNanos) {
+  private void accept(HttpObject part, long heldNanos, long unreadSinceNanos) {
     if (!channel.isActive()) {
       ReferenceCountUtil.release(part);
       return;
     }
     if (part instanceof HttpRequest request) {
-      var exchange = new HttpExchange(this, request, Duration.ofNanos(heldNanos), idleSinceNanos);
+      Duration held = Duration.ofNanos(heldNanos);
+      var exchange = new HttpExchange(this, request, held, unreadSinceNanos, idleSinceNanos);
       call = new Call(exchange, request);
       server.requestBegan();
       allow(server.limits().transfer());
@@ -415,17 +419,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     moving = true;
     stopWatching();
     channel.config().setAutoRead(false);
-    var _ = channel.deregister().addListener(_ -> register(next));
+    long reachedNanos = server.catchUp().reachedNanos();
+    var _ = channel.deregister().addListener(_ -> register(next, reachedNanos));
   }
 
-  private void register(EventLoop next) {
+  private void register(EventLoop next, long reachedNanos) {
     if (channel.isActive()) {
-      var _ = next.register(channel).addListener(_ -> arrive());
+      var _ = next.register(channel).addListener(_ -> arrive(reachedNanos));
     }
   }
 
-  private void arrive() {
+  private void arrive(long reachedNanos) {
     if (channel.isActive()) {
+      paused.mark(reachedNanos); // A sweep misses a socket that is between loops.
       moving = false;
       watchDeadline();
       resuming = true;
@@ -445,7 +451,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (!next.fits() && call != null && call.body != null) {
         refuse(call, 503, BodyBuffer.NO_ROOM);
       }
-      accept(next.part(), System.nanoTime() - next.arrivedNanos());
+      accept(next.part(), System.nanoTime() - next.arrivedNanos(), next.unreadSinceNanos());
     }
     resuming = false;
     if (pipelined.isEmpty() && !overflowed) {

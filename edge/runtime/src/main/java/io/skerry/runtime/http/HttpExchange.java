@@ -56,14 +56,21 @@ public final class HttpExchange {
   private final CompletableFuture<Boolean> left = new CompletableFuture<>();
   private final long beganNanos = System.nanoTime();
   private final Duration held;
+  private final long unreadSinceNanos;
   private final long idleSinceNanos;
   private String path = "";
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
   private Caller caller = Caller.ANONYMOUS;
 
-  HttpExchange(HttpConnection connection, HttpRequest request, Duration held, long idleSinceNanos) {
+  HttpExchange(
+      HttpConnection connection,
+      HttpRequest request,
+      Duration held,
+      long unreadSinceNanos,
+      long idleSinceNanos) {
     this.held = held;
+    this.unreadSinceNanos = unreadSinceNanos;
     this.idleSinceNanos = idleSinceNanos;
     this.connection = connection;
     this.request = request;
@@ -81,6 +88,11 @@ public final class HttpExchange {
   /** For how long its head may have lain behind earlier requests on its connection. */
   public Duration held() {
     return held;
+  }
+
+  /** Its head may have lain unread through any pause that ended after this time. */
+  public long unreadSinceNanos() {
+    return unreadSinceNanos;
   }
 
   /** How long ago it can have been sent, if the network has held it up on its connection. */

@@ -9,12 +9,14 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.EventExecutor;
 import io.skerry.runtime.Sockets;
 import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Tokens;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,6 +57,7 @@ public final class HttpServer implements AutoCloseable {
   /** A loop accepts one client a turn, so one that naps would keep a crowd of them waiting. */
   private final EventLoopGroup acceptor = Sockets.newEventLoops("accept", 1);
 
+  private final CatchUp catchUp;
   private final Channel listener;
   private final AtomicInteger connections = new AtomicInteger();
   private final Set<HttpConnection> served = ConcurrentHashMap.newKeySet();
@@ -74,10 +77,14 @@ public final class HttpServer implements AutoCloseable {
     this.bodyBudget = new BodyBudget(options.limits());
     this.threads = Sockets.newPacedEventLoops("http", options.threads());
     this.batchingLoops = new BatchingLoops(options.threads(), System.nanoTime());
+    List<EventExecutor> loops = new ArrayList<>(batchingLoops.all());
+    threads.forEach(loops::add);
+    this.catchUp = new CatchUp(acceptor(), loops, connections::get);
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(acceptor, threads)
             .option(ChannelOption.AUTO_READ, false)
+            .handler(catchUp)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES))
@@ -95,6 +102,7 @@ public final class HttpServer implements AutoCloseable {
   public void serve(List<Route> routes) {
     router = new Router(routes);
     listener.config().setAutoRead(true);
+    catchUp.start();
   }
 
   public int port() {
@@ -224,6 +232,14 @@ public final class HttpServer implements AutoCloseable {
 
   BatchingLoops batchingLoops() {
     return batchingLoops;
+  }
+
+  EventExecutor acceptor() {
+    return acceptor.next();
+  }
+
+  CatchUp catchUp() {
+    return catchUp;
   }
 
   BodyBudget bodyBudget() {
