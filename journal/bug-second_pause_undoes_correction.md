@@ -15,6 +15,6 @@ that is merely busy might then never take writes again.
 **Cost.** A gateway that stutters answers 503, and is not ready, for longer. No format or protocol changed. Speed was not measured.
 
 **Not covered** (by reading). The pulse is the gateway loop's, every 500 ms. It does not see an HTTP thread that alone is
-starved, or pauses that fall between pulses.
+starved, or pauses that fall between pulses. A backlog that outlasts the second [is covered now](bug-backlog_after_pause_undoes_correction.md).
 
 Adding pauses up for good [refused too much](bug-stuttering_gateway_refuses_all.md), and has been replaced.
