@@ -60,6 +60,7 @@ public final class GatewayNode implements Node {
   private final Network.Channel<WriteMessage> channel;
   private final GatewayWitness witness;
   private final UnconfirmedRoutes unconfirmedRoutes;
+  private final MissingRoutes missingRoutes;
   private final List<Runnable> beforeTick = new ArrayList<>();
   private @Nullable Sender sender;
   private boolean superseded;
@@ -99,9 +100,10 @@ public final class GatewayNode implements Node {
     context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
     witness = new GatewayWitness(context.network());
     unconfirmedRoutes = new UnconfirmedRoutes(loop, routes(), this::probe);
+    missingRoutes = new MissingRoutes(link);
     link.routes().onChange(this::rerouted);
     link.routes().onSplit(this::onSplit);
-    loop.every(CLOCK_ROUND, this::readNextClock);
+    loop.every(CLOCK_ROUND, this::onRound);
   }
 
   public RouteTable routes() {
@@ -178,7 +180,7 @@ public final class GatewayNode implements Node {
   }
 
   private boolean serves() {
-    return sender != null && routes().complete() && !superseded && stopMark < 0;
+    return sender != null && !missingRoutes.areAwaited() && !superseded && stopMark < 0;
   }
 
   /**
@@ -323,6 +325,12 @@ public final class GatewayNode implements Node {
     }
   }
 
+  private void onRound() {
+    readNextClock();
+    missingRoutes.onRound(CLOCK_ROUND);
+    link.setReady(serves());
+  }
+
   private void readNextClock() {
     long sinceNanos = loop.nowNanos() - CLOCK_ROUND.toNanos();
     List<Peer> unread =
@@ -340,6 +348,9 @@ public final class GatewayNode implements Node {
 
   private void rerouted(int region) {
     resize();
+    if (destinations.leader(region) == null) {
+      missingRoutes.onFirstRoute();
+    }
     unconfirmedRoutes.watch(region);
     numbers.forget(region);
     Peer leader = destinations.route(region, Objects.requireNonNull(routes().leader(region)));

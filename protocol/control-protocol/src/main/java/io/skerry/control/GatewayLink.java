@@ -74,6 +74,11 @@ public final class GatewayLink extends ControlLink {
         : known.explanation() + " This request met: " + symptom;
   }
 
+  /** Whether the controller says that a log topic is blocked, or has long been silent. */
+  public boolean knowsOfOutage() {
+    return outage != null;
+  }
+
   public void call(AdminRequest request, Consumer<AdminReply> onReply) {
     call(request, Requester.PATIENT, onReply);
   }
