@@ -2,6 +2,7 @@ package io.skerry.promql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
 import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.plan.Result;
@@ -12,6 +13,7 @@ import io.skerry.series.Labels;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +75,43 @@ class AnswersTest {
   void aSubqueryKeepsApartTheMetricsOfOneSelector(String form) {
     String inner = form.formatted("max_over_time({__name__=~'g|falling'}[1m]) > 0");
     assertAnswer("sum(max_over_time((" + inner + ")[4m:1m]))", LAST_MINUTE, "{} [6.0]");
+  }
+
+  /** The first two inner windows hold {@code g} alone, and the third both metrics. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          sum(avg_over_time(%s));   {} [2.0]
+          count_over_time(%s) > 2;  {} [3.0]
+          avg_over_time(%s);        {} [2.0]
+          """)
+  void aSubqueryInsideOneThatKeepsMetricsApartSplitsNoSeries(String form, String expected) {
+    String inner = "max_over_time((abs(g < 0) or 0 * five)[3m:1m]) > 0";
+    String outer = "(" + inner + " unless {__name__=~'missing.*'})[3m:1m]";
+    assertAnswer(form.formatted(outer), QueryTimes.instant(120_000), expected);
+  }
+
+  /** Every window joins both metrics, so one row of results is enough. */
+  @Test
+  void aJoinKeepsNoEmptyRowsForItsParts() {
+    var store = new TestStore();
+    for (int minute = 0; minute < 5; minute++) {
+      store.add(Labels.of("__name__", "odd"), minute * 60_000L, minute % 2);
+      store.add(Labels.of("__name__", "five"), minute * 60_000L, 5);
+    }
+    int steps = 10_000;
+    var times = new QueryTimes(180_000, 180_000 + steps - 1, 1);
+    var shards = store.shards(1, new Random(1));
+    ToLongFunction<String> bytes =
+        inner -> {
+          QueryBudget budget = TestStore.budget();
+          TestStore.run("max_over_time((" + inner + ")[4m:1m])", times, false, shards, budget);
+          return budget.reservedBytes();
+        };
+    assertThat(bytes.applyAsLong("abs(odd > 0) or 0 * five"))
+        .isLessThan(bytes.applyAsLong("abs(odd > 0) or 0 * odd") + 8L * steps);
   }
 
   @Test

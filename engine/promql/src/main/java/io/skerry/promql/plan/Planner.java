@@ -28,6 +28,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -127,7 +128,7 @@ public final class Planner {
       ScalarPlan first,
       ScalarPlan second,
       BiFunction<Scalars, Scalars, Stage> bind) {
-    return addStage(input, first, second, false, bind);
+    return addStage(input, first, second, () -> false, bind);
   }
 
   /** The same, for a subquery's function, whose rows may be {@link SeriesParts}. */
@@ -135,7 +136,7 @@ public final class Planner {
       VectorPlan input,
       ScalarPlan first,
       ScalarPlan second,
-      boolean joinParts,
+      BooleanSupplier joinParts,
       BiFunction<Scalars, Scalars, Stage> bind) {
     if (pushDown
         && input instanceof VectorPlan.Pushed(Fragment fragment)
@@ -147,7 +148,7 @@ public final class Planner {
     return new VectorPlan.Local(
         run -> {
           Stage stage = bind.apply(first.evaluate(run), second.evaluate(run));
-          return runStage(stage, joinParts, rows.apply(run), run);
+          return runStage(stage, joinParts.getAsBoolean(), rows.apply(run), run);
         });
   }
 

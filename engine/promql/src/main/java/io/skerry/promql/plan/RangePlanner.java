@@ -15,6 +15,7 @@ import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.syntax.Expr;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -27,6 +28,11 @@ final class RangePlanner {
 
   private final Planner planner;
 
+  /** The subqueries that join no {@link SeriesParts}, numbered in the order they were begun. */
+  private final BitSet keptApart = new BitSet();
+
+  private int subqueries;
+
   RangePlanner(Planner planner) {
     this.planner = planner;
   }
@@ -37,16 +43,18 @@ final class RangePlanner {
       Grid ends = subquery.shift().apply(times);
       Grid inner = innerTimes(subquery, ends);
       int fetched = planner.fragments().size();
+      int number = subqueries++;
       VectorPlan input = innerPlan(subquery, inner);
-      // Metrics that one selector finds stay apart, here as on the nodes.
-      boolean joinParts =
-          input instanceof VectorPlan.Local
-              && planner.fragments().stream().skip(fetched).allMatch(Fragment::hasOneMetric);
+      // Metrics that one selector finds stay apart, here as on the nodes. So do those of the
+      // subqueries inside, since a join takes a series' name away in only some windows.
+      if (!planner.fragments().stream().skip(fetched).allMatch(Fragment::hasOneMetric)) {
+        keptApart.set(number, subqueries);
+      }
       return planner.addStage(
           input,
           first,
           second,
-          joinParts,
+          () -> input instanceof VectorPlan.Local && !keptApart.get(number),
           (a, b) ->
               new Stage.OverSubquery(
                   inner, new RangeCall(function, times, ends, subquery.rangeMillis(), a, b)));

@@ -113,7 +113,10 @@ final class SeriesParts {
     results.add(result(new Row(labels, false, whole), joined));
     joined.flip(0, steps);
     for (Row part : parts) {
-      results.add(result(part, joined));
+      double[] counts = count.apply(part.values());
+      if (joined.stream().anyMatch(step -> Row.present(counts[step]))) {
+        results.add(result(part, joined));
+      }
       Arrays.fill(part.values(), Row.ABSENT);
     }
   }
