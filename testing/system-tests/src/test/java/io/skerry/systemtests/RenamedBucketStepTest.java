@@ -54,6 +54,23 @@ class RenamedBucketStepTest {
   }
 
   @Test
+  void itKeepsATagNamedRpAsAWriteNowDoes() throws Exception {
+    try (var cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 1")) {
+      String lines =
+          """
+          other,db=grid/raw,rp=x v=1 1000000
+          same,db=grid/raw,rp=raw v=2 1000000
+          other,db=grid,rp=raw,exported_rp=x v=3 2000000
+          same,db=grid,rp=raw v=4 2000000
+          """;
+      assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
+      run(cluster.url(), step());
+      assertThat(run(cluster.url(), "skerry export '{db=\"grid\",rp=\"raw\"}'"))
+          .contains("[1,3]", "[2,4]");
+    }
+  }
+
+  @Test
   void itFailsIfItsExportDoes() throws Exception {
     try (var cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 1")) {
       String failingExports = "skerry() { [ $1 != export ] && command skerry \"$@\"; }; " + step();
