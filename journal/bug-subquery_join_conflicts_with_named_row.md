@@ -12,4 +12,4 @@
 
 **Cost.** One more pass over the rows. Not measured.
 
-**What is left.** In such a group, different metrics stay apart, as they did before 2e06d32e.
+**What is left.** In such a group, different metrics stay apart, as they did before 2e06d32e. That holds for the whole range, so [a step can differ from the instant query](bug-subquery_step_differs_from_instant.md).

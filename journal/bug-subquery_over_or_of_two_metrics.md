@@ -12,7 +12,7 @@
 
 **Fix.** 2e06d32e. `SeriesParts` joins rows that differ only in such names, in each window that holds several of them and no time at which two have a value.
 It also ended push-down for selectors with no exact metric name. That and the join caused three bugs: [refusals](bug-subquery_without_name_refused.md), [wrong joins](bug-subquery_joins_distinct_metrics.md) and
-[a clash](bug-subquery_join_conflicts_with_named_row.md). Since 8a065688 the join needs every selector in the subquery to name one metric. No type that travels to storage nodes changed.
+[a clash](bug-subquery_join_conflicts_with_named_row.md). Since 8a065688 the join needs every selector in the subquery to name one metric, and since 4bbe8ca2 every selector in [those around it](bug-subquery_nested_join_splits_series.md). No type that travels to storage nodes changed.
 
 **Test.** `AnswersTest.aSubqueryJoinsMetricsThatHaveLostTheirNames` and `anOverlapKeepsMetricsApartOnlyInTheWindowsThatHoldIt`, plainly and pushed down.
 The nine cases of 2e06d32e failed without it. Random queries beside Prometheus 2.42, on real processes, before and after that commit:
@@ -28,7 +28,8 @@ The nine cases of 2e06d32e failed without it. Random queries beside Prometheus 2
 
 After 8a065688, Prometheus answered 3,392 more random queries. Against the code before 2e06d32e, 203 became right and none became wrong or failed. 45 stayed wrong and 146 stayed refused.
 
-**Cost.** One hash table for such a subquery on the gateway. Not measured.
+**Cost.** A hash table on the gateway, passes that count each part's values, and one more run of the function and row of results for each joined series.
+That can [double the time](bug-subquery_join_needs_more_memory.md), and take [half as much memory again](bug-subquery_join_keeps_third_row.md).
 
 **What is left.** The third form is [open](bug-subquery_over_renamed_metric.md). Skerry still answers some queries that a default Prometheus refuses for equal label sets, because it drops names late. The manual lists that difference.
 

@@ -21,7 +21,8 @@ import java.util.function.UnaryOperator;
  * Prometheus they are parts of one series.
  *
  * <p>Parts that have values at the same time are an error there, and stay apart here. That is
- * judged for each window, so that a step of a range query equals the instant query.
+ * judged for each window, so that a step of a range query equals the instant query. But a part that
+ * is also there with its name keeps its group apart in every window.
  */
 final class SeriesParts {
   private final QueryBudget budget;
