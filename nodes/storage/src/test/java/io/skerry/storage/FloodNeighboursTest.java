@@ -9,6 +9,7 @@ import io.skerry.storage.services.StorageSettings;
 import io.skerry.write.Room;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -160,6 +161,33 @@ class FloodNeighboursTest {
     }
   }
 
+  @Test
+  void aBusyRegionKeepsFlushingWhileSmallFlushesSucceedBetweenSlowFailures() {
+    Rig rig = new Rig(9, 14, SETTINGS);
+    refuseRegionsBelow(rig, 12);
+    rig.world.store().delayPuts(ofRegionsBelow(12), Duration.ofSeconds(4));
+    for (int region = 0; region < 12; region++) {
+      rig.write(region, 1, 0);
+      rig.askToFlush(region);
+    }
+    rig.keepWriting(
+        1_000,
+        () -> {
+          rig.sender.write(13);
+          rig.askToFlush(13);
+        });
+    rig.runMillis(20_000);
+    for (int round = 0; round < 5; round++) {
+      fill(rig, 12, 10);
+      long last = rig.log.state(12).nextSequence() - 1;
+      rig.askToFlush(12);
+      rig.world.await(
+          "a flush",
+          Duration.ofSeconds(10),
+          () -> rig.log.state(12).checkpoint().sequence() >= last);
+    }
+  }
+
   private static Rig besideSmallRegionsThatFailSlowly() {
     Rig rig = new Rig(8, 13, SETTINGS);
     refuseRegionsBelow(rig, 12);
@@ -202,10 +230,11 @@ class FloodNeighboursTest {
   }
 
   private static void refuseRegionsBelow(Rig rig, int end) {
-    rig.world
-        .store()
-        .failPuts(
-            key -> IntStream.range(0, end).mapToObj(ObjectKeys::prefix).anyMatch(key::startsWith));
+    rig.world.store().failPuts(ofRegionsBelow(end));
+  }
+
+  private static Predicate<String> ofRegionsBelow(int end) {
+    return key -> IntStream.range(0, end).mapToObj(ObjectKeys::prefix).anyMatch(key::startsWith);
   }
 
   private static void fill(Rig rig, int region, int percent) {

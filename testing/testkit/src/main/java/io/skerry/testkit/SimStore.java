@@ -29,6 +29,8 @@ public final class SimStore implements ObjectStore {
   private final TreeMap<String, Link> links = new TreeMap<>();
   private double errorChance;
   private long callNanos;
+  private Predicate<String> slowPuts = _ -> false;
+  private Duration putDelay = Duration.ZERO;
   private Predicate<String> failingPuts = _ -> false;
   private Predicate<String> failingGets = _ -> false;
   private ToLongFunction<String> getNanos = _ -> 0;
@@ -78,6 +80,12 @@ public final class SimStore implements ObjectStore {
   /** Makes every get of a matching key take this much longer. */
   public void delayGets(Predicate<String> keys, Duration delay) {
     getNanos = key -> keys.test(key) ? delay.toNanos() : 0;
+  }
+
+  /** Makes every put of a matching key take this much longer. */
+  public void delayPuts(Predicate<String> keys, Duration delay) {
+    slowPuts = keys;
+    putDelay = delay;
   }
 
   /** Makes every call take this much longer. The gets of one {@link #getAll} overlap. */
@@ -184,6 +192,9 @@ public final class SimStore implements ObjectStore {
         if (waitNanos > UPLOAD_DEADLINE_NANOS) {
           throw new InterruptedIOException("the simulated upload timed out");
         }
+      }
+      if (slowPuts.test(key)) {
+        process.prolongJob(putDelay.toNanos());
       }
       change(failingPuts.test(key), () -> objects.put(key, copy) == null);
     }

@@ -10,6 +10,7 @@ import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.Backoff;
 import io.skerry.storage.services.Services;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -61,6 +62,7 @@ public final class Flusher {
 
   private final Services services;
   private final List<Checkpointer> queue = new ArrayList<>();
+  private final Set<Turn> retrying = new LinkedHashSet<>();
   private long servedBytes;
   private int running;
   private int failuresInARow;
@@ -118,8 +120,12 @@ public final class Flusher {
     return severalFailed && failuresInARow >= FAILURES_UNTIL_OUTAGE;
   }
 
+  private int slots() {
+    return isOutage() ? 1 : SLOTS;
+  }
+
   void fillSlots() {
-    while (running < (isOutage() ? 1 : SLOTS)) {
+    while (running < slots()) {
       Checkpointer next = leastServed();
       if (next == null) {
         return;
@@ -134,25 +140,26 @@ public final class Flusher {
           region.turn().queued = nextOf(region) != null;
           return !region.turn().queued;
         });
+    // Retries barely move the clock, so they get the last slot only if nothing else can use it.
+    retrying.removeIf(turn -> turn.running.isEmpty() || turn.failuresInARow == 0);
+    int retries = retrying.stream().mapToInt(turn -> turn.running.size()).sum();
+    Checkpointer sound = retries >= slots() - 1 ? leastServed(false) : null;
+    return sound != null ? sound : leastServed(true);
+  }
+
+  private @Nullable Checkpointer leastServed(boolean evenFailed) {
     Checkpointer best = null;
     for (Checkpointer region : queue) {
       Turn turn = region.turn();
       if (!turn.resting
+          && (evenFailed || turn.failuresInARow == 0)
           && !(turn.slow && region.publishing())
           && turn.running.size() < (queue.size() > 1 ? 1 : SLOTS_PER_REGION)
-          && (best == null || placeOf(turn) < placeOf(best.turn()))) {
+          && (best == null || startOf(turn) < startOf(best.turn()))) {
         best = region;
       }
     }
     return best;
-  }
-
-  /**
-   * In an outage, a region that has not failed goes first. Its flush either ends the outage or
-   * fails, so it passes the others only once.
-   */
-  private long placeOf(Turn turn) {
-    return isOutage() && turn.failuresInARow == 0 ? Long.MIN_VALUE : startOf(turn);
   }
 
   private long startOf(Turn turn) {
@@ -176,6 +183,9 @@ public final class Flusher {
     turn.servedBytes = servedBytes + frozen.bytes();
     turn.running.add(frozen.lastSequence());
     running++;
+    if (turn.failuresInARow > 0) {
+      retrying.add(turn);
+    }
     turn.stamps.forgetThrough(region.data().checkpoint().sequence());
     turn.stamps
         .of(frozen.lastSequence())
