@@ -7,7 +7,7 @@ Found by an independent test of the fix for [refused_regions_delay_rested_flush]
 **Cause.** A region that had not failed went first only in an outage, and each small success ended the run of failures that makes one. Retries and small flushes held all four slots.
 They barely moved the queue's clock, so it did not reach the busy region's charge for its last flush.
 
-**Fix.** One rule replaces the rule of 491b8fdf. Retries get the last slot only if no other region can use it. An outage has one slot, so regions that have not failed still go first in it, now in the order of their charges.
+**Fix.** 566cb91c replaces the rule of 491b8fdf. Retries get the last slot only if no other region can use it. An outage has one slot, so regions that have not failed still go first in it, now in the order of their charges.
 
 The same case now has no 503, and an upload every 5 to 11 s. The rested region's case has no 503 either. [The storm's](bug-flush_storm_starves_replay.md) cuts 16 files, and is readable 1.1 s after the store heals.
 
