@@ -84,15 +84,29 @@ class GraftTest {
   @Test
   void aDeleteBeyondTheLogsCountsThoughItIsNotKnownToHaveFinished() {
     ManifestKey manifest = manifest(WRITER, 0).with(new Origin(WRITER.claimOf(1), 0, 7));
+    assertThat(over(manifest, claim(0, WRITER), record(1, 5, 1), claim(1, OTHER)).checkpoint())
+        .as("the log has no checkpoint")
+        .isEqualTo(Checkpoint.NONE);
     ManifestKey withoutOrigin = ManifestKey.of(CLUSTER, 0, 1, 2, 2, 4);
     ManifestKey without = withoutOrigin.with(new Origin(WRITER.claimOf(1), 0, 6));
     ManifestKey with = withoutOrigin.with(new Origin(WRITER.claimOf(1), 0, 7));
-    for (ManifestKey last : List.of(withoutOrigin, without, with)) {
+    for (ManifestKey last : List.of(without, with)) {
       RegionState state =
           over(manifest, claim(0, WRITER), record(1, 5, 1), publish(last), claim(1, OTHER));
       assertThat(state.checkpoint())
           .isEqualTo(last.equals(with) ? manifest.checkpoint() : Checkpoint.NONE);
     }
+  }
+
+  /** It is from before a restore or an upgrade, and so may the delete be. */
+  @ParameterizedTest
+  @CsvSource({"0", "7"})
+  void aCheckpointWithNoOriginMayHaveAnyDelete(long finishedDelete) {
+    ManifestKey manifest =
+        manifest(WRITER, 0).with(new Origin(WRITER.claimOf(1), 0, 7, finishedDelete));
+    Entry last = publish(ManifestKey.of(CLUSTER, 0, 1, 2, 2, 4));
+    RegionState state = over(manifest, claim(0, WRITER), last, record(1, 5, 1), claim(1, OTHER));
+    assertThat(state.checkpoint()).isEqualTo(manifest.checkpoint());
   }
 
   /** The next owner has finished the delete later in the log, and the store lost its manifest. */

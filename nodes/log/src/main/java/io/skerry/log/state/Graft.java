@@ -73,8 +73,7 @@ public final class Graft {
 
     /** Every delete counts, since a purged one no longer shows as {@link Origin#finishedDelete}. */
     boolean hasDeletesOf(Origin origin) {
-      return origin.deletedThrough()
-          <= lastPublished.origin().map(Origin::deletedThrough).orElse(0L);
+      return origin.deletedThrough() <= HighWaterMark.deletedThrough(lastPublished);
     }
 
     long next() {

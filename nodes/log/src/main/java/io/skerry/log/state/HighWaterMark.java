@@ -135,17 +135,16 @@ public final class HighWaterMark {
     }
     // This log has all that the epoch committed. So if it is of that history, the manifest never
     // was, and no delete has finished that it has and the log's checkpoint lacks.
-    return hasFinishedDeletes(checkpoint, origin)
+    return origin.finishedDelete() <= deletedThrough(checkpoint)
         && manifest.version() <= checkpoint.version() + 1
         && (checkpoint.version() == 0 || keys.contains(checkpoint.key()));
   }
 
-  private static boolean hasFinishedDeletes(Checkpoint checkpoint, Origin origin) {
-    long deleted =
-        checkpoint.version() == 0
-            ? 0
-            : checkpoint.origin().map(Origin::deletedThrough).orElse(Long.MAX_VALUE);
-    return origin.finishedDelete() <= deleted;
+  /** The latest delete that a checkpoint may have applied. One with no origin does not say. */
+  static long deletedThrough(Checkpoint checkpoint) {
+    return checkpoint.version() == 0
+        ? 0
+        : checkpoint.origin().map(Origin::deletedThrough).orElse(Long.MAX_VALUE);
   }
 
   /**
