@@ -14,5 +14,6 @@ The latest disk of one log node is put back, damaged before the failover's claim
 
 **Cost, and what is left.** A damaged checkpoint or deposed leader's upload that is the first to have a delete is left to `fits`, even if the delete is unfinished or purged.
 That widens [an open bug](bug-salvage_drops_writes_after_damaged_checkpoint.md) a little, to no more than it was before ffd8dec7.
+The fix also [dropped writes after a restore or an upgrade](bug-salvage_drops_writes_after_restore_and_old_delete.md). That part is undone, so [this bug is open](bug-salvage_after_restore_replays_over_delete.md) for a checkpoint with no origin.
 
 **Not chosen.** Reporting purged deletes as finished. That would also change `fits` for logs that are not salvaged.
