@@ -8,7 +8,7 @@ Two log disks are lost, and the survivor has a bad byte in that flush's checkpoi
 
 **Cause.** The checkpoint before the damaged one has no origin, and a `Graft` read that as having no deletes. `Origin.deletedThrough` is cumulative, so any old delete counted as beyond the log's.
 
-**Fix** (HASH1). A checkpoint with no origin may have any delete, as before 80e84610. `Graft` and `HighWaterMark.fits` share that rule. A region with no checkpoint still has no deletes.
+**Fix** (0ecac0c7). A checkpoint with no origin may have any delete, as before 80e84610. `Graft` and `HighWaterMark.fits` share that rule. A region with no checkpoint still has no deletes.
 
 **Tests.** Both cases of `GraftTest.aCheckpointWithNoOriginMayHaveAnyDelete` failed without the fix. It replaces a case that asserted the opposite. Both scripts hold, and so does `salvage_replays_over_purged_delete`, each also with its control.
 
