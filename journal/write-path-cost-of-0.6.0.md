@@ -47,7 +47,7 @@ grouped run (3.44) was the machine's first and was slow, as in both earlier meas
 
 ## At 76d93cc4
 
-The same method, with no untimed round. All 18 checks passed. Nothing was profiled, and fixes after 76d93cc4 were not measured.
+The same method, with no untimed round. All 18 checks passed. Nothing was profiled.
 
 | M points per CPU-second | 835166c9 | 76d93cc4 | Ratio of medians | Median p99, ms |
 | --- | --- | --- | --- | --- |
@@ -58,14 +58,26 @@ The same method, with no untimed round. All 18 checks passed. Nothing was profil
 The runs' ranges overlap for all three loads, and only gzip's median lies outside the start's range. The gateway's median CPU per point rose by 17% for gzip
 and 7% for grouped lines, and fell by 7% for remote write. The start's first grouped run was again its slowest.
 
-## The four together
+## At 661366e3
 
-| Median points per CPU-second, over 835166c9's | 92a14337 | 2713b24f | effa5469 | 76d93cc4 |
+The same method, with no untimed round. All 18 checks passed. It includes the [sweep after a pause](bug-backlog_after_pause_undoes_correction.md), and not the last change to the flusher's order, 566cb91c.
+
+| M points per CPU-second | 835166c9 | 661366e3 | Ratio of medians | Median p99, ms |
 | --- | --- | --- | --- | --- |
-| Grouped lines | 1.06 | 0.99 | 0.93 | 0.96 |
-| `--shuffled --gzip` | 0.85 | 0.84 | 0.88 | 0.89 |
-| `--shuffled --remote-write` | 1.06 | 0.89 | 0.96 | 1.07 |
+| Grouped lines | 2.76, 4.26, 4.31 | 4.08, 4.52, 4.78 | 1.06 | 29.2 and 27.1 |
+| `--shuffled --gzip` | 3.15, 3.49, 3.36 | 3.24, 3.40, 2.91 | 0.96 | 29.3 and 30.4 |
+| `--shuffled --remote-write` | 0.84, 0.83, 0.76 | 0.80, 0.75, 0.80 | 0.96 | 55.2 and 51.6 |
 
-Gzip lost every time: 11 to 16% of its points per CPU-second, which is 12 to 19% more CPU per point. Remote write's loss of 11% did not repeat. Its ratio
+The runs' ranges overlap for all three loads.
+
+## The five together
+
+| Median points per CPU-second, over 835166c9's | 92a14337 | 2713b24f | effa5469 | 76d93cc4 | 661366e3 |
+| --- | --- | --- | --- | --- | --- |
+| Grouped lines | 1.06 | 0.99 | 0.93 | 0.96 | 1.06 |
+| `--shuffled --gzip` | 0.85 | 0.84 | 0.88 | 0.89 | 0.96 |
+| `--shuffled --remote-write` | 1.06 | 0.89 | 0.96 | 1.07 | 0.96 |
+
+Gzip lost every time: 4 to 16% of its points per CPU-second, which is 4 to 19% more CPU per point. Remote write's loss of 11% did not repeat. Its ratio
 falls on both sides of 1, and the start's own runs span 0.69 to 0.92, so a cost of a few percent is neither shown nor ruled out. Nor is one for grouped lines,
-where the slow first run counts against the start. The candidates differ, so these are not four repeats of one comparison.
+where the slow first run counts against the start. The candidates differ, so these are not five repeats of one comparison.
