@@ -14,5 +14,5 @@ One short limit was rejected: it would make gateways ready in the middle of a sl
 **Cost.** A start that stalls for that long counts as a fault, as when a topic's log nodes come over 30 s after the rest.
 `up` still waits for every region. It takes a gateway's readiness for progress, so it can give up after about 10 minutes instead of 5.
 
-**What is left.** A region with a damaged manifest still keeps the gateways unready for 5 minutes. The storage node that is given a region which cannot open stays `recovering`.
+**What is left.** A region with a damaged manifest still [keeps the gateways unready](bug-damaged_manifest_unreadies_gateways.md) for 5 minutes, and one that is ready [can lack a route](bug-ready_gateway_lacks_followers.md). The storage node that is given a region which cannot open stays `recovering`.
 `RenamedBuckets` still waits for every route, since it reads all regions.
