@@ -107,6 +107,21 @@ class FailoverTest {
   }
 
   @Test
+  void waitsOutFiveLongTimeoutsWhenMostNodesFallSilent() {
+    var cluster = ModelCluster.running(3, 48, 24, STILL.withFailureTimeout(Duration.ofSeconds(6)));
+    long epochs = cluster.epochs();
+    cluster.world.hosts(Role.STORAGE).forEach(host -> host.pause());
+    cluster.run(25_000);
+    assertThat(cluster.stateOf("s1")).isEqualTo("up");
+    cluster.world.hosts(Role.STORAGE).forEach(host -> host.resume());
+    cluster.run(10_000);
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+
+    cluster.world.hosts(Role.STORAGE).forEach(host -> host.pause());
+    cluster.await("it is down", 46_000, () -> cluster.stateOf("s1").equals("down"));
+  }
+
+  @Test
   void isAsQuickWhenTheControllerLosesPowerWithTheNode() {
     for (int seed = 0; seed < 20; seed++) {
       var cluster = ModelCluster.running(seed, 12, 3, STILL);

@@ -196,7 +196,7 @@ public final class Roster {
     if (!member.down() && !isSelf(member)) {
       if (!around.liveness().alive(member.id())) {
         markDown(member, "it is silent or refuses connections");
-      } else if (deaf(member)) {
+      } else if (deaf(member) && ticksOutOfStep(member) > around.liveness().massSilenceTicks()) {
         markDown(member, "it does not hear the controller");
       } else if (cutOff(member)) {
         markDown(member, "it cannot reach the log");
@@ -266,10 +266,14 @@ public final class Roster {
     return member;
   }
 
-  private boolean deaf(Member member) {
+  private long ticksOutOfStep(Member member) {
     long since = member.process == null ? member.presenceChangedAt : member.process.lastInStepAt;
+    return around.ticks().since(since);
+  }
+
+  private boolean deaf(Member member) {
     // A silent node takes in nothing either, and is owed the whole failure timeout.
-    return around.ticks().since(since) > Math.max(DEAF_TICKS, around.liveness().patience());
+    return ticksOutOfStep(member) > Math.max(DEAF_TICKS, around.liveness().patience());
   }
 
   private void markDown(Member member, String cause) {

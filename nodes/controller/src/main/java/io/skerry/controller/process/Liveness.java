@@ -52,6 +52,7 @@ public final class Liveness {
   private long stallTicks;
   private long stallSeenAt;
   private long storageArrivedAt;
+  private boolean massSilence;
 
   public Liveness(Ticks ticks, Duration timeout) {
     this.ticks = ticks;
@@ -153,6 +154,11 @@ public final class Liveness {
         : patience();
   }
 
+  /** The least that a node is owed while most are silent, and zero at other times. */
+  public long massSilenceTicks() {
+    return massSilence ? MASS_SILENCE_FACTOR * timeoutTicks : 0;
+  }
+
   public void tick() {
     int alive = 0;
     int quiet = 0;
@@ -163,7 +169,8 @@ public final class Liveness {
       }
     }
     // When most nodes go quiet together, the likelier cause is this controller's own network.
-    long limit = patience() * (3 * quiet > 2 * alive ? MASS_SILENCE_FACTOR : 1);
+    massSilence = 3 * quiet > 2 * alive;
+    long limit = patience() * (massSilence ? MASS_SILENCE_FACTOR : 1);
     for (Pulse pulse : pulses.values()) {
       pulse.alive &= ticks.since(pulse.heardAt) <= limit || ticks.now() < pulse.excusedUntil;
     }
