@@ -12,4 +12,4 @@
 
 **Cost.** Such a drain takes longer by one put.
 
-**What is left.** By reading, a put that has failed, or that a deposed controller made, can still land after the drains. `status` then [names the founders](bug-unborn_topic_stops_backups.md), and starting them ends it.
+**What is left.** A put that has failed [can have landed](bug-drain_returns_beside_unanswered_split.md), which is open. By reading, it or a deposed controller's can also land after the drains. `status` then [names the founders](bug-unborn_topic_stops_backups.md), and starting them ends it.
