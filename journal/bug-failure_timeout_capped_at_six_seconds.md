@@ -12,4 +12,4 @@
 
 **Cost.** With such a timeout, a deaf node is given up as late as a silent one. The default is unchanged.
 
-**What is left,** by reading. When most nodes fall silent together, the fivefold wait still ends at the longer of 6 s and the timeout.
+**What it left.** When most nodes fell silent together, the fivefold wait still ended at the longer of 6 s and the timeout. That is [now fixed](bug-mass_silence_ends_at_one_timeout.md).
