@@ -111,7 +111,7 @@ public final class NodeProcess {
   }
 
   private void answerReady(Node node, HttpExchange call) {
-    if (node.ready() && !stopping) {
+    if (node.ready() && http.pastStart() && !stopping) {
       call.respond(200, "text/plain", "ready\n");
     } else {
       call.respond(503, "text/plain", stopping ? "stopping\n" : "catching up\n");

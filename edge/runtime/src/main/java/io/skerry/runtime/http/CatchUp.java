@@ -22,10 +22,14 @@ import java.util.function.IntSupplier;
 final class CatchUp extends ChannelInboundHandlerAdapter {
   private static final long PULSE_MILLIS = 500;
 
+  /** A shorter wait for the start fits in what a write's deadlines leave of its 30 s. */
+  static final long SLOW_START_NANOS = 3_000_000_000L;
+
   private final EventExecutor acceptor;
   private final List<EventExecutor> loops;
   private final IntSupplier connections;
-  private long pulseNanos = System.nanoTime();
+  private final long boundNanos = System.nanoTime();
+  private long pulseNanos = boundNanos;
   private volatile long reachedNanos = pulseNanos;
   private boolean sweepDue;
   private boolean sweeping;
@@ -45,6 +49,20 @@ final class CatchUp extends ChannelInboundHandlerAdapter {
   /** No socket is still unread from a pause that ended before this time. For any thread. */
   long reachedNanos() {
     return reachedNanos;
+  }
+
+  /** Whether it has come to the clients that waited for the start. For any thread. */
+  boolean pastStart() {
+    return reachedNanos != boundNanos;
+  }
+
+  /**
+   * For how long bytes that were unread since this time may have waited for a slow start, or 0. The
+   * node cannot see that wait as a pause, since it did not exist yet. For any thread.
+   */
+  long heldByStartNanos(long unreadSinceNanos) {
+    long waitedNanos = unreadSinceNanos == boundNanos ? System.nanoTime() - boundNanos : 0;
+    return waitedNanos > SLOW_START_NANOS ? waitedNanos : 0;
   }
 
   @Override

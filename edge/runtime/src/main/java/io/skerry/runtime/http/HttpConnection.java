@@ -195,7 +195,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     if (part instanceof HttpRequest request) {
-      Duration held = Duration.ofNanos(heldNanos);
+      long startNanos = server.catchUp().heldByStartNanos(unreadSinceNanos);
+      Duration held = Duration.ofNanos(Math.max(heldNanos, startNanos));
       var exchange = new HttpExchange(this, request, held, unreadSinceNanos, idleSinceNanos);
       call = new Call(exchange, request);
       server.requestBegan();

@@ -85,7 +85,7 @@ public final class HttpExchange {
     return beganNanos;
   }
 
-  /** For how long its head may have lain behind earlier requests on its connection. */
+  /** For how long its head may have waited behind its connection's requests or for a slow start. */
   public Duration held() {
     return held;
   }

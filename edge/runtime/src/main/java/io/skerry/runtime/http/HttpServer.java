@@ -105,6 +105,11 @@ public final class HttpServer implements AutoCloseable {
     catchUp.start();
   }
 
+  /** Whether a request that is sent from now on is told from those that waited for the start. */
+  public boolean pastStart() {
+    return catchUp.pastStart();
+  }
+
   public int port() {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }

@@ -84,6 +84,32 @@ class CatchUpTest {
     assertThat(requests.take().unreadSinceNanos() - wokeNanos).isPositive();
   }
 
+  @Test
+  void whatWaitedForASlowStartWasHeldForThatLongAndWhatComesLaterWasNot() throws Exception {
+    Duration wait = Duration.ofNanos(CatchUp.SLOW_START_NANOS).plusMillis(100);
+    try (HttpServer starting = new HttpServer(HttpServer.Options.local())) {
+      Socket keptAlive = send(starting, NOTE + NOTE);
+      for (int client = 0; client < 100; client++) {
+        send(starting, NOTE);
+      }
+      Thread.sleep(wait);
+      assertThat(starting.pastStart()).isFalse();
+      starting.serve(List.of(Route.post("/note", Access.OPEN, requests::add)));
+      for (int request = 0; request < 102; request++) {
+        HttpExchange old = requests.take();
+        assertThat(old.held()).isGreaterThanOrEqualTo(wait);
+        old.respond(204);
+      }
+      while (!starting.pastStart()) {
+        Thread.sleep(1);
+      }
+      send(starting, NOTE);
+      assertThat(requests.take().held()).isZero();
+      keptAlive.getOutputStream().write(NOTE.getBytes(UTF_8));
+      assertThat(requests.take().held()).isLessThan(wait);
+    }
+  }
+
   /** New clients keep coming until one is known to have come after that time. */
   private void awaitTrust(long nanos) throws Exception {
     do {
@@ -110,7 +136,11 @@ class CatchUpTest {
   }
 
   private Socket send(String text) throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port());
+    return send(server, text);
+  }
+
+  private Socket send(HttpServer to, String text) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), to.port());
     sockets.add(socket);
     socket.getOutputStream().write(text.getBytes(UTF_8));
     return socket;
