@@ -30,5 +30,9 @@ The kernel's time of a socket's last data: reading a full socket lets more in, w
 **Cost.** Fresh writes get 503 for as long as the backlog takes, while `/ready` says yes after the first second. Every node has one more timer, twice a second,
 and its first pause starts the HTTP threads that it had not used yet. No format or protocol changed. Speed was not measured.
 
-**Not covered** (by reading). A backlog that takes over a minute, after which `Standstills` forgets the pause. An HTTP thread that alone is starved.
-Clients that stay in the accept queue because the process is out of file descriptors. Without epoll, bytes that a socket's first read leaves behind.
+**Checked since.** In an independent test, backlogs of 35 s and 98 s held, and so did pipelined pairs of requests on epoll and on NIO.
+It found that [a slow start](bug-slow_start_undoes_correction.md) was not counted, which is fixed.
+
+**Left.** A gateway that is [out of file descriptors](bug-no_descriptors_undo_correction.md) ends its sweep too soon. Short pauses under a storm of connections
+[refuse fresh writes](bug-sweep_refuses_fresh_writes.md), which this fix caused. By reading only: an HTTP thread that alone is starved; `Standstills` forgets a pause after a minute,
+though the backlog of 98 s held; and without epoll nothing marks the bytes that a socket's first read leaves behind, though the pairs held.
