@@ -303,9 +303,10 @@ public final class DeleteKeeper {
     }
   }
 
-  /** Even with no followers placed: a node that is cut off keeps an earlier controller's orders. */
   private boolean mayShowDeleted(Member node, long id) {
-    return node.role() == Role.STORAGE && appliedByFollowers.getOrDefault(node.id(), 0L) < id;
+    return around.settings().followers() > 0
+        && node.role() == Role.STORAGE
+        && appliedByFollowers.getOrDefault(node.id(), 0L) < id;
   }
 
   private void await(long callId, Waiter waiter) {

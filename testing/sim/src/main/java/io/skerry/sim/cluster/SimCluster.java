@@ -37,7 +37,7 @@ public final class SimCluster {
   private final Shape shape;
   private final History history;
   private final LogSettings logSettings;
-  private ControllerSettings controllerSettings;
+  private final ControllerSettings controllerSettings;
   private final GatewaySettings gatewaySettings;
   private StorageSettings storageSettings;
   private final Map<String, Node> nodes = new HashMap<>();
@@ -98,11 +98,6 @@ public final class SimCluster {
   /** Changes what the nodes that start from now on are given. */
   void surround(UnaryOperator<NodeContext> change) {
     surroundings = change;
-  }
-
-  /** Takes effect on the controllers that start from now on. */
-  void setFollowers(int count) {
-    controllerSettings = controllerSettings.withFollowers(count);
   }
 
   public SimWorld world() {

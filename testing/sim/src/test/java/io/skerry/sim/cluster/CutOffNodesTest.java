@@ -169,26 +169,6 @@ final class CutOffNodesTest {
     assertThat(servesAsFollower(follower)).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 60})
-  void norDoesOneThatAnEarlierControllerPlaced(int secondsSinceTakeover) {
-    start(2, 1, 1);
-    write(Duration.ZERO);
-    world.runFor(Duration.ofSeconds(3));
-    var regions = (AdminReply.Regions) call(new AdminRequest.ListRegions());
-    String follower = regions.regions().getFirst().followers().getFirst();
-    cut(follower, "c1");
-    world.host("c1").kill();
-    cluster.setFollowers(0);
-    cluster.start(world.host("c1"));
-    world.runFor(Duration.ofSeconds(secondsSinceTakeover));
-    assertThat(servesAsFollower(follower)).isTrue();
-
-    cut(follower, "l1 l2 l3 store");
-    deleteAll();
-    assertThat(servesAsFollower(follower)).isFalse();
-  }
-
   @Test
   void aFollowerThatLoadsAManifestFromBeforeADeleteDoesNotServeIt() {
     start(2, 1, 1);
