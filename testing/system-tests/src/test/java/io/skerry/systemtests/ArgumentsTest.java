@@ -77,6 +77,21 @@ class ArgumentsTest {
   }
 
   @Test
+  void relativePathsHoldInAFolderThatCannotBeListed() throws Exception {
+    Installed.require("setpriv");
+    write("drop,site=a v=1");
+    // Root has to give up its right to read everything.
+    succeeds(
+        """
+        mkdir -m 300 drop && cd drop && mkdir copies && trap 'chmod 700 .' EXIT
+        [[ $EUID != 0 ]] || as='setpriv --inh-caps=-all --bounding-set=-dac_override,-dac_read_search'
+        $as skerry export drop_v -o out.jsonl && $as skerry backup --to copies/b
+        """);
+    assertThat(dir.resolve("drop/out.jsonl")).content().contains("drop_v");
+    assertThat(dir.resolve("drop/copies")).isNotEmptyDirectory();
+  }
+
+  @Test
   void textThatTheLocaleCannotDecodeIsRefused() throws Exception {
     String latin1 = "$'latin_v{site!=\"K\\xf6ln\"}'";
     for (String command :
