@@ -9,6 +9,7 @@ import io.skerry.storage.services.StorageSettings;
 import io.skerry.write.Room;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,39 @@ class FloodNeighboursTest {
           Duration.ofSeconds(10),
           () -> rig.log.state(12).checkpoint().sequence() >= last);
     }
+  }
+
+  @Test
+  void aRegionThatFailedOnceGetsItsTurnAmongRefusedOnesWithSeveralBuffers() {
+    Rig rig = new Rig(10, 10, SETTINGS);
+    refuseRegionsBelow(rig, 8);
+    rig.world.store().delayPuts(ofRegionsBelow(8), Duration.ofSeconds(2));
+    for (int buffer = 0; buffer < 3; buffer++) {
+      for (int region = 0; region < 8; region++) {
+        rig.write(region, 1, 0);
+        rig.askToFlush(region);
+      }
+      rig.runMillis(1_000);
+    }
+    rig.keepWriting(
+        2_000,
+        () -> {
+          rig.sender.write(9, (int) BUDGET / 100);
+          rig.askToFlush(9);
+        });
+    rig.runMillis(20_000);
+
+    var uploads = new AtomicInteger();
+    Predicate<String> first =
+        key ->
+            key.startsWith(ObjectKeys.prefix(8))
+                && key.endsWith(".data")
+                && uploads.incrementAndGet() == 1;
+    rig.world.store().failPuts(ofRegionsBelow(8).or(first));
+    rig.write(8, 1, 0);
+    rig.askToFlush(8);
+    rig.world.await("a retry", Duration.ofSeconds(15), () -> !rig.manifest(8).files().isEmpty());
+    assertThat(uploads).hasValue(2);
   }
 
   private static Rig besideSmallRegionsThatFailSlowly() {

@@ -278,6 +278,10 @@ public final class Flusher {
       doubts++;
     }
     turn.servedBytes = Math.min(turn.servedBytes, endOfQueue());
+    // Once the clock has passed several, their order in the queue decides.
+    if (queue.remove(region)) {
+      queue.add(region);
+    }
     turn.resting = true;
     var rest = turn.backoff.next();
     services
