@@ -16,4 +16,4 @@ The same case now has no 503, and the retry begins after 4 s.
 
 **Cost.** One more pass over the queue for each failure. Not measured.
 
-**Left.** A retry still waits for one attempt of each refused region ahead of it, so the wait grows with their number and with the time that the store takes to refuse.
+**Left.** A retry still waits for one attempt of each refused region ahead of it, so the wait grows with their number and with the time that the store takes to refuse. For a region with a backlog that is [worse than before](bug-each_retry_waits_a_round.md).

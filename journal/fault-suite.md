@@ -428,3 +428,20 @@ Seeds 11037173, 11043894, 11048160, 12075024, 12088632 and 14001918 pass. That a
 A directory that 0.4.0 wrote, split, deleted from and was killed in gave the same export on this build, again on 0.4.0 after more writes, a delete and a crash, and again on this build.
 Both releases' commands ran 0.4.0's examples for a local cluster against it; those for S3, tokens and forced recovery were not followed. Each release restored from a shared
 backup target, and 0.4.0 refused to start once the upgrade was finalized.
+
+## The last check before 0.6.0
+
+One run each, on a machine that ran other tests too. After 8eb2c5f4 only the launcher and the order of a flush's retries changed.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| Default, in two parts by name | 8eb2c5f4 | Passed |
+| `--upgrade-from` 0.5.0, and 0.4.0, with `--only 'upgrade-.*'` | 8eb2c5f4 | Passed |
+| The simulator, from 95000000 | 6ab34efc | 3,999 passed, and [one failed](bug-follower_read_outlives_short_deletion_delay.md) |
+| 103 planted bugs | 1e3f7057 and 8eb2c5f4 | 97 caught, and 6 not shown either way |
+
+**Six planted bugs seemed caught and were not.** Their runs stopped at seed 816, which fails without them: `demotion-before-commit`, `finished-delete-begun-again`, `merge-rules-drop-correction`, `old-log-changes-members`, `old-log-serves` and `promotion-before-store`.
+`purge-keeps-removed-rules` no longer applied, and was rewritten (a40fb655).
+
+On d5fd3dca, on a loaded machine, the default suite had kept every safety promise and missed two time limits: `dead-log-and-roll-back` paused for 6.1 s of 5, and `delete-stutter-storage` for 11.4 s of 10. No fix was aimed at them.
+The suite's other modes, such as `--neighbours` and `--full-disks`, were not run on these commits.
