@@ -3,5 +3,5 @@ package io.skerry.base.format;
 /** The format levels at which a release can run, both ends included. */
 public record Levels(int oldest, int newest) {
   /** Raise {@code newest} in a release that adds a stored format. */
-  public static final Levels OF_THIS_RELEASE = new Levels(1, 3);
+  public static final Levels OF_THIS_RELEASE = new Levels(1, 4);
 }
