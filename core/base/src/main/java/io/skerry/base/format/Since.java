@@ -8,9 +8,12 @@ import java.lang.annotation.Target;
 /**
  * The format level that brought this stored record. Whoever writes one asks {@link
  * FormatLevel#allows} first. A record without it is of level 1.
+ *
+ * <p>On a component, it is the level at which the record gained that field. The field stays zero or
+ * empty below that level, so the record's bytes are then those of the earlier release.
  */
 @Retention(RetentionPolicy.RUNTIME)
-@Target(ElementType.TYPE)
+@Target({ElementType.TYPE, ElementType.RECORD_COMPONENT})
 public @interface Since {
   int value();
 }

@@ -96,20 +96,26 @@ final class Compatibility {
               }
               if (stored && is.sort() == Sort.KINDS) {
                 requireNewLevel(type);
-              } else if (stored) {
-                breaks.add(place + " is new in a stored type, which needs a new version or kind");
+              } else if (stored && !isNewLevel(is.gained().getOrDefault(member, 1))) {
+                breaks.add(place + needsNewLevel());
               } else if (is.sort() == Sort.FIELDS && current.types().containsKey(type)) {
-                breaks.add(place + " is missing from older messages, so it must be Optional");
+                breaks.add(place + " is missing from older records, so it must be Optional");
               }
             });
   }
 
   private void requireNewLevel(String type) {
-    int since = current.types().get(type).since();
-    if (since <= released.level() || since > current.level()) {
-      breaks.add(
-          "%s is newly stored: it needs @Since(%d), and Levels.OF_THIS_RELEASE must reach that"
-              .formatted(type, released.level() + 1));
+    if (!isNewLevel(current.types().get(type).since())) {
+      breaks.add(type + needsNewLevel());
     }
+  }
+
+  private boolean isNewLevel(int since) {
+    return since > released.level() && since <= current.level();
+  }
+
+  private String needsNewLevel() {
+    return " is newly stored: it needs @Since(%d), and Levels.OF_THIS_RELEASE must reach that"
+        .formatted(released.level() + 1);
   }
 }

@@ -19,6 +19,11 @@ final class CompatibilityTest {
 
   record Grown(long a, long b, List<Inner> c, String d, Optional<Inner> e) {}
 
+  record GrownAtALevel(
+      long a, long b, List<Inner> c, @Since(2) String d, @Since(2) Optional<Inner> e) {}
+
+  record GrownWithoutZero(long a, long b, List<Inner> c, @Since(2) Inner d) {}
+
   record Swapped(long b, long a, List<Inner> c) {}
 
   record Shrunk(long a, long b) {}
@@ -74,6 +79,16 @@ final class CompatibilityTest {
         .singleElement()
         .asString()
         .contains("was int and is String");
+  }
+
+  @Test
+  void storedRecordsMayGainFieldsAtANewLevel() {
+    assertThat(asStored(Base.class, 2, Map.of("v1", GrownAtALevel.class))).isEmpty();
+    assertThat(asStored(Base.class, 1, Map.of("v1", GrownAtALevel.class))).hasSize(2);
+    assertThat(asStored(Base.class, 2, Map.of("v1", GrownWithoutZero.class)))
+        .singleElement()
+        .asString()
+        .contains("Optional");
   }
 
   @Test

@@ -28,8 +28,13 @@ record Schema(
     CONSTANTS
   }
 
-  /** A named type. Members map "1 slot", a tag or a constant to a type, such as "List<long>". */
-  record Shape(Sort sort, int since, Map<String, String> members) {}
+  /**
+   * A named type.
+   *
+   * @param members maps "1 slot", a tag or a constant to a type, such as {@code List<long>}
+   * @param gained the format level of each field that a stored record has gained
+   */
+  record Shape(Sort sort, int since, Map<String, String> members, Map<String, Integer> gained) {}
 
   static Schema of(int level, Map<String, Class<?>> messages, Map<String, Class<?>> stored) {
     Schema schema = new Schema(level, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
@@ -53,15 +58,18 @@ record Schema(
     if (!types.containsKey(name)) {
       Since since = plain.getAnnotation(Since.class);
       Sort sort = sealed ? Sort.KINDS : plain.isEnum() ? Sort.CONSTANTS : Sort.FIELDS;
-      Shape shape = new Shape(sort, since == null ? 1 : since.value(), new LinkedHashMap<>());
+      Shape shape =
+          new Shape(
+              sort, since == null ? 1 : since.value(), new LinkedHashMap<>(), new TreeMap<>());
       types.put(name, shape);
-      addMembers(plain, sort, shape.members);
+      addMembers(plain, shape);
     }
     return name;
   }
 
-  private void addMembers(Class<?> type, Sort sort, Map<String, String> members) {
-    switch (sort) {
+  private void addMembers(Class<?> type, Shape shape) {
+    Map<String, String> members = shape.members;
+    switch (shape.sort) {
       case KINDS ->
           RecordShape.kindsOf(type)
               .forEach((tag, kind) -> members.put("tag " + tag, describe(kind)));
@@ -72,8 +80,12 @@ record Schema(
       }
       case FIELDS -> {
         for (RecordComponent field : type.getRecordComponents()) {
-          members.put(
-              (members.size() + 1) + " " + field.getName(), describe(field.getGenericType()));
+          String member = (members.size() + 1) + " " + field.getName();
+          members.put(member, describe(field.getGenericType()));
+          Since since = field.getAnnotation(Since.class);
+          if (since != null) {
+            shape.gained.put(member, since.value());
+          }
         }
       }
     }

@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.codec.Codec;
 import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.codec.positional.PositionalCodec;
 import io.skerry.base.env.Protocol;
 import io.skerry.base.format.Levels;
 import java.lang.reflect.Field;
@@ -33,6 +34,7 @@ final class SchemaTest {
 
   private final Map<String, Class<?>> messages = new HashMap<>();
   private final Map<String, Class<?>> stored = new HashMap<>();
+  private final Map<String, Class<?>> positional = new HashMap<>();
 
   @Test
   void thisBuildCanRunBesideTheLastRelease() throws Exception {
@@ -46,6 +48,15 @@ final class SchemaTest {
     assertThat(released.stored()).containsKey("skerry-manifest 2");
     assertThat(Compatibility.breaks(released, current)).isEmpty();
     assertThat(Levels.OF_THIS_RELEASE.oldest()).isLessThanOrEqualTo(released.level());
+  }
+
+  /** Without field numbers, a reader cannot tell that a field is missing. */
+  @Test
+  void recordsCodedByPositionGainNoFields() throws Exception {
+    var _ = current();
+    assertThat(Schema.of(0, Map.of(), positional).types())
+        .isNotEmpty()
+        .allSatisfy((name, shape) -> assertThat(shape.gained()).as(name).isEmpty());
   }
 
   /** Formats and protocols are constants, so the static fields of the product name them all. */
@@ -87,7 +98,10 @@ final class SchemaTest {
     }
   }
 
-  private static void put(Map<String, Class<?>> roots, String name, Codec<?> codec) {
+  private void put(Map<String, Class<?>> roots, String name, Codec<?> codec) {
+    if (codec instanceof PositionalCodec) {
+      positional.put(name, codec.type());
+    }
     assertThat(roots.put(name, codec.type()))
         .as("another type for %s", name)
         .isIn(null, codec.type());
