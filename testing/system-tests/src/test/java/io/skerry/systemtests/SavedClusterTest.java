@@ -1,0 +1,125 @@
+package io.skerry.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Opens and restores what {@code save-cluster} saved, and wants the answers that the release gave.
+ * If this fails, teach the code to read the old data, and leave the saved files alone.
+ */
+class SavedClusterTest {
+  private static final Path SAVED = Path.of("src/test/resources/clusters");
+  private static final String OPTIONS = "--small --auto-split off";
+
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.6.0", "0.6.0-unfinalized", "0.6.0-upgraded"})
+  void aClusterAnswersAsItDid(String name) throws Exception {
+    Path answers = unpack(name).resolve("cluster.txt");
+    try (LocalCluster cluster = LocalCluster.start(dir, OPTIONS)) {
+      check(cluster, answers, "as opened");
+      cluster.client().post("/admin/upgrade/finalize");
+      check(cluster, answers, "once finalized");
+      cluster.client().post("/admin/flush");
+      check(cluster, answers, "once flushed");
+      cluster.client().post("/api/v1/admin/tsdb/clean_tombstones");
+      check(cluster, answers, "once purged");
+      for (String region : cluster.client().get("/admin/regions").findValuesAsString("id")) {
+        cluster.client().post("/admin/regions/" + region + "/split");
+      }
+      check(cluster, answers, "once split");
+    }
+  }
+
+  /** The first backup is from before the erasures, which a restore has to leave out. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.6.0, 1",
+    "0.6.0, 2",
+    "0.6.0-unfinalized, 4",
+    "0.6.0-upgraded, 1",
+    "0.6.0-upgraded, 6"
+  })
+  void aBackupRestoresAsItDid(String name, int backup) throws Exception {
+    Path answers = unpack(name).resolve("backup-" + backup + ".txt");
+    Path store = dir.resolve("restored");
+    Programs.run(
+        Programs.skerry(),
+        "restore",
+        "--from=" + dir.resolve("backups"),
+        "--backup=" + backup,
+        "--erasures-from=" + dir.resolve("cluster/store"),
+        "--store=" + store);
+    try (var cluster = LocalCluster.start(dir.resolve("new"), OPTIONS + " --store " + store)) {
+      check(cluster, answers, "as restored");
+      cluster.client().post("/admin/upgrade/finalize");
+      cluster.client().post("/api/v1/admin/tsdb/clean_tombstones");
+      check(cluster, answers, "once finalized and purged");
+    }
+  }
+
+  private Path unpack(String name) throws IOException, InterruptedException {
+    Path saved = SAVED.resolve(name);
+    Programs.run("tar", "-xzf", saved.resolve("saved.tar.gz").toString(), "-C", dir.toString());
+    return saved;
+  }
+
+  private static void check(LocalCluster cluster, Path answers, String when) throws IOException {
+    SoftAssertions softly = new SoftAssertions();
+    for (var saved : read(answers).entrySet()) {
+      softly
+          .assertThat(ask(cluster, saved.getKey()))
+          .as("%s, %s", saved.getKey(), when)
+          .containsExactlyInAnyOrderElementsOf(saved.getValue());
+    }
+    softly.assertAll();
+  }
+
+  /** The rows of each question's answer, which follow it on indented lines. */
+  private static Map<String, List<JsonNode>> read(Path answers) throws IOException {
+    Map<String, List<JsonNode>> rows = new LinkedHashMap<>();
+    List<JsonNode> current = new ArrayList<>();
+    for (String line : Files.readAllLines(answers)) {
+      if (line.startsWith(" ")) {
+        current.add(JsonMapper.shared().readTree(line));
+      } else {
+        current = new ArrayList<>();
+        rows.put(line, current);
+      }
+    }
+    assertThat(rows).isNotEmpty();
+    return rows;
+  }
+
+  private static List<JsonNode> ask(LocalCluster cluster, String question) throws IOException {
+    try (InputStream body = cluster.client().open("GET", question)) {
+      Stream<JsonNode> lines =
+          new String(body.readAllBytes(), UTF_8).lines().map(JsonMapper.shared()::readTree);
+      if (question.contains("/export?")) {
+        return lines.toList();
+      }
+      String rows = question.contains("/query?") ? "/data/result" : "/data";
+      return lines.flatMap(answer -> answer.at(rows).valueStream()).toList();
+    }
+  }
+}
