@@ -18,12 +18,14 @@ import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlDomParser;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 import software.amazon.awssdk.retries.api.AcquireInitialTokenRequest;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RefreshRetryTokenRequest;
 import software.amazon.awssdk.retries.api.RefreshRetryTokenResponse;
 import software.amazon.awssdk.retries.api.RetryStrategy;
@@ -40,8 +42,13 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 final class S3Calls {
   record Reply(SdkHttpResponse head, byte[] body) {
+    /** Empty if the body is not XML, as a proxy's page is not. */
     XmlElement xml() {
-      return XmlDomParser.parse(new ByteArrayInputStream(body));
+      try {
+        return XmlDomParser.parse(new ByteArrayInputStream(body));
+      } catch (SdkException _) {
+        return XmlElement.empty();
+      }
     }
   }
 
@@ -73,6 +80,10 @@ final class S3Calls {
           .circuitBreakerEnabled(false)
           .build();
 
+  /** A service that asks for fewer calls is working, so a throttled call has no count of tries. */
+  private static final BackoffStrategy THROTTLED =
+      BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(50), Duration.ofSeconds(1));
+
   private final S3Bucket bucket;
   private final SdkHttpClient forFirstAttempts = client(FIRST_SILENCE_MAX);
   private final SdkHttpClient forRetries = client(SILENCE_MAX);
@@ -101,12 +112,20 @@ final class S3Calls {
   Reply send(SdkHttpRequest request, Slice body, Duration limit) throws IOException {
     long deadlineNanos = System.nanoTime() + limit.toNanos();
     RetryToken token = null;
-    while (true) {
+    for (int attempts = 1; ; attempts++) {
       try {
         return attempt(token == null ? forFirstAttempts : forRetries, request, body, deadlineNanos);
       } catch (IOException | SdkException failure) {
-        if (System.nanoTime() - deadlineNanos >= 0) {
+        long leftNanos = deadlineNanos - System.nanoTime();
+        if (leftNanos <= 0) {
           throw interrupted("not done within " + limit.toMillis() + " ms", failure);
+        } else if (failure instanceof S3Exception refusal && refusal.isThrottlingException()) {
+          long restNanos = THROTTLED.computeDelay(attempts + 1).toNanos();
+          if (restNanos > leftNanos / 2) {
+            throw failure;
+          }
+          rest(restNanos);
+          continue;
         }
         token = awaitRetry(token, failure, deadlineNanos);
         if (token == null) {
@@ -142,8 +161,24 @@ final class S3Calls {
     }
     if (!reply.head.isSuccessful()) {
       throw refusal(reply);
+    } else if (!confirms(reply, request.method())) {
+      throw new IOException(
+          "status %d does not confirm the %s. %s"
+              .formatted(reply.head.statusCode(), request.method(), text(reply.xml(), "Code")));
     }
     return reply;
+  }
+
+  /** A service may fail after it has sent status 200, so a change needs more than that. */
+  private static boolean confirms(Reply reply, SdkHttpMethod method) {
+    return switch (method) {
+      case PUT ->
+          reply.head.firstMatchingHeader("ETag").isPresent()
+              && (reply.body.length == 0 || !"Error".equals(reply.xml().elementName()));
+      case DELETE -> reply.body.length == 0;
+      case POST -> "DeleteResult".equals(reply.xml().elementName());
+      default -> true;
+    };
   }
 
   /** Rests before the next attempt and returns its token, or null if there is to be none. */
@@ -157,11 +192,16 @@ final class S3Calls {
       RefreshRetryTokenResponse next =
           RETRIES.refreshRetryToken(
               RefreshRetryTokenRequest.builder().token(token).failure(failure).build());
-      TimeUnit.NANOSECONDS.sleep(
-          Math.min(next.delay().toNanos(), deadlineNanos - System.nanoTime()));
+      rest(Math.min(next.delay().toNanos(), deadlineNanos - System.nanoTime()));
       return next.token();
     } catch (TokenAcquisitionFailedException _) {
       return null;
+    }
+  }
+
+  private static void rest(long nanos) throws IOException {
+    try {
+      TimeUnit.NANOSECONDS.sleep(nanos);
     } catch (InterruptedException stopped) {
       Thread.currentThread().interrupt();
       throw interrupted("interrupted", stopped);
@@ -169,13 +209,7 @@ final class S3Calls {
   }
 
   private SdkException refusal(Reply reply) {
-    XmlElement error;
-    try {
-      error = reply.xml();
-    } catch (SdkException _) {
-      // A proxy's page is not XML, and its status must do.
-      error = XmlElement.empty();
-    }
+    XmlElement error = reply.xml();
     String code = text(error, "Code");
     var refusal =
         S3Exception.builder()

@@ -287,8 +287,7 @@ public final class S3Store implements ObjectStore {
               .request(SdkHttpMethod.POST)
               .putRawQueryParameter("delete", "")
               .putHeader("Content-Type", "application/xml");
-      XmlElement result =
-          call(batch.getFirst(), () -> expect("DeleteResult", upload(post, deletionOf(batch))));
+      XmlElement result = call(batch.getFirst(), () -> upload(post, deletionOf(batch)).xml());
       List<XmlElement> errors = result.getElementsByName("Error");
       if (!errors.isEmpty()) {
         XmlElement first = errors.getFirst();

@@ -20,7 +20,7 @@ final class MockAws implements AutoCloseable {
   record Request(String method, String path, Headers headers, String body, int clientPort) {}
 
   record Reply(int status, String body, Map<String, String> headers) {
-    static final Reply OK = new Reply(200, "");
+    static final Reply OK = new Reply(200, "", Map.of("ETag", "\"1\""));
 
     Reply(int status, String body) {
       this(status, body, Map.of());

@@ -22,9 +22,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
@@ -84,6 +86,58 @@ class S3FaultsTest {
         new MockAws(_ -> seen.getAndIncrement() == 0 ? Reply.error(503, "SlowDown") : Reply.OK)) {
       open(s3).put("a/key", ABC);
       assertThat(s3.requests).hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"429, TooManyRequests", "503, SlowDown"})
+  void aThrottledCallIsRepeatedUntilItsDeadline(int status, String code) throws IOException {
+    AtomicInteger seen = new AtomicInteger();
+    try (MockAws s3 =
+        new MockAws(_ -> seen.getAndIncrement() == 4 ? Reply.OK : Reply.error(status, code))) {
+      open(s3).put("a/key", ABC);
+      assertThatIOException()
+          .isThrownBy(() -> open(s3.url(), Duration.ofSeconds(1)).put("a/key", ABC))
+          .withMessageContainingAll("s3://bucket/a/key", code);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<Error><Code>InternalError</Code></Error>",
+        "<?xml version='1.0'?>\n  <Error><Code>InternalError</Code></Error>",
+        "<html><br>Please log in</html>",
+        "\n\n"
+      })
+  void aChangeThatTheAnswerDoesNotConfirmIsSentAgainAndThenFails(String answer) throws IOException {
+    List<ThrowingConsumer<ObjectStore>> changes =
+        List.of(
+            store -> store.put("a/key", ABC),
+            store -> store.putIfAbsent("a/key", ABC),
+            store -> store.delete("a/key"),
+            store -> store.deleteAll(List.of("a/key")));
+    for (ThrowingConsumer<ObjectStore> change : changes) {
+      try (MockAws s3 = new MockAws(_ -> new Reply(200, answer))) {
+        assertThatIOException()
+            .isThrownBy(() -> change.acceptThrows(open(s3)))
+            .withMessageContaining("s3://bucket/a/key");
+        assertThat(s3.requests).hasSize(3);
+      }
+    }
+  }
+
+  @Test
+  void anUploadIsStoredOnlyOnceItsAnswerHasAnEtagAndNoError() throws IOException {
+    List<Reply> answers =
+        List.of(
+            new Reply(200, ""),
+            new Reply(200, "<Error><Code>InternalError</Code></Error>", Reply.OK.headers()),
+            Reply.OK);
+    AtomicInteger seen = new AtomicInteger();
+    try (MockAws s3 = new MockAws(_ -> answers.get(seen.getAndIncrement()))) {
+      open(s3).put("a/key", ABC);
+      assertThat(s3.requests).hasSize(3);
     }
   }
 
@@ -225,7 +279,7 @@ class S3FaultsTest {
 
   @Test
   void onlyABucketThatHasShownVersionsNeedsThePermissionToListThem() throws IOException {
-    Reply versioned = new Reply(200, "", Map.of("x-amz-version-id", "1"));
+    Reply versioned = new Reply(200, "", Map.of("ETag", "\"1\"", "x-amz-version-id", "1"));
     try (MockAws s3 =
         new MockAws(
             request ->

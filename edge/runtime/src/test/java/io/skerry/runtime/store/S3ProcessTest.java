@@ -60,7 +60,12 @@ class S3ProcessTest {
       HttpsServer server =
           HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 1);
       server.setHttpsConfigurator(new HttpsConfigurator(SSLContext.getDefault()));
-      server.createContext("/", exchange -> exchange.sendResponseHeaders(200, -1));
+      server.createContext(
+          "/",
+          exchange -> {
+            Reply.OK.headers().forEach(exchange.getResponseHeaders()::add);
+            exchange.sendResponseHeaders(200, -1);
+          });
       server.start();
       URI endpoint = URI.create("https://127.0.0.1:" + server.getAddress().getPort());
       try {
@@ -126,7 +131,7 @@ class S3ProcessTest {
                   : xml("AssumeRole", "ASSUMED");
           default -> "";
         };
-    return new Reply(200, body);
+    return new Reply(200, body, Reply.OK.headers());
   }
 
   private static String json(String key) {
