@@ -1,4 +1,6 @@
-# A subquery's join can need three rows for two (open)
+# A subquery's join can need three rows for two
+
+**Fixed** in 0.7.0, where [a subquery drops names as a query does](dropping-names.md). The rest describes 0.6.0.
 
 **Found by.** Reading, in an independent test of 8a065688, and then shown on real processes. It is what [a fix](bug-subquery_join_needs_more_memory.md) left of a regression of 2e06d32e.
 

@@ -1,4 +1,6 @@
-# A subquery sees a renamed metric as two series (open)
+# A subquery sees a renamed metric as two series
+
+**Fixed** in 0.7.0, where [a subquery drops names as a query does](dropping-names.md). The rest describes 0.6.0.
 
 **Found by.** An independent test of queries, on real processes beside Prometheus 2.42.
 

@@ -1,4 +1,6 @@
-# A step of a range query can differ from the instant query (open)
+# A step of a range query can differ from the instant query
+
+**Fixed** in 0.7.0, where [a subquery drops names as a query does](dropping-names.md). The rest describes 0.6.0.
 
 **Found by.** An independent test of 8a065688, with random queries on real processes.
 

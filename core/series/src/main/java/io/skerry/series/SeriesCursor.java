@@ -20,6 +20,14 @@ public interface SeriesCursor extends AutoCloseable {
   Points points();
 
   /**
+   * The number of the current series' batch. Batches come one after another, and series that differ
+   * only in their metric names are in the same one. {@link ScanGuard#batchBytes} bounds its size.
+   */
+  default long batch() {
+    return 0;
+  }
+
+  /**
    * Moves on to the series' next part in time, which is not empty, or returns false at its end.
    * Only a reader that sets {@link ScanGuard#partPoints} gets a series in more than one part.
    */

@@ -1,8 +1,10 @@
 package io.skerry.promql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.Row;
 import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.plan.Result;
@@ -33,7 +35,6 @@ class AnswersTest {
           last_over_time((sum(abs(g > 0)) or vector(0))[4m:1m]);      {} [2.0]
           changes((absent(g > 0) or sum(abs(g)))[4m:1m]);             {} [1.0]
           count_over_time(((g > 0) * five or abs(g * five))[4m:1m]);  {} [4.0]
-          sum(avg_over_time((g > 0 or -g > 0)[4m:1m]));               {} [1.5]
           """)
   void aSubquerySeesBothSidesOfOrAsOneSeries(String query, String expected) {
     assertAnswer(query, LAST_MINUTE, expected);
@@ -51,6 +52,10 @@ class AnswersTest {
           sum(changes((sum without (q) (g) > 0 or g * 5)[4m:1m]));          {} [3.0]
           min_over_time(abs(old or new)[4m:1m]) > 0;                        ''
           sum(avg_over_time(abs(old or new)[4m:1m]));                       {} [3.0]
+          min_over_time(abs({__name__=~"old|new"})[4m:1m]) > 0;             ''
+          sum(avg_over_time(abs({__name__=~"old|new"})[4m:1m]));            {} [3.0]
+          changes(last_over_time((-{__name__=~"old|new"})[1m:1m])[4m:1m]);    {} [1.0]
+          absent_over_time(last_over_time((g > 1 or -g > 0)[4m:1m])[2m:1m]); ''
           """)
   void aSubqueryJoinsMetricsThatHaveLostTheirNames(String query, String expected) {
     assertAnswer(query, LAST_MINUTE, expected);
@@ -61,20 +66,41 @@ class AnswersTest {
       delimiter = ';',
       textBlock =
           """
-          last_over_time((g > 0 or -five)[4m:1m]);                 g{} [2.0] {} [-5.0]
+          last_over_time((g > 0 or -five)[4m:1m]);                 {} [-5.0] g{} [2.0]
+          sum(avg_over_time((g > 0 or -g > 0)[4m:1m]));            {} [3.0]
           count(last_over_time({__name__=~"old|new"}[4m:1m]));     {} [2.0]
-          sum(max_over_time(abs({__name__=~"g|five"})[4m:1m]));    {} [7.0]
+          sum(max_over_time({__name__=~"g|five"}[4m:1m]));         {} [7.0]
           """)
-  void aSubqueryKeepsApartMetricsThatHaveNamesOrOverlap(String query, String expected) {
+  void aSubqueryKeepsApartMetricsThatHaveNames(String query, String expected) {
     assertAnswer(query, LAST_MINUTE, expected);
   }
 
-  /** Both metrics are always there, and the filter leaves them no step in common. */
   @ParameterizedTest
-  @ValueSource(strings = {"%s", "%s or missing", "label_replace(%s, 'q', 'x', '', '')"})
-  void aSubqueryKeepsApartTheMetricsOfOneSelector(String form) {
-    String inner = form.formatted("max_over_time({__name__=~'g|falling'}[1m]) > 0");
-    assertAnswer("sum(max_over_time((" + inner + ")[4m:1m]))", LAST_MINUTE, "{} [6.0]");
+  @ValueSource(strings = {"abs({__name__=~'g|five'})", "abs(g or on (__name__) five)"})
+  void twoValuesAtOneStepOfASubqueryAreRefused(String inner) {
+    for (boolean pushDown : List.of(true, false)) {
+      assertThatThrownBy(
+              () -> answer("sum(max_over_time(" + inner + "[4m:1m]))", LAST_MINUTE, pushDown))
+          .isInstanceOf(QueryException.class)
+          .hasMessageContaining("same labelset");
+    }
+  }
+
+  @Test
+  void aNameThatIsCopiedToALabelKeepsMetricsApartInASubquery() {
+    assertAnswer(
+        "sum(max_over_time(label_replace(abs({__name__=~'g|five'}), 'was', '$1', '__name__',"
+            + " '(.+)')[4m:1m]))",
+        LAST_MINUTE,
+        "{} [7.0]");
+  }
+
+  /** {@code g} keeps its name in the first window alone. */
+  @Test
+  void aStepDoesNotDependOnWhatOtherWindowsHold() {
+    String query = "sum(avg_over_time((g < -1 or abs(g > 1) or 0 * five)[2m:1m]))";
+    assertAnswer(query, LAST_MINUTE, "{} [1.0]");
+    assertAnswer(query, new QueryTimes(0, 180_000, 180_000), "{} [-2.0, 1.0]");
   }
 
   /** The first two inner windows hold {@code g} alone, and the third both metrics. */
@@ -87,27 +113,29 @@ class AnswersTest {
           count_over_time(%s) > 2;  {} [3.0]
           avg_over_time(%s);        {} [2.0]
           """)
-  void aSubqueryInsideOneThatKeepsMetricsApartSplitsNoSeries(String form, String expected) {
+  void aNestedSubquerySplitsNoSeries(String form, String expected) {
     String inner = "max_over_time((abs(g < 0) or 0 * five)[3m:1m]) > 0";
     String outer = "(" + inner + " unless {__name__=~'missing.*'})[3m:1m]";
     assertAnswer(form.formatted(outer), QueryTimes.instant(120_000), expected);
   }
 
-  /** Every window joins both metrics, so one row of results is enough. */
-  @Test
-  void aJoinKeepsNoEmptyRowsForItsParts() {
+  /** With a range of a minute, each window holds one of the metrics. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1m", "2m", "4m"})
+  void aJoinKeepsOneRowOfResults(String range) {
     var store = new TestStore();
     for (int minute = 0; minute < 5; minute++) {
       store.add(Labels.of("__name__", "odd"), minute * 60_000L, minute % 2);
       store.add(Labels.of("__name__", "five"), minute * 60_000L, 5);
     }
     int steps = 10_000;
-    var times = new QueryTimes(180_000, 180_000 + steps - 1, 1);
+    var times = new QueryTimes(0, 24L * (steps - 1), 24);
     var shards = store.shards(1, new Random(1));
     ToLongFunction<String> bytes =
         inner -> {
           QueryBudget budget = TestStore.budget();
-          TestStore.run("max_over_time((" + inner + ")[4m:1m])", times, false, shards, budget);
+          TestStore.run(
+              "max_over_time((" + inner + ")[" + range + ":1m])", times, false, shards, budget);
           return budget.reservedBytes();
         };
     assertThat(bytes.applyAsLong("abs(odd > 0) or 0 * five"))
@@ -136,15 +164,6 @@ class AnswersTest {
         "absent_over_time((%1$s and g == -2 or 0 * %1$s)[2m:1m])".formatted(metrics),
         new QueryTimes(0, 180_000, 60_000),
         "");
-  }
-
-  /** The windows hold one metric, both in turn, both at once, and both at once. */
-  @Test
-  void anOverlapKeepsMetricsApartOnlyInTheWindowsThatHoldIt() {
-    assertAnswer(
-        "sum(max_over_time((abs(g > -2) or on (__name__) abs(five unless g == -1))[2m:1m]))",
-        new QueryTimes(0, 180_000, 60_000),
-        "{} [5.0, 5.0, 6.0, 7.0]");
   }
 
   @ParameterizedTest
@@ -193,6 +212,12 @@ class AnswersTest {
   }
 
   private static void assertAnswer(String query, QueryTimes times, String expected) {
+    for (boolean pushDown : List.of(true, false)) {
+      assertThat(answer(query, times, pushDown)).as(query).isEqualTo(expected);
+    }
+  }
+
+  private static String answer(String query, QueryTimes times, boolean pushDown) {
     var store = new TestStore();
     double[] values = {-2, -1, 1, 2};
     for (int minute = 0; minute < values.length; minute++) {
@@ -203,11 +228,8 @@ class AnswersTest {
       store.add(Labels.of("__name__", "new"), minute * 60_000L, minute < 2 ? Row.ABSENT : 6);
     }
     var shards = store.shards(2, new Random(1));
-    for (boolean pushDown : List.of(true, false)) {
-      Result result = TestStore.run(query, times, pushDown, shards, TestStore.budget()).result();
-      List<String> series = Results.series(result).stream().map(AnswersTest::describe).toList();
-      assertThat(String.join(" ", series)).as(query).isEqualTo(expected);
-    }
+    Result result = TestStore.run(query, times, pushDown, shards, TestStore.budget()).result();
+    return String.join(" ", Results.series(result).stream().map(AnswersTest::describe).toList());
   }
 
   private static String describe(Result.Series series) {

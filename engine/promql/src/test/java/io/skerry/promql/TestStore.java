@@ -90,10 +90,10 @@ final class TestStore {
       for (int fragment = 0; fragment < fragments.size(); fragment++) {
         SeriesCursor cursor = shards.get(shard).open(fragments.get(fragment).selection(), budget);
         while (cursor.next()) {
-          runner.accept(fragment, cursor.key(), cursor.points(), sink);
+          runner.accept(fragment, cursor, sink);
         }
       }
-      runner.endRegion();
+      runner.endRegion(sink);
       if (shard % 3 > 0) {
         runner.drain(shard % 3 == 1 ? combined::merge : sink);
       }

@@ -150,8 +150,7 @@ class RandomQueriesTest {
       for (SeriesCursor series = store.open(fragment.selection(), budget); series.next(); ) {
         runner.accept(
             0,
-            series.key(),
-            series.points(),
+            series,
             (_, partial) ->
                 output.add(
                     new Partial(partial.labels(), partial.nanos(), partial.values().clone())));

@@ -77,6 +77,7 @@ public final class MergingCursor implements SeriesCursor {
   private final Map<Long, String> strings = new HashMap<>();
 
   private String metric = "";
+  private long batch;
   private int nextSeries;
 
   /** Null unless the current series is in parts. */
@@ -231,10 +232,16 @@ public final class MergingCursor implements SeriesCursor {
     return false;
   }
 
+  @Override
+  public long batch() {
+    return batch;
+  }
+
   private boolean startBatch() {
     if (!batches.next()) {
       return false;
     }
+    batch++;
     Arrays.setAll(nextMetrics, source -> scans.get(source).nextMetric());
     return true;
   }

@@ -7,12 +7,15 @@ import java.util.Arrays;
 /**
  * One series of an instant vector, with a value or {@link #ABSENT} for each step of a grid.
  *
- * @param dropName whether {@code __name__} is to be removed from the final result. Until then it
- *     keeps series apart, so no node needs to know what series the others hold.
+ * @param dropName whether {@code __name__} is to be removed at the end of the query or subquery.
+ *     Until then it keeps series apart, so no node needs to know what series the others hold.
  */
 public record Row(Labels labels, boolean dropName, double[] values) {
   /** No value at this step. It is the stale marker, which arithmetic never produces. */
   public static final double ABSENT = Double.longBitsToDouble(Points.STALE_BITS);
+
+  /** Prometheus' words for two values of one series at one step. */
+  public static final String SAME_LABELS = "vector cannot contain metrics with the same labelset";
 
   /** A row without a name has none to lose, so rows with equal labels are then the same series. */
   public Row {
@@ -30,6 +33,18 @@ public record Row(Labels labels, boolean dropName, double[] values) {
       }
     }
     return false;
+  }
+
+  /** Copies the values that are present, and fails with this message if a step has one already. */
+  public static void join(double[] values, double[] into, String conflictMessage) {
+    for (int step = 0; step < values.length; step++) {
+      if (present(values[step])) {
+        if (present(into[step])) {
+          throw QueryException.execution(conflictMessage);
+        }
+        into[step] = values[step];
+      }
+    }
   }
 
   /** A row with no values yet. */

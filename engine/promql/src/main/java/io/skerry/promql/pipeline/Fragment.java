@@ -25,6 +25,11 @@ public record Fragment(List<Matcher> matchers, Pipeline pipeline) {
         .anyMatch(matcher -> matcher.onMetricName() && matcher.type() == Matcher.Type.EQUAL);
   }
 
+  /** Whether it yields several metrics, whose names are due to go and have not gone yet. */
+  public boolean namesMayCollide() {
+    return !hasOneMetric() && pipeline.dropsName() && !pipeline.erasesName();
+  }
+
   public Selection selection() {
     RangeCall source = pipeline.source();
     var need = source.needsOnlyLatest() ? Selection.Need.LATEST_NUMBER : Selection.Need.ALL_POINTS;

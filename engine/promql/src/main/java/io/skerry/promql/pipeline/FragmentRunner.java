@@ -5,8 +5,8 @@ import io.skerry.promql.function.Samples;
 import io.skerry.promql.function.Window;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
-import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Feeds stored series through a query's pipelines. Used by one thread at a time.
  *
  * <p>Within each region the caller supplies the fragments in order, then calls {@link #endRegion}.
- * A region holds all the metrics of a label set, so binary operators find their partners in it.
+ * A region holds all the metrics of a label set, so binary operators find their partners in it. So
+ * does a {@link SeriesCursor#batch batch}, in which a subquery joins those that have lost their
+ * names.
  */
 public final class FragmentRunner {
   /** One pipeline with its working memory. */
@@ -26,17 +28,29 @@ public final class FragmentRunner {
     final boolean erasesName;
     final double[] sourceValues;
     final List<UnaryOperator<double[]>> stages;
-    final Partners partners = new Partners();
+    final int stagesBeforeJoin;
+    final RowsByKey partners = new RowsByKey();
+    final RowsByKey joining = new RowsByKey();
+    long batch;
     @Nullable GroupedSeries grouped;
 
     Lane(Pipeline pipeline) {
       this.pipeline = pipeline;
       erasesName = pipeline.erasesName();
+      stagesBeforeJoin = pipeline.stagesBeforeJoin();
       sourceValues = budget.doubles(pipeline.source().times().count());
       stages =
           pipeline.stages().stream()
               .map(stage -> stage.start(budget, guard, window, FragmentRunner.this::partner))
               .toList();
+    }
+
+    double[] run(int fromStage, int toStage, double[] input) {
+      double[] values = input;
+      for (int i = fromStage; i < toStage; i++) {
+        values = stages.get(i).apply(values);
+      }
+      return values;
     }
 
     GroupedSeries grouped() {
@@ -66,28 +80,58 @@ public final class FragmentRunner {
     pipelines.forEach(pipeline -> lanes.add(new Lane(pipeline)));
   }
 
-  /** Takes in one series. Unless it is aggregated, its output goes to the sink at once. */
-  public void accept(int fragment, SeriesKey key, Points points, Partial.Sink sink) {
+  /**
+   * Takes in the cursor's series. Unless it is aggregated or joined, its output goes to the sink at
+   * once.
+   */
+  public void accept(int fragment, SeriesCursor series, Partial.Sink sink) {
     Lane lane = lanes.get(fragment);
+    if (series.batch() != lane.batch) {
+      endBatch(fragment, sink);
+      lane.batch = series.batch();
+    }
+    SeriesKey key = series.key();
     RangeCall source = lane.pipeline.source();
-    samples.load(points, source.function().seesStaleMarkers());
+    samples.load(series.points(), source.function().seesStaleMarkers());
     if (samples.size() == 0) {
       return;
     }
-    Pipeline.Output output = lane.pipeline.output();
-    if (output instanceof Pipeline.RawPoints) {
+    if (lane.pipeline.output() instanceof Pipeline.RawPoints) {
       sink.accept(fragment, new Partial(key.toLabels(), samples.copyNanos(), samples.copyValues()));
       return;
     }
     current.set(lane.erasesName ? "" : key.metric(), key.bytes(), key.offset(), key.length());
-    double[] values = lane.sourceValues;
-    source.evaluate(samples, window, values, guard);
-    for (int i = 0; i < lane.stages.size(); i++) {
-      values = lane.stages.get(i).apply(values);
+    source.evaluate(samples, window, lane.sourceValues, guard);
+    double[] values = lane.run(0, lane.stagesBeforeJoin, lane.sourceValues);
+    if (lane.stagesBeforeJoin == lane.stages.size()) {
+      emit(fragment, values, sink);
+    } else if (Row.anyPresent(values)) {
+      lane.joining.add(current, values, budget);
     }
+  }
+
+  /** How many values a fragment holds or yields at once for each label key of a batch. */
+  public int valuesPerKey(int fragment) {
+    Lane lane = lanes.get(fragment);
+    return lane.stagesBeforeJoin == lane.stages.size()
+        ? 0
+        : Math.max(lane.sourceValues.length, lane.pipeline.steps());
+  }
+
+  private void endBatch(int fragment, Partial.Sink sink) {
+    Lane lane = lanes.get(fragment);
+    lane.joining.drain(
+        current,
+        values ->
+            emit(fragment, lane.run(lane.stagesBeforeJoin, lane.stages.size(), values), sink));
+  }
+
+  private void emit(int fragment, double[] values, Partial.Sink sink) {
     if (!Row.anyPresent(values)) {
       return;
     }
+    Lane lane = lanes.get(fragment);
+    Pipeline.Output output = lane.pipeline.output();
     if (output instanceof Pipeline.Aggregation) {
       lane.grouped().add(current, values);
     } else if (output instanceof Pipeline.KeptAsPartner) {
@@ -102,7 +146,10 @@ public final class FragmentRunner {
     return window.work();
   }
 
-  public void endRegion() {
+  public void endRegion(Partial.Sink sink) {
+    for (int fragment = 0; fragment < lanes.size(); fragment++) {
+      endBatch(fragment, sink);
+    }
     lanes.forEach(lane -> lane.partners.clear());
   }
 

@@ -59,12 +59,26 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
     return source.function().dropsName() || stages.stream().anyMatch(Stage::dropsName);
   }
 
-  /**
-   * Whether the name goes at once, as it does when two vectors are combined, and not at the end.
-   */
+  /** Whether the name goes before the query ends: with a subquery, or as two vectors combine. */
   boolean erasesName() {
-    return stages.stream()
-        .anyMatch(stage -> stage instanceof Stage.WithPartner && stage.dropsName());
+    boolean due = source.function().dropsName();
+    for (Stage stage : stages) {
+      if (stage instanceof Stage.OverSubquery
+          ? due
+          : stage instanceof Stage.WithPartner && stage.dropsName()) {
+        return true;
+      }
+      due |= stage.dropsName();
+    }
+    return false;
+  }
+
+  /** How many stages run on each stored series, before the metrics of a label key are joined. */
+  int stagesBeforeJoin() {
+    return (int)
+        stages.stream()
+            .takeWhile(stage -> !(stage instanceof Stage.OverSubquery over && over.joinsMetrics()))
+            .count();
   }
 
   /** The number of values that each series has after the last stage. */

@@ -111,9 +111,14 @@ public sealed interface Stage {
     }
   }
 
-  /** A range function of a subquery, whose values so far are at {@code innerTimes}. */
+  /**
+   * A range function of a subquery, whose values so far are at {@code innerTimes}.
+   *
+   * @param joinsMetrics whether the metrics of a label key have lost their names, and so are one
+   *     series from here on
+   */
   @Tag(3)
-  record OverSubquery(Grid innerTimes, RangeCall call) implements Stage {
+  record OverSubquery(Grid innerTimes, RangeCall call, boolean joinsMetrics) implements Stage {
     @Override
     public boolean dropsName() {
       return call.function().dropsName();

@@ -28,7 +28,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -128,16 +127,6 @@ public final class Planner {
       ScalarPlan first,
       ScalarPlan second,
       BiFunction<Scalars, Scalars, Stage> bind) {
-    return addStage(input, first, second, () -> false, bind);
-  }
-
-  /** The same, for a subquery's function, whose rows may be {@link SeriesParts}. */
-  VectorPlan addStage(
-      VectorPlan input,
-      ScalarPlan first,
-      ScalarPlan second,
-      BooleanSupplier joinParts,
-      BiFunction<Scalars, Scalars, Stage> bind) {
     if (pushDown
         && input instanceof VectorPlan.Pushed(Fragment fragment)
         && takeForSending(first, second)) {
@@ -148,7 +137,7 @@ public final class Planner {
     return new VectorPlan.Local(
         run -> {
           Stage stage = bind.apply(first.evaluate(run), second.evaluate(run));
-          return runStage(stage, joinParts.getAsBoolean(), rows.apply(run), run);
+          return runStage(stage, rows.apply(run), run);
         });
   }
 
@@ -301,15 +290,17 @@ public final class Planner {
         run -> Join.evaluate(binary, left.apply(run), right.apply(run), budget));
   }
 
-  private static List<Row> runStage(Stage stage, boolean joinParts, List<Row> input, Run run) {
-    List<Row> joined =
-        joinParts && stage instanceof Stage.OverSubquery subquery
-            ? SeriesParts.take(subquery, input, run.budget())
-            : List.of();
+  private static List<Row> runStage(Stage stage, List<Row> input, Run run) {
+    List<Row> series =
+        stage instanceof Stage.OverSubquery
+            ? RowSet.dropNames(input, run.budget()).stream()
+                .sorted(Comparator.comparing(Row::labels))
+                .toList()
+            : input;
     UnaryOperator<double[]> function =
         stage.start(run.budget(), run.budget(), new Window(), _ -> null);
     List<Row> rows = new ArrayList<>();
-    for (Row row : stage.dropsName() ? losingNames(input, run.budget()) : input) {
+    for (Row row : stage.dropsName() ? losingNames(series, run.budget()) : series) {
       run.budget().check();
       double[] values = function.apply(row.values());
       if (Row.anyPresent(values)) {
@@ -320,8 +311,7 @@ public final class Planner {
         rows.add(new Row(row.labels(), row.dropName(), values));
       }
     }
-    rows.addAll(joined);
-    return joined.isEmpty() ? rows : RowSet.relabel(rows, row -> row, run.budget());
+    return rows;
   }
 
   /** Marks the rows, which joins those that only the mark kept apart. */

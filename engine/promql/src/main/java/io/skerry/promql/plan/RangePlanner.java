@@ -15,7 +15,6 @@ import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.syntax.Expr;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -28,11 +27,6 @@ final class RangePlanner {
 
   private final Planner planner;
 
-  /** The subqueries that join no {@link SeriesParts}, numbered in the order they were begun. */
-  private final BitSet keptApart = new BitSet();
-
-  private int subqueries;
-
   RangePlanner(Planner planner) {
     this.planner = planner;
   }
@@ -42,22 +36,18 @@ final class RangePlanner {
     if (range instanceof Expr.Subquery subquery) {
       Grid ends = subquery.shift().apply(times);
       Grid inner = innerTimes(subquery, ends);
-      int fetched = planner.fragments().size();
-      int number = subqueries++;
       VectorPlan input = innerPlan(subquery, inner);
-      // Metrics that one selector finds stay apart, here as on the nodes. So do those of the
-      // subqueries inside, since a join takes a series' name away in only some windows.
-      if (!planner.fragments().stream().skip(fetched).allMatch(Fragment::hasOneMetric)) {
-        keptApart.set(number, subqueries);
-      }
+      boolean joinsMetrics =
+          input instanceof VectorPlan.Pushed(Fragment fragment) && fragment.namesMayCollide();
       return planner.addStage(
           input,
           first,
           second,
-          () -> input instanceof VectorPlan.Local && !keptApart.get(number),
           (a, b) ->
               new Stage.OverSubquery(
-                  inner, new RangeCall(function, times, ends, subquery.rangeMillis(), a, b)));
+                  inner,
+                  new RangeCall(function, times, ends, subquery.rangeMillis(), a, b),
+                  joinsMetrics));
     }
     if (!(range instanceof Expr.RangeSelector selector)) {
       throw ValueType.RANGE_VECTOR.mismatch(range);

@@ -8,7 +8,6 @@ import io.skerry.series.Labels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /** A query's answer. */
 public sealed interface Result {
@@ -25,20 +24,11 @@ public sealed interface Result {
   record Series(Labels labels, long[] millis, double[] values) {
     /** Finishes rows: removes the names that are due to go, and leaves out absent values. */
     public static List<Series> of(List<Row> rows, Grid times, QueryBudget budget) {
-      UnaryOperator<Row> finish =
-          row ->
-              row.dropName()
-                  ? row.withLabels(row.labels().without(Labels.METRIC_NAME), false)
-                  : row;
       List<Series> finished = new ArrayList<>();
       long[] everyStep = new long[times.count()];
       Arrays.setAll(everyStep, times::at);
       long[] millis = new long[times.count()];
-      for (Row row :
-          namesCannotCollide(rows)
-              ? rows.stream().map(finish).toList()
-              : RowSet.relabel(rows, finish, budget)) {
-
+      for (Row row : RowSet.dropNames(rows, budget)) {
         double[] values = row.values();
         int count = 0;
         for (int step = 0; step < values.length; step++) {
@@ -57,17 +47,6 @@ public sealed interface Result {
         }
       }
       return finished;
-    }
-
-    /**
-     * Rows start out distinct, and stay so if they all lose, or all keep, one and the same name.
-     */
-    private static boolean namesCannotCollide(List<Row> rows) {
-      return rows.stream()
-          .allMatch(
-              row ->
-                  row.dropName() == rows.getFirst().dropName()
-                      && row.labels().metric().equals(rows.getFirst().labels().metric()));
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.skerry.promql.vector;
 
 import io.skerry.promql.model.QueryBudget;
-import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.Row;
 import io.skerry.series.Labels;
 import java.util.ArrayList;
@@ -30,13 +29,32 @@ public final class RowSet implements AutoCloseable {
 
   /** The rows after a change to their labels, less those that have no value. */
   public static List<Row> relabel(List<Row> input, UnaryOperator<Row> change, QueryBudget budget) {
-    try (var set = new RowSet("vector cannot contain metrics with the same labelset", budget)) {
+    try (var set = new RowSet(Row.SAME_LABELS, budget)) {
       for (Row row : input) {
         budget.check();
         set.add(change.apply(row), row);
       }
       return set.rows();
     }
+  }
+
+  /** The rows without the names that are due to go, as a query and a subquery end. */
+  public static List<Row> dropNames(List<Row> rows, QueryBudget budget) {
+    UnaryOperator<Row> drop =
+        row ->
+            row.dropName() ? row.withLabels(row.labels().without(Labels.METRIC_NAME), false) : row;
+    return namesCannotCollide(rows)
+        ? rows.stream().map(drop).toList()
+        : relabel(rows, drop, budget);
+  }
+
+  /** Rows start out distinct, and stay so if they all lose, or all keep, one and the same name. */
+  private static boolean namesCannotCollide(List<Row> rows) {
+    return rows.stream()
+        .allMatch(
+            row ->
+                row.dropName() == rows.getFirst().dropName()
+                    && row.labels().metric().equals(rows.getFirst().labels().metric()));
   }
 
   /** Adds a row in place of the one that it was made from, and pays for its new labels. */
@@ -51,13 +69,8 @@ public final class RowSet implements AutoCloseable {
       budget.reserve(row.labels().heapBytes() - replacedBytes);
     }
     Row earlier = rows.putIfAbsent(new Identity(row.labels(), row.dropName()), row);
-    for (int step = 0; earlier != null && step < row.values().length; step++) {
-      if (Row.present(row.values()[step])) {
-        if (Row.present(earlier.values()[step])) {
-          throw QueryException.execution(conflictMessage);
-        }
-        earlier.values()[step] = row.values()[step];
-      }
+    if (earlier != null) {
+      Row.join(row.values(), earlier.values(), conflictMessage);
     }
   }
 

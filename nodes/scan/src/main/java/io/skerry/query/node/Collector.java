@@ -42,6 +42,11 @@ sealed interface Collector {
     return region.open(selection, guard);
   }
 
+  /** The size of the batches in which a cursor is to give a filter's series. */
+  default int batchBytes(int filter, int usual) {
+    return usual;
+  }
+
   /** Takes the cursor's series, or the next step of it. */
   default void accept(int filter, SeriesCursor series) {}
 
@@ -77,7 +82,15 @@ sealed interface Collector {
   record Evaluating(ScanJob job, FragmentRunner runner, Partial.Sink sink) implements Collector {
     @Override
     public void accept(int filter, SeriesCursor series) {
-      runner.accept(filter, series.key(), series.points(), sink);
+      runner.accept(filter, series, sink);
+    }
+
+    /**
+     * A key takes 64 bytes or more of a batch, so this keeps its values to four times the usual.
+     */
+    @Override
+    public int batchBytes(int filter, int usual) {
+      return usual / Math.max(1, runner.valuesPerKey(filter) / 32);
     }
 
     @Override
@@ -94,7 +107,7 @@ sealed interface Collector {
 
     @Override
     public void endRegion() {
-      runner.endRegion();
+      runner.endRegion(sink);
     }
 
     @Override
@@ -138,6 +151,11 @@ sealed interface Collector {
       if (!seenBefore(selections, filter, series.key())) {
         counts.add(series.key());
       }
+    }
+
+    @Override
+    public int batchBytes(int filter, int usual) {
+      return Cardinality.BATCH_BYTES;
     }
 
     @Override

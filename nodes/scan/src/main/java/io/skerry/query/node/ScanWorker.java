@@ -6,7 +6,6 @@ import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
-import io.skerry.query.protocol.Cardinality;
 import io.skerry.query.protocol.ReadMessage.Progress;
 import io.skerry.series.Holdings;
 import io.skerry.series.ScanGuard;
@@ -223,10 +222,7 @@ final class ScanWorker implements ScanGuard {
   /** Every worker of every long scan holds a batch, and together they should leave room. */
   @Override
   public int batchBytes() {
-    int wanted =
-        collector instanceof Collector.Counting
-            ? Cardinality.BATCH_BYTES
-            : ScanGuard.super.batchBytes();
+    int wanted = collector().batchBytes(filter, ScanGuard.super.batchBytes());
     return (int) Math.min(wanted, settings.memoryBytes() / 128);
   }
 

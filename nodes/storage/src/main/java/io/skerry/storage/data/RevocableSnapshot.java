@@ -101,6 +101,11 @@ final class RevocableSnapshot implements SeriesSnapshot {
     }
 
     @Override
+    public long batch() {
+      return valid(cursor).batch();
+    }
+
+    @Override
     public boolean nextPart() {
       return valid(cursor).nextPart();
     }
