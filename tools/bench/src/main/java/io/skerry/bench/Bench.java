@@ -12,18 +12,16 @@ import io.skerry.bench.load.Tally;
 import io.skerry.bench.load.Tempo;
 import io.skerry.bench.load.Trace;
 import io.skerry.bench.load.Writer;
-import io.skerry.bench.store.ClusterFile;
 import io.skerry.bench.store.FileMeter;
 import io.skerry.bench.store.HealthChecks;
 import io.skerry.bench.store.ProcessMeter;
+import io.skerry.bench.store.Store;
 import io.skerry.bench.store.StoreClient;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -40,15 +38,14 @@ import picocli.CommandLine;
  * }
  */
 public final class Bench {
-  private static final URI DEFAULT_URL = URI.create("http://127.0.0.1:9400");
   private static final int PROGRESS_SECONDS = 5;
 
   private final BenchOptions options;
   private final Ledger ledger;
   private final Grid grid;
   private final StoreClient client;
-  private final ProcessMeter meter = new ProcessMeter();
-  private final FileMeter files = new FileMeter();
+  private final ProcessMeter meter;
+  private final FileMeter files;
   private volatile Tally tally = new Tally();
   private volatile @Nullable Schedule running;
   private volatile boolean stopped;
@@ -57,22 +54,10 @@ public final class Bench {
     this.options = options;
     this.ledger = ledger;
     this.grid = new Grid(ledger.workload());
-    List<URI> urls = List.of(DEFAULT_URL);
-    if (options.cluster != null) {
-      ClusterFile cluster = ClusterFile.read(options.cluster);
-      cluster.processes().forEach(node -> meter.watch(node.pid(), node.role()));
-      cluster.processes().stream()
-          .filter(node -> node.role().equals("storage"))
-          .forEach(node -> files.watch(node.url(), options.token));
-      urls = cluster.urls();
-    }
-    options.pids.forEach(pid -> meter.watch(pid, "store"));
-    for (URI url : options.urls) {
-      if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
-        throw new IllegalArgumentException(url + " is not a URL such as " + DEFAULT_URL);
-      }
-    }
-    this.client = new StoreClient(options.urls.isEmpty() ? urls : options.urls, options.token);
+    Store store = options.store.open();
+    this.client = store.client();
+    this.meter = store.meter();
+    this.files = store.files();
   }
 
   /** Prepares a run from the options of {@code skerry bench}. */
@@ -88,7 +73,7 @@ public final class Bench {
    */
   public Report write() throws IOException, InterruptedException {
     stopped = false;
-    var shared = new Writer.Shared(client, ledger, !options.noRetry);
+    var shared = new Writer.Shared(client, ledger, !options.noRetry, new Writer.Listener() {});
     List<Writer> writers =
         IntStream.range(0, options.connections())
             .mapToObj(number -> new Writer(shared, options.newEncoder(grid), number))
@@ -122,7 +107,7 @@ public final class Bench {
 
   /** Checks through other URLs than were written to, as when an agent stands in between. */
   public Verdict check(StoreClient reader) throws IOException, InterruptedException {
-    return new Checker(reader, options.kind, ledger)
+    return new Checker(reader, options.store.kind, ledger)
         .check(options.checkThreads, options.checkSites);
   }
 
@@ -144,10 +129,10 @@ public final class Bench {
     Querier querier = new Querier(client, grid);
     files.takeCounts();
     meter.reset();
-    double generatorCpuBefore = ownCpuSeconds();
+    double generatorCpuBefore = ProcessMeter.ownCpuSeconds();
     Tempo tempo = options.tempo(ledger.workload().pointsPerBatch());
     long start = System.nanoTime();
-    Schedule schedule = new Schedule(ledger, tempo, duration, maxPoints);
+    Schedule schedule = new Schedule(ledger, tempo, start, duration, maxPoints);
     running = schedule;
     if (stopped) {
       schedule.stop();
@@ -160,12 +145,12 @@ public final class Bench {
     } finally {
       schedule.stop();
     }
-    double generatorCpu = ownCpuSeconds() - generatorCpuBefore;
+    double generatorCpu = ProcessMeter.ownCpuSeconds() - generatorCpuBefore;
     if (trace != null) {
       trace.save();
     }
     if (!options.noFlush) {
-      options.kind.flush(client);
+      options.store.kind.flush(client);
       meter.awaitIdle();
     }
     meter.sample();
@@ -188,15 +173,7 @@ public final class Bench {
 
   private void runWriters(List<Writer> writers, Schedule schedule, @Nullable Trace trace)
       throws IOException, InterruptedException {
-    Tally counts = tally;
-    Executor ownThread = task -> Thread.ofPlatform().daemon().name("writer").start(task);
-    CompletableFuture<Void> all =
-        CompletableFuture.allOf(
-            writers.stream()
-                .map(
-                    writer ->
-                        CompletableFuture.runAsync(() -> writer.run(schedule, counts), ownThread))
-                .toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Void> all = Writer.startAll(writers, schedule, tally);
     try (var _ = checkHealth(writers)) {
       watch(all, writers, schedule, trace);
     }
@@ -238,9 +215,5 @@ public final class Bench {
     } catch (ExecutionException e) {
       throw new IllegalStateException("a writer failed", e);
     }
-  }
-
-  private static double ownCpuSeconds() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
   }
 }

@@ -21,7 +21,8 @@ import tools.jackson.databind.node.ObjectNode;
     name = "bench",
     description = "Write a simulated power grid to a store, measure it and check every point.",
     mixinStandardHelpOptions = true,
-    sortOptions = false)
+    sortOptions = false,
+    subcommands = DayCommand.class)
 public final class BenchCommand implements Callable<Integer> {
   @Mixin private BenchOptions options = new BenchOptions();
 
@@ -49,8 +50,17 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    return exitCodeOf(this::run);
+  }
+
+  /** A run, which returns whether it passed. */
+  interface Run {
+    boolean passes() throws IOException, InterruptedException;
+  }
+
+  static int exitCodeOf(Run run) throws InterruptedException {
     try {
-      return run() ? 0 : 1;
+      return run.passes() ? 0 : 1;
     } catch (NoSuchFileException e) {
       System.err.println("skerry bench: no such file: " + e.getFile());
       return 2;
@@ -60,9 +70,12 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
+  static JsonMapper newMapper() {
+    return JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+  }
+
   private boolean run() throws IOException, InterruptedException {
-    JsonMapper mapper =
-        JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+    JsonMapper mapper = newMapper();
     Ledger ledger =
         ledgerToCheck != null ? Ledger.load(ledgerToCheck) : new Ledger(options.workload());
     Bench bench = new Bench(options, ledger);

@@ -1,26 +1,23 @@
 package io.skerry.bench;
 
 import io.skerry.bench.grid.Grid;
+import io.skerry.bench.grid.Population;
 import io.skerry.bench.grid.Workload;
 import io.skerry.bench.load.Schedule;
 import io.skerry.bench.load.Tempo;
-import io.skerry.bench.store.StoreKind;
 import io.skerry.bench.wire.Encoder;
 import io.skerry.bench.wire.GzipEncoder;
 import io.skerry.bench.wire.LineProtocolEncoder;
 import io.skerry.bench.wire.RemoteWriteEncoder;
 import java.math.BigDecimal;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
@@ -29,32 +26,7 @@ final class BenchOptions {
   /** The rate that spaces timestamps in a closed loop, where the real one is not known yet. */
   private static final long NOMINAL_POINTS_PER_SECOND = 5_000_000;
 
-  @Option(
-      names = "--url",
-      split = ",",
-      description = "Gateways (default: the cluster's, or http://127.0.0.1:9400).")
-  List<URI> urls = new ArrayList<>();
-
-  @Option(
-      names = "--cluster",
-      paramLabel = "DIR",
-      description = "The directory of `skerry up`: gives URLs and processes.")
-  @Nullable Path cluster;
-
-  @Option(names = "--pid", split = ",", description = "Other processes whose CPU time counts.")
-  List<Long> pids = new ArrayList<>();
-
-  @Option(
-      names = "--token",
-      defaultValue = "${env:SKERRY_TOKEN}",
-      description = "A bearer token (default: SKERRY_TOKEN).")
-  @Nullable String token;
-
-  @Option(
-      names = "--kind",
-      converter = Kinds.class,
-      description = "skerry (default), victoria-metrics or questdb.")
-  StoreKind kind = StoreKind.SKERRY;
+  @Mixin StoreOptions store = new StoreOptions();
 
   @Option(
       names = "--series",
@@ -237,7 +209,8 @@ final class BenchOptions {
         shards,
         start != null ? start.toEpochMilli() : now / 1000 * 1000,
         Math.ceilDiv(pace, shards),
-        labels - Workload.BASE_LABELS);
+        labels - Workload.BASE_LABELS,
+        Population.USUAL);
   }
 
   Tempo tempo(long pointsPerBatch) {
@@ -277,17 +250,6 @@ final class BenchOptions {
         throw new TypeConversionException("'" + text + "' is not a time such as 90s or 5m");
       }
       return Duration.parse("PT" + text);
-    }
-  }
-
-  static final class Kinds implements ITypeConverter<StoreKind> {
-    @Override
-    public StoreKind convert(String text) {
-      try {
-        return StoreKind.valueOf(text.toUpperCase(Locale.ROOT).replace('-', '_'));
-      } catch (IllegalArgumentException e) {
-        throw new TypeConversionException("expected skerry, victoria-metrics or questdb");
-      }
     }
   }
 }

@@ -3,6 +3,7 @@ package io.skerry.systemtests.benchmarks;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.bench.grid.Grid;
+import io.skerry.bench.grid.Population;
 import io.skerry.bench.grid.Workload;
 import io.skerry.bench.wire.Body;
 import io.skerry.bench.wire.Encoder;
@@ -142,7 +143,8 @@ public final class LsmBenchmark implements Callable<Integer> {
                 1,
                 START_MILLIS,
                 series / 6,
-                labels - Workload.BASE_LABELS));
+                labels - Workload.BASE_LABELS,
+                Population.USUAL));
     long written = write(grid);
     System.out.printf(
         "ns a point: apply %.2f, flush %.2f, compact %.2f, all %.2f%n",

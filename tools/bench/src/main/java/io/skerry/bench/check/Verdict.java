@@ -35,7 +35,7 @@ public record Verdict(
     return violations.isEmpty();
   }
 
-  Verdict plus(Verdict other, double totalSeconds) {
+  public Verdict plus(Verdict other, double totalSeconds) {
     Map<Violation, Long> sum = new TreeMap<>(violations);
     other.violations.forEach((violation, count) -> sum.merge(violation, count, Long::sum));
     List<String> first =

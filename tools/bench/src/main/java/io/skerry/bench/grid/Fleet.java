@@ -37,7 +37,6 @@ public final class Fleet {
 
   private static final long LATENESS_MILLIS = 3 * 3_600_000L;
   private static final int OUTAGE_PASSES = 8;
-  private static final int ONE_OUTAGE_IN = 50;
   private static final int ONE_UPGRADING_DEVICE_IN = 100;
   private static final int PASSES_PER_UPGRADE = 16;
   private static final int JITTER_MILLIS = 8;
@@ -47,6 +46,7 @@ public final class Fleet {
   private final int zones;
   private final long intervalMillis;
   private final Workload workload;
+  private final int oneOutageIn;
   private final long key;
   private final Shuffle shuffle;
 
@@ -57,6 +57,7 @@ public final class Fleet {
     this.workload = workload;
     double pointsPerMilli = workload.pointsPerSecond() * shareOfLines / 1000;
     this.intervalMillis = Math.max(1, (long) (devices / pointsPerMilli * workload.fields()));
+    this.oneOutageIn = workload.orderly() ? 0 : workload.population().oneOutageIn(kind);
     this.key = Mix.of(Mix.of(workload.seed(), workload.shard()), kind.letter);
     this.shuffle = new Shuffle(linesPerPass(), key);
   }
@@ -97,18 +98,17 @@ public final class Fleet {
   }
 
   /**
-   * Returns a row's time. Meters report on the clock, and now and then a whole site of them sends
-   * readings that are hours old instead. Each substation has its own phase, and every fourth
-   * jitters.
+   * Returns a row's time. Meters report on the clock. Each substation has its own phase, and every
+   * fourth jitters. Now and then a whole site sends readings that are hours old instead.
    */
   public long timestampMillis(int device, long pass) {
     long onTheClock = workload.startMillis() + pass * intervalMillis;
     long siteKey = Mix.of(key + 2, site(device));
+    if (oneOutageIn > 0 && Mix.below(Mix.of(siteKey, pass / OUTAGE_PASSES), oneOutageIn) == 0) {
+      return workload.startMillis() - LATENESS_MILLIS - pass * intervalMillis;
+    }
     if (kind == Kind.METER) {
-      boolean late =
-          !workload.orderly()
-              && Mix.below(Mix.of(siteKey, pass / OUTAGE_PASSES), ONE_OUTAGE_IN) == 0;
-      return late ? workload.startMillis() - LATENESS_MILLIS - pass * intervalMillis : onTheClock;
+      return onTheClock;
     }
     int half = (int) Math.min(Integer.MAX_VALUE, intervalMillis / 2);
     int jitter = (siteKey >>> 40) % 4 == 0 ? Math.min(half, JITTER_MILLIS) : 0;
@@ -120,6 +120,26 @@ public final class Fleet {
     long sinceStart = timestampMillis - workload.startMillis();
     long pass = (sinceStart >= 0 ? sinceStart : -sinceStart - LATENESS_MILLIS) / intervalMillis;
     return pass >= 0 && timestampMillis(device, pass) == timestampMillis ? pass : -1;
+  }
+
+  /** Passes in the order of their times, from the newest to the oldest. */
+  public record Passes(long newest, int count, int direction) {
+    public long get(int index) {
+      return newest + (long) index * direction;
+    }
+  }
+
+  /** Returns every pass that may have a row in a window of less than an hour, and a few more. */
+  public Passes passesBetween(long fromMillis, long toMillis) {
+    long start = workload.startMillis();
+    if (toMillis >= start) {
+      long newest = (toMillis - start) / intervalMillis;
+      long oldest = Math.max(0, (fromMillis - start) / intervalMillis - 1);
+      return new Passes(newest, (int) (newest - oldest + 1), -1);
+    }
+    long newest = Math.max(0, (start - LATENESS_MILLIS - toMillis) / intervalMillis);
+    long oldest = Math.floorDiv(start - LATENESS_MILLIS - fromMillis, intervalMillis);
+    return new Passes(newest, (int) Math.max(0, oldest - newest + 1), 1);
   }
 
   int linesPerPass() {

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
  */
 public final class Grid {
   private static final int TURNS_PER_CYCLE = 101;
-  private static final int DEVICES_PER_ZONE = 2000;
 
   private final Workload workload;
   private final List<Field> fields;
@@ -36,7 +35,7 @@ public final class Grid {
     this.fields = Field.first(workload.fields());
     this.extraLabels = ExtraLabel.first(workload.extraLabels());
     int devices = (int) (workload.series() / workload.fields());
-    this.zones = Math.ceilDiv(devices, DEVICES_PER_ZONE);
+    this.zones = Math.ceilDiv(devices, workload.population().devicesPerZone());
     this.linesPerTurn = workload.shuffled() ? 1 : workload.linesPerBatch();
     List<Share> shares = shares(devices);
     dealTurns(shares);
@@ -52,7 +51,8 @@ public final class Grid {
   }
 
   private List<Share> shares(int devices) {
-    int feeders = workload.even() ? 0 : devices / 3;
+    int feeders =
+        workload.population().substationsOnly() ? devices : workload.even() ? 0 : devices / 3;
     int busy = feeders / 400;
     List<Share> shares = new ArrayList<>();
     shares.add(new Share(Kind.METER, devices - feeders, devices - feeders));

@@ -1,5 +1,7 @@
 package io.skerry.bench.grid;
 
+import java.util.Objects;
+
 /**
  * Everything that decides which points a run writes and which request carries each one.
  *
@@ -29,11 +31,14 @@ public record Workload(
     int shards,
     long startMillis,
     long pointsPerSecond,
-    int extraLabels) {
+    int extraLabels,
+    Population population) {
   /** The metric name, device, firmware, grid, site and zone. */
   public static final int BASE_LABELS = 6;
 
   public Workload {
+    // A ledger of 0.6.0 has none.
+    population = Objects.requireNonNullElse(population, Population.USUAL);
     require(name.matches("[A-Za-z0-9_-]{1,64}"), "a name is up to 64 letters, digits, _ and -");
     require(fields >= 1, "a row needs at least one field");
     require(series >= fields, "there must be at least as many series as fields");

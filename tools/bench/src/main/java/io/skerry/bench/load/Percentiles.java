@@ -6,11 +6,11 @@ import org.HdrHistogram.Histogram;
 /** A distribution of times, in milliseconds. */
 public record Percentiles(long count, double p50, double p90, double p99, double p999, double max) {
   /** Returns a histogram of microseconds that any thread may record in. */
-  static Histogram newHistogram() {
+  public static Histogram newHistogram() {
     return new ConcurrentHistogram(86_400_000_000L, 3);
   }
 
-  static Percentiles of(Histogram micros) {
+  public static Percentiles of(Histogram micros) {
     return new Percentiles(
         micros.getTotalCount(),
         micros.getValueAtPercentile(50) / 1e3,

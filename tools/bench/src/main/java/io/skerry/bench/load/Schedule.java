@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +27,13 @@ public final class Schedule {
   private final Ledger ledger;
   private final Tempo tempo;
   private final long maxRequests;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
   private final Queue<Repeat> repeats = new ArrayDeque<>();
   private volatile long endNanos;
   private long issued;
 
-  public Schedule(Ledger ledger, Tempo tempo, Duration duration, long maxPoints) {
+  public Schedule(Ledger ledger, Tempo tempo, long startNanos, Duration duration, long maxPoints) {
+    this.startNanos = startNanos;
     long pointsPerBatch = ledger.workload().pointsPerBatch();
     this.ledger = ledger;
     this.tempo = tempo;
@@ -101,5 +103,12 @@ public final class Schedule {
   public synchronized long unsent() {
     long due = tempo.requestsWithin(endNanos - startNanos);
     return Math.max(0, Math.min(due, maxRequests) - issued);
+  }
+
+  /** Returns when each of the {@link #unsent} requests fell due. */
+  public synchronized long[] unsentDueNanos() {
+    return LongStream.range(issued, issued + unsent())
+        .map(request -> startNanos + tempo.nanosUntil(request))
+        .toArray();
   }
 }

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,17 @@ public final class Writer {
   private static final Duration PATIENCE_AFTER_END = Duration.ofSeconds(45);
 
   /** What all the writers of a run have in common. */
-  public record Shared(StoreClient client, Ledger ledger, boolean retry) {}
+  public record Shared(StoreClient client, Ledger ledger, boolean retry, Listener listener) {}
+
+  /** Follows each request, on its writer's thread. */
+  public interface Listener {
+    default void sending(int batch, boolean correction) {}
+
+    default void acknowledged(int batch, boolean correction) {}
+
+    /** Comes after any retries, with how many attempts got 503, and how many failed otherwise. */
+    default void ended(long dueNanos, boolean acknowledged, int refusals, int failures) {}
+  }
 
   private enum Outcome {
     ACKNOWLEDGED,
@@ -34,6 +46,7 @@ public final class Writer {
 
   private final Shared shared;
   private final Encoder encoder;
+  private final String headers;
   private int urlIndex;
   private volatile @Nullable URI url;
   private volatile @Nullable Connection connection;
@@ -43,11 +56,21 @@ public final class Writer {
   public Writer(Shared shared, Encoder encoder, int number) {
     this.shared = shared;
     this.encoder = encoder;
+    this.headers = encoder.headers() + shared.client.authorizationHeader();
     this.urlIndex = number;
   }
 
-  /** Sends requests until the phase has no more. */
-  public void run(Schedule schedule, Tally tally) {
+  /** Gives each writer a thread, which sends requests until the phase has no more. */
+  public static CompletableFuture<Void> startAll(
+      List<Writer> writers, Schedule schedule, Tally tally) {
+    Executor ownThread = task -> Thread.ofPlatform().daemon().name("writer").start(task);
+    return CompletableFuture.allOf(
+        writers.stream()
+            .map(writer -> CompletableFuture.runAsync(() -> writer.run(schedule, tally), ownThread))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void run(Schedule schedule, Tally tally) {
     for (Ticket next = schedule.next(); next != null; next = schedule.next()) {
       deliver(next, schedule, tally);
     }
@@ -74,6 +97,7 @@ public final class Writer {
     if (schedule.isCancelled(ticket)) {
       return;
     }
+    shared.listener.sending(ticket.batch(), ticket.correction());
     refusals = 0;
     failures = 0;
     boolean doubted = false;
@@ -85,7 +109,9 @@ public final class Writer {
     boolean acknowledged = outcome == Outcome.ACKNOWLEDGED;
     long points = acknowledged ? shared.ledger.workload().pointsPerBatch() : 0;
     tally.ended((System.nanoTime() - startNanos) / 1000, points, body.length(), refusals, failures);
+    shared.listener.ended(startNanos, acknowledged, refusals, failures);
     if (acknowledged) {
+      shared.listener.acknowledged(ticket.batch(), ticket.correction());
       shared.ledger.acknowledged(ticket.batch(), ticket.correction());
     }
     if (doubted) {
@@ -111,7 +137,7 @@ public final class Writer {
     Connection open = null;
     try {
       open = connect();
-      Connection.Reply reply = open.post(body.array(), body.length());
+      Connection.Reply reply = open.post(encoder.path(), headers, body.array(), body.length());
       tally.attempt(Integer.toString(reply.status()), reply.text(), System.nanoTime() - sentNanos);
       if (!reply.keepAlive()) {
         disconnect();
@@ -144,12 +170,11 @@ public final class Writer {
       return open;
     }
     disconnect();
-    String headers = encoder.headers() + shared.client.authorizationHeader();
     for (int tried = 1; ; tried++, urlIndex++) {
       try {
         URI chosen = urls.get(urlIndex % urls.size());
         url = chosen;
-        open = new Connection(chosen, encoder.path(), headers);
+        open = new Connection(chosen);
         connection = open;
         return open;
       } catch (IOException e) {

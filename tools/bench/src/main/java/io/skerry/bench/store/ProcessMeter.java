@@ -82,6 +82,11 @@ public final class ProcessMeter {
     return byRole;
   }
 
+  /** The CPU time of the generator itself. */
+  public static double ownCpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
+  }
+
   private static long peakResidentBytes(long pid) {
     try {
       return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +15,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.Locale;
+import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -34,14 +36,20 @@ public final class Connection implements AutoCloseable {
   private final Socket socket = channel.socket();
   private final InputStream in;
   private final OutputStream out;
-  private final String head;
+  private final String host;
   private long lastUsedNanos = System.nanoTime();
 
-  /** A status, and the text that came with it. */
-  public record Reply(int status, String text, boolean keepAlive) {}
+  /** A status, and the body that came with it, a character to a byte. */
+  public record Reply(int status, String text, boolean gzipped, boolean keepAlive) {
+    /** Returns the body as it was before any compression. */
+    public InputStream content() throws IOException {
+      InputStream bytes = new ByteArrayInputStream(text.getBytes(ISO_8859_1));
+      return gzipped ? new GZIPInputStream(bytes, 8 << 10) : bytes;
+    }
+  }
 
-  /** Connects. If this fails, nothing was sent. Each of the headers ends in CRLF. */
-  public Connection(URI url, String path, String headers) throws IOException {
+  /** Connects. If this fails, nothing was sent. */
+  public Connection(URI url) throws IOException {
     boolean secure = url.getScheme().equals("https");
     int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
     try {
@@ -55,9 +63,7 @@ public final class Connection implements AutoCloseable {
       socket.close();
       throw e;
     }
-    head =
-        "POST %s HTTP/1.1\r\nHost: %s\r\n%sContent-Length: "
-            .formatted(path, url.getAuthority(), headers);
+    host = " HTTP/1.1\r\nHost: " + url.getAuthority() + "\r\n";
   }
 
   private Socket withTls(String host, int port) throws IOException {
@@ -85,9 +91,13 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  /** Posts a body. If this fails, the store may or may not have taken it. */
-  public Reply post(byte[] body, int length) throws IOException {
-    out.write((head + length + "\r\n\r\n").getBytes(ISO_8859_1));
+  /**
+   * Posts a body. If this fails, the store may or may not have taken it. Each of the headers ends
+   * in CRLF.
+   */
+  public Reply post(String path, String headers, byte[] body, int length) throws IOException {
+    String head = "POST " + path + host + headers + "Content-Length: " + length + "\r\n\r\n";
+    out.write(head.getBytes(ISO_8859_1));
     out.write(body, 0, length);
     out.flush();
     try {
@@ -101,6 +111,7 @@ public final class Connection implements AutoCloseable {
     int status = Integer.parseInt(readLine(), "HTTP/1.1 ".length(), "HTTP/1.1 204".length(), 10);
     int contentLength = 0;
     boolean chunked = false;
+    boolean gzipped = false;
     boolean keepAlive = true;
     for (String line = readLine(); !line.isEmpty(); line = readLine()) {
       String header = line.toLowerCase(Locale.ROOT);
@@ -108,11 +119,12 @@ public final class Connection implements AutoCloseable {
         contentLength = Integer.parseInt(header.substring(header.indexOf(':') + 1).trim());
       }
       chunked |= header.equals("transfer-encoding: chunked");
+      gzipped |= header.equals("content-encoding: gzip");
       keepAlive &= !header.equals("connection: close");
     }
     String text = chunked && status != 204 ? readChunks() : readText(contentLength);
     lastUsedNanos = System.nanoTime();
-    return new Reply(status, text, keepAlive);
+    return new Reply(status, text, gzipped, keepAlive);
   }
 
   private String readChunks() throws IOException {
@@ -127,7 +139,11 @@ public final class Connection implements AutoCloseable {
   }
 
   private String readText(int length) throws IOException {
-    return new String(in.readNBytes(length), ISO_8859_1);
+    byte[] bytes = in.readNBytes(length);
+    if (bytes.length < length) {
+      throw new EOFException("the connection closed before the reply ended");
+    }
+    return new String(bytes, ISO_8859_1);
   }
 
   private String readLine() throws IOException {

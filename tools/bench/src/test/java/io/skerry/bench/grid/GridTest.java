@@ -36,7 +36,8 @@ class GridTest {
                 1,
                 1_800_000_000_000L,
                 5000,
-                0));
+                0,
+                Population.USUAL));
     Line line = new Line(grid);
     Set<List<Object>> points = new HashSet<>();
     for (int batch = 0; batch < 120; batch++) {

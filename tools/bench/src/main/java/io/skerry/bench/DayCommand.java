@@ -1,0 +1,126 @@
+package io.skerry.bench;
+
+import io.skerry.bench.day.Day;
+import io.skerry.bench.day.DayReport;
+import io.skerry.bench.day.DayReport.Period;
+import io.skerry.bench.day.Plan;
+import io.skerry.bench.day.Plan.Scenario;
+import io.skerry.bench.store.StoreKind;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code skerry bench day}. It exits with 1 on a wrong answer or point, but not on a long wait. */
+@Command(
+    name = "day",
+    description =
+        "Run a grid operator's whole day: three kinds of sender, rules, dashboards and moves.",
+    mixinStandardHelpOptions = true,
+    sortOptions = false)
+final class DayCommand implements Callable<Integer> {
+  @Mixin private StoreOptions store = new StoreOptions();
+
+  @Option(
+      names = "--scale",
+      description =
+          "The share of 30M series, 5M points/s, 220 reads/s and 10 moves/s (default: 0.01).")
+  private double scale = 0.01;
+
+  @Option(
+      names = "--slice",
+      description =
+          "The store has that share of the nodes too: keep the full rate of reads that go to all.")
+  private boolean slice;
+
+  @Option(
+      names = "--national",
+      description = "Scale from 160M series, 10M points/s and 880 reads/s.")
+  private boolean national;
+
+  @Option(
+      names = "--incident",
+      description = "Send 3M points/s of lines, and after 15 s also 300 small reads a second.")
+  private boolean incident;
+
+  @Option(
+      names = "--storm",
+      paramLabel = "FACTOR",
+      description =
+          "Open this many times the dashboards in the measured time, then go on for 30 s.")
+  private @Nullable Double storm;
+
+  @Option(
+      names = "--warmup",
+      converter = BenchOptions.Time.class,
+      description = "The time from the first read to the measured time (default: 45s).")
+  private Duration warmup = Duration.ofSeconds(45);
+
+  @Option(
+      names = "--duration",
+      converter = BenchOptions.Time.class,
+      description = "The measured time (default: 60s).")
+  private Duration duration = Duration.ofSeconds(60);
+
+  @Option(
+      names = "--check-sites",
+      paramLabel = "N",
+      description =
+          "Read back this many sites of each kind and sender, or 0 for all (default: 20).")
+  private int checkSites = 20;
+
+  @Option(names = "--seed", description = "Decides all values, orders and reads (default: 1).")
+  private long seed = 1;
+
+  @Option(names = "--progress", description = "Print a line to standard error every 5 s.")
+  private boolean progress;
+
+  @Option(names = "--json", description = "Print the results as one JSON object.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    return BenchCommand.exitCodeOf(this::run);
+  }
+
+  private boolean run() throws IOException, InterruptedException {
+    Day day = new Day(plan(), store.open());
+    if (progress) {
+      System.err.println("Requests that have ended so far:\n" + Period.HEADING);
+    }
+    DayReport report = day.run(progress ? period -> System.err.println(period.text()) : _ -> {});
+    if (json) {
+      ObjectNode results = BenchCommand.newMapper().valueToTree(report);
+      results.put("points_per_cpu_second", report.pointsPerCpuSecond());
+      System.out.println(results.put("passed", report.passed()));
+    } else {
+      System.out.println(report.timelineText() + "\n\n" + report.text());
+    }
+    return report.passed();
+  }
+
+  private Plan plan() {
+    if (incident && storm != null) {
+      throw new IllegalArgumentException("give --incident or --storm, not both");
+    }
+    if (store.kind == StoreKind.QUESTDB) {
+      throw new IllegalArgumentException("the day needs a store that answers PromQL");
+    }
+    Scenario scenario =
+        incident ? Scenario.INCIDENT : storm != null ? Scenario.STORM : Scenario.DAY;
+    return new Plan(
+        scenario,
+        national,
+        scale,
+        slice,
+        warmup,
+        duration,
+        storm != null ? storm : 1,
+        checkSites,
+        seed);
+  }
+}

@@ -1,0 +1,136 @@
+package io.skerry.bench.answers;
+
+import io.skerry.bench.answers.Bounds.Aggregate;
+import io.skerry.bench.answers.Feed.Visible;
+import io.skerry.bench.answers.Query.Over;
+import io.skerry.bench.answers.Selection.Devices;
+import io.skerry.bench.grid.Field;
+import io.skerry.bench.grid.Fleet;
+import io.skerry.bench.grid.Fleet.Passes;
+import java.util.List;
+
+/** Works out, from the grid alone, what a query's function gives for a device at one time. */
+final class SeriesModel {
+  /** VictoriaMetrics looks back one step, or further only if it guesses a longer interval. */
+  private static final long PEER_LOOKBACK_MILLIS = 15_000;
+
+  /** Takes one series. A device has one for each version of its firmware. */
+  interface Sink {
+    void accept(long firmware, Bounds value);
+  }
+
+  private final Over over;
+  private final AnswerCheck.Read read;
+  private final int fieldIndex;
+  private final Field field;
+  private final long fromMillis;
+  private final long toMillis;
+
+  private Aggregate points = new Aggregate();
+  private long newestMillis;
+  private double newestValue;
+  private long oldestMillis;
+  private double oldestValue;
+
+  SeriesModel(AnswerCheck.Read read, long timeMillis) {
+    Query query = read.query();
+    List<Field> fields = query.selection().devices().getFirst().feed().grid().fields();
+    this.over = query.over();
+    this.read = read;
+    this.fieldIndex = fields.stream().map(Field::name).toList().indexOf(query.field());
+    this.field = fields.get(fieldIndex);
+    this.fromMillis = timeMillis - query.windowMinutes() * 60_000L;
+    this.toMillis = timeMillis;
+  }
+
+  /** About how many points {@link #evaluate} looks at for each of these devices. */
+  long cost(Devices devices) {
+    return over == Over.LATEST ? 2 : devices.fleet().passesBetween(fromMillis, toMillis).count();
+  }
+
+  void evaluate(Devices devices, int device, Sink sink) {
+    Fleet fleet = devices.fleet();
+    Passes passes = fleet.passesBetween(fromMillis, toMillis);
+    if (passes.count() == 0) {
+      return;
+    }
+    long oldestFirmware = fleet.firmware(device, passes.get(passes.count() - 1));
+    long firmware = fleet.firmware(device, passes.newest());
+    for (int index = 0; index < passes.count(); index++) {
+      long pass = passes.get(index);
+      if (firmware != oldestFirmware && fleet.firmware(device, pass) != firmware) {
+        finishSeries(firmware, sink);
+        firmware = fleet.firmware(device, pass);
+      }
+      if (over != Over.LATEST || !points.isCertain()) {
+        addPoint(devices, device, pass);
+      } else if (firmware == oldestFirmware) {
+        break;
+      }
+    }
+    finishSeries(firmware, sink);
+  }
+
+  private void addPoint(Devices devices, int device, long pass) {
+    Fleet fleet = devices.fleet();
+    long millis = fleet.timestampMillis(device, pass);
+    if (millis <= fromMillis || millis > toMillis) {
+      return;
+    }
+    Feed feed = devices.feed();
+    long batch = feed.grid().batchOf(fleet, device, fieldIndex, pass);
+    Visible written = feed.visible(batch, false, read.settledNanos(), read.answeredNanos());
+    if (written == Visible.NO) {
+      return;
+    }
+    Visible corrected = feed.visible(batch, true, read.settledNanos(), read.answeredNanos());
+    long key = fleet.seriesKey(device, fieldIndex);
+    // The peer keeps a corrected value beside its correction.
+    double low = field.toDouble(field.scaled(key, pass, corrected == Visible.YES && !read.peer()));
+    double high = corrected == Visible.NO ? low : field.toDouble(field.scaled(key, pass, true));
+    if (points.size() == 0) {
+      newestMillis = millis;
+      newestValue = low;
+    }
+    oldestMillis = millis;
+    oldestValue = low;
+    points.add(low, high, written == Visible.YES);
+  }
+
+  private void finishSeries(long firmware, Sink sink) {
+    if (points.size() >= (over == Over.RATE ? 2 : 1)) {
+      sink.accept(
+          firmware,
+          switch (over) {
+            case LATEST -> latest();
+            case MIN_OVER_TIME -> points.min();
+            case MAX_OVER_TIME -> points.max();
+            case AVG_OVER_TIME -> read.peer() ? points.any() : points.mean();
+            case RATE -> rate();
+          });
+    }
+    points = new Aggregate();
+  }
+
+  private Bounds latest() {
+    Bounds any = points.any();
+    boolean outOfReach = read.peer() && oldestMillis <= toMillis - PEER_LOOKBACK_MILLIS;
+    return outOfReach ? new Bounds(any.low(), any.high(), false) : any;
+  }
+
+  /** Prometheus' rate of a counter that never resets and is far from zero. */
+  private Bounds rate() {
+    if (!points.isExact()) {
+      return new Bounds(0, Double.MAX_VALUE, points.count().low() >= 2);
+    }
+    double sampled = (double) (newestMillis - oldestMillis);
+    double gap = sampled / (points.size() - 1);
+    double before = (double) (oldestMillis - fromMillis);
+    double after = (double) (toMillis - newestMillis);
+    double covered =
+        sampled + (before >= 1.1 * gap ? gap / 2 : before) + (after >= 1.1 * gap ? gap / 2 : after);
+    double rate =
+        (newestValue - oldestValue) * covered / sampled / ((toMillis - fromMillis) / 1000.0);
+    return new Bounds(rate, rate, true);
+  }
+}
