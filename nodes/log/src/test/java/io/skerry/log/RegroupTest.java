@@ -3,6 +3,7 @@ package io.skerry.log;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.log.store.EarlierRunFiles;
 import io.skerry.testkit.SimDisk;
 import java.time.Duration;
 import java.util.List;
@@ -21,37 +22,43 @@ class RegroupTest {
   private final LogCluster cluster = new LogCluster(1, REGIONS, 1, SETTINGS);
   private final Client client = new Client(cluster, new History(cluster.world), "s1");
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aReplayOfInterleavedRowsTakesFewReads(int level) {
-    restartAt(level);
+  @Test
+  void aReplayOfInterleavedRowsTakesFewReads() {
+    restart();
     write(claimAll(), TICKS, 40);
     cluster.world.runFor(Duration.ofSeconds(1));
 
     long before = reads();
     assertThat(client.readAll(7, PAGE_BYTES)).isEqualTo(TICKS);
     assertThat(reads() - before).isBetween(1L, TICKS / 20L);
-    assertThat(anyFileHolds("skerry-log-runs")).isEqualTo(level == 2);
+    assertThat(anyFileHolds("skerry-log-runs")).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 100, 3_000, PAGE_BYTES})
   void pagesOfAnySizeCrossFilesOfBothLevelsAndMemory(int pageBytes) {
-    restartAt(1);
+    restart();
     List<Client.Lease> leases = claimAll().subList(0, 10);
     write(leases, TICKS, 70);
-    restartAt(2);
+    for (String id : cluster.ids()) {
+      cluster.host(id).kill();
+      EarlierRunFiles.convert(cluster.host(id).disk());
+    }
+    assertThat(cluster.host("l1").disk().filesThatHold("skerry-log-index"))
+        .anyMatch(name -> name.startsWith("copy-"));
+    cluster.ids().forEach(cluster::start);
+    cluster.awaitReady();
     write(leases, TICKS, 100);
 
     assertThat(client.readAll(3, pageBytes)).isEqualTo(2 * TICKS);
-    restartAt(2);
+    restart();
     assertThat(client.readAll(4, pageBytes)).isEqualTo(2 * TICKS);
     assertThat(cluster.sum("skerry_log_damaged_total")).isZero();
   }
 
   @Test
   void regroupingUsesLessOfTheBudgetThanTheSegmentsDid() {
-    restartAt(2);
+    restart();
     write(claimAll(), TICKS, 40);
 
     double journalled = cluster.sum("skerry_log_written_bytes_total") / 3;
@@ -60,7 +67,7 @@ class RegroupTest {
 
   @Test
   void largeEntriesAreWrittenOnce() {
-    restartAt(2);
+    restart();
     write(claimAll().subList(0, 2), 300, 2_000);
 
     SimDisk disk = cluster.host("l1").disk();
@@ -76,7 +83,7 @@ class RegroupTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void unseenDamageToARegroupedSegmentIsHarmlessAfterAKeptOne(int segmentsOfSmallEntries) {
-    restartAt(2);
+    restart();
     List<Client.Lease> leases = claimAll();
     int ticks = 0;
     for (long until = newestSegment("l1") + 3; newestSegment("l1") < until; ticks++) {
@@ -97,7 +104,7 @@ class RegroupTest {
       cluster.world.runFor(Duration.ofSeconds(4));
       cluster.awaitReady();
     }
-    restartAt(2);
+    restart();
 
     for (int region = 0; region < REGIONS; region++) {
       assertThat(client.readAll(region, PAGE_BYTES)).isEqualTo(ticks);
@@ -106,7 +113,7 @@ class RegroupTest {
 
   @Test
   void replicasThatEachLackADifferentEntryOfOneChunkRepairEachOther() {
-    restartAt(2);
+    restart();
     write(claimAll(), TICKS, 40);
     cluster.world.runFor(Duration.ofSeconds(1));
     cluster.ids().forEach(id -> cluster.host(id).losePower());
@@ -141,8 +148,7 @@ class RegroupTest {
     }
   }
 
-  private void restartAt(int level) {
-    cluster.ids().forEach(id -> cluster.host(id).setFormatLevel(level));
+  private void restart() {
     cluster.ids().forEach(cluster::restart);
     cluster.awaitReady();
   }

@@ -115,13 +115,14 @@ class BackupTest {
   }
 
   @Test
-  void aRestoreKeepsTheSettingsAndTheFormatLevel() throws IOException {
+  void aRestoreKeepsTheSettingsAndRaisesALevelThatNoNodeRunsAt() throws IOException {
     new LevelStore(source).format(new Levels(1, 2));
     SettingsStore.update(source, settings -> settings.withCoded("any", new byte[] {7}));
     backUp(source);
     restore(backups);
     assertThat(SettingsStore.load(restored).values().get("any")).containsExactly(7);
-    assertThat(new LevelStore(restored).level()).isEqualTo(2);
+    assertThat(new LevelStore(restored).level()).isEqualTo(Levels.OF_THIS_RELEASE.oldest());
+    assertThat(new LevelStore(restored).firstLevel()).isEqualTo(2);
   }
 
   @Test

@@ -2,9 +2,6 @@ package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.format.LevelStore;
-import io.skerry.base.format.Levels;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.LogMessage;
@@ -13,8 +10,6 @@ import io.skerry.series.SeriesSnapshot;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every replica of the log lacks an unflushed entry of region 0, which s2 is to take over. */
 class LostEntryTest {
@@ -42,10 +37,8 @@ class LostEntryTest {
     assertThat(values("left", rig.sender)).containsExactly(1, 2, 4);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void noRowShowsUnderAnotherSeriesIfItStartedTheNumbersAgain(int level) throws IOException {
-    restartAt(level);
+  @Test
+  void noRowShowsUnderAnotherSeriesIfItStartedTheNumbersAgain() throws IOException {
     rig.write(0, 2, 0);
     rig.lead("s1", 0);
     loseTheNextEntry();
@@ -61,10 +54,8 @@ class LostEntryTest {
     assertThat(values("left", other)).containsExactly(5);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void theRegionTakesWritesAgainIfItWasTheLast(int level) throws IOException {
-    restartAt(level);
+  @Test
+  void theRegionTakesWritesAgainIfItWasTheLast() throws IOException {
     rig.write(0, 2, 0);
     loseTheNextEntry();
     rig.write(0, 1, 0);
@@ -74,29 +65,6 @@ class LostEntryTest {
     rig.await("a flush past the gap", () -> rig.log.state(0).checkpoint().sequence() == 3);
     rig.write(0, 1, 0);
     assertThat(values("left", rig.sender)).containsExactly(1, 2, 4);
-  }
-
-  @Test
-  void itCostsNoMoreRightAfterTheUpgradeIsFinalized() throws Exception {
-    restartAt(2);
-    new LevelStore(rig.world.store()).raise(3);
-    for (String id : List.of("s1", "s2")) {
-      NodeContext context = rig.node(id).services().context();
-      rig.host(id)
-          .post(() -> context.formats().follow(context.loop(), context.store(), new Levels(1, 3)));
-    }
-    // Just before the nodes look, so that no flush ends the numbers.
-    rig.runMillis(4_900);
-    rig.write(0, 1, 0);
-    assertThat(rig.node("s1").services().context().formats().level()).isEqualTo(2);
-    rig.await("the new level", () -> rig.node("s1").services().context().formats().level() == 3);
-    rig.write(0, 1, 0);
-    loseTheNextEntry();
-    rig.write(0, 3, 0);
-    waiveThrough(5);
-    takeOver();
-
-    assertThat(values("left", rig.sender)).containsExactly(1, 2, 4, 5);
   }
 
   @Test
@@ -112,15 +80,6 @@ class LostEntryTest {
     lost = 0;
     rig.runMillis(2_000);
     rig.assertWhole(0);
-  }
-
-  private void restartAt(int level) {
-    for (String id : List.of("s1", "s2")) {
-      rig.host(id).kill();
-      rig.host(id).setFormatLevel(level);
-      rig.start(id);
-    }
-    rig.lead("s1", 0);
   }
 
   /** The model log serves whole pages, so s2 gets what comes before the entry as a follower. */

@@ -6,7 +6,6 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.format.Since;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable view of a part as the log holds it.
@@ -50,19 +49,17 @@ public final class PartEntry {
       ByteWriter out,
       WriteMessage.Frame frame,
       boolean restartsNumbers,
-      @Nullable Place place,
+      Place place,
       ByteWriter definitions,
       ByteWriter rows) {
-    out.writeByte(place == null ? UNPLACED_VERSION : VERSION);
+    out.writeByte(VERSION);
     out.writeVarInt(frame.slot());
     out.writeVarLong(frame.generation());
     out.writeVarLong(frame.cut());
     out.writeVarInt(definitions.size() << 1 | (restartsNumbers ? 1 : 0));
-    if (place != null) {
-      out.writeInt(place.numbering);
-      if (definitions.size() > 0) {
-        out.writeVarInt(place.first);
-      }
+    out.writeInt(place.numbering);
+    if (definitions.size() > 0) {
+      out.writeVarInt(place.first);
     }
     out.write(definitions.array(), 0, definitions.size());
     out.write(rows.array(), 0, rows.size());

@@ -32,8 +32,7 @@ public sealed interface SeriesMessage {
    *
    * @param exampleRow with {@code exampleField}, a new series if there is one
    * @param uncheckedRows those of regions whose series the node could not tell
-   * @param newFields a bit for each field of each row, in order, that is set if its series is new.
-   *     Format level 1 leaves it empty
+   * @param newFields a bit for each field of each row, in order, that is set if its series is new
    * @param unsure whether some that it calls new may be stored after all, since their region could
    *     not be read in time
    * @param pendingSeries those in unchecked rows that may be new, and that it expects to tell soon

@@ -53,7 +53,7 @@ class WriteMessageTest {
     ByteWriter numbered = new ByteWriter();
     new Numbering().write(reader.rows(), 0, 2, definitions, numbered);
     ByteWriter out = new ByteWriter();
-    PartEntry.write(out, frame, true, null, definitions, numbered);
+    PartEntry.write(out, frame, true, new PartEntry.Place(1, 0), definitions, numbered);
     PartEntry entry = new PartEntry();
     entry.reset(out.slice());
     assertThat(List.of(entry.slot(), entry.generation(), entry.cut(), entry.restartsNumbers()))

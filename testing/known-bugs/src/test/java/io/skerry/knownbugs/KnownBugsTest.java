@@ -64,7 +64,7 @@ class KnownBugsTest {
     } while (run.verdict() != Verdict.BUG && ++tries < TRIES);
 
     assumeFalse(
-        run.verdict() != Verdict.BUG && script.dependsOnTiming(),
+        run.verdict() == Verdict.HOLDS && script.dependsOnTiming(),
         script + " missed its moment on this machine");
     assertThat(run.verdict())
         .as("%s, whose last run printed:%n%s", script, run.output())

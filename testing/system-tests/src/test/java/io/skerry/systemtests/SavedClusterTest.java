@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,6 +45,7 @@ class SavedClusterTest {
       check(cluster, answers, "once flushed");
       cluster.client().post("/api/v1/admin/tsdb/clean_tombstones");
       check(cluster, answers, "once purged");
+      assertThat(auditPagesThatHold("jane-doe", cluster.dataDir())).isEmpty();
       for (String region : cluster.client().get("/admin/regions").findValuesAsString("id")) {
         cluster.client().post("/admin/regions/" + region + "/split");
       }
@@ -82,6 +84,18 @@ class SavedClusterTest {
     Path saved = SAVED.resolve(name);
     Programs.run("tar", "-xzf", saved.resolve("saved.tar.gz").toString(), "-C", dir.toString());
     return saved;
+  }
+
+  private static List<Path> auditPagesThatHold(String text, Path folder) throws IOException {
+    List<Path> holders = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(folder.resolve("store/cluster/audit"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, ISO_8859_1).contains(text)) {
+          holders.add(file);
+        }
+      }
+    }
+    return holders;
   }
 
   private static void check(LocalCluster cluster, Path answers, String when) throws IOException {

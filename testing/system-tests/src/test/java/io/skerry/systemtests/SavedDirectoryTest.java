@@ -2,6 +2,7 @@ package io.skerry.systemtests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
@@ -82,6 +83,38 @@ class SavedDirectoryTest {
         assertThat(cluster.write(line).statusCode()).isEqualTo(204);
       }
       assertThat(points(cluster)).containsExactlyInAnyOrderElementsOf(POINTS);
+    }
+  }
+
+  @Test
+  void aClusterOfAnEarlierLevelIsRaisedOnlyOnceItIsStopped(@TempDir Path dir) throws Exception {
+    Programs.run("tar", "-xzf", archives().getLast().toString(), "-C", dir.toString());
+    Path store = dir.resolve("cluster/store");
+    String[] raise = {Programs.skerry(), "upgrade", "--stopped", "--store=" + store};
+    assertThatThrownBy(
+            () ->
+                Programs.run(
+                    Programs.skerry(),
+                    "gateway",
+                    "--id=g1",
+                    "--store=" + store,
+                    "--dir=" + dir.resolve("g"),
+                    "--listen=127.0.0.1:" + Programs.freePort(),
+                    "--peer-listen=127.0.0.1:" + Programs.freePort()))
+        .hasMessageContaining("skerry upgrade --stopped");
+    assertThat(Programs.run(raise)).contains("from format level 2 to 3", "HA pairs");
+    assertThat(Programs.run(raise)).contains("opens the cluster as it is");
+
+    try (LocalCluster cluster = LocalCluster.start(dir, "--small")) {
+      assertThat(points(cluster)).containsExactlyInAnyOrderElementsOf(POINTS);
+      String[] finish = {Programs.skerry(), "upgrade", "--finalize", "--url=" + cluster.url()};
+      assertThat(Programs.run(finish)).contains("level 4", "HA pairs");
+      assertThat(Programs.run(finish)).contains("level 4").doesNotContain("HA pairs");
+
+      // With no record of its level, the running cluster passes for one of the first.
+      Files.move(store.resolve("formats/levels"), dir.resolve("levels"));
+      assertThatThrownBy(() -> Programs.run(raise)).hasMessageContaining("still runs at");
+      assertThat(store.resolve("formats/levels")).doesNotExist();
     }
   }
 

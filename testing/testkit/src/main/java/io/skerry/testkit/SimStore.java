@@ -34,6 +34,7 @@ public final class SimStore implements ObjectStore {
   private Predicate<String> failingPuts = _ -> false;
   private Predicate<String> failingGets = _ -> false;
   private ToLongFunction<String> getNanos = _ -> 0;
+  private Optional<OldVersions> oldVersions = Optional.empty();
 
   SimStore(SimWorld world) {
     this.world = world;
@@ -98,6 +99,11 @@ public final class SimStore implements ObjectStore {
     failingPuts = keys;
   }
 
+  /** Plays a versioned bucket that keeps these. */
+  public void setOldVersions(Optional<OldVersions> kept) {
+    oldVersions = kept;
+  }
+
   @Override
   public void put(String key, Slice content) {
     objects.put(key, content.toArray());
@@ -153,6 +159,11 @@ public final class SimStore implements ObjectStore {
     Client(SimProcess process) {
       this.process = process;
       link = linkOf(process.host().id());
+    }
+
+    @Override
+    public Optional<OldVersions> oldVersions(List<String> prefixes) {
+      return oldVersions;
     }
 
     private void beforeRead() throws IOException {

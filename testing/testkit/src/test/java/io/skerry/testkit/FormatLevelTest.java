@@ -16,6 +16,7 @@ import io.skerry.base.format.Levels;
 import io.skerry.base.format.Since;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ final class FormatLevelTest {
     for (Levels own : List.of(OLD, Levels.OF_THIS_RELEASE)) {
       ObjectStore store = emptyStore();
       LevelStore levels = new LevelStore(store);
+      levels.format(own);
       Incarnation paused = start(store, Role.CONTROLLER, own);
       levels.forget(levels.recordsOf("n"));
       assertThat(levels.nodes()).isEmpty();
@@ -58,19 +60,69 @@ final class FormatLevelTest {
   }
 
   @Test
-  void aRaiseFencesAProcessThatAnEarlierReleaseHasForgotten() throws Exception {
-    for (boolean old : new boolean[] {true, false}) {
+  void aRaiseFencesAProcessThatItsOwnReleaseHasForgotten() throws Exception {
+    for (boolean forgotten : new boolean[] {true, false}) {
       ObjectStore store = emptyStore();
       LevelStore levels = new LevelStore(store);
-      Incarnation process = start(store, Role.STORAGE, old ? OLD : NEW);
-      // A new process has no record either, just after it has registered.
-      store.delete(levels.recordsOf("n").getFirst());
-      if (old) {
-        store.delete(store.list("incarnations/past/").getFirst());
+      Incarnation process = start(store, Role.STORAGE, forgotten ? OLD : NEW);
+      if (forgotten) {
+        store.delete(levels.recordsOf("n").getFirst());
       }
       levels.raise(2);
-      assertThat(isFenced(store, process)).isEqualTo(old);
+      assertThat(isFenced(store, process)).isEqualTo(forgotten);
     }
+  }
+
+  @Test
+  void theRaiseOfAStoppedClusterFencesEveryProcess() throws Exception {
+    ObjectStore store = emptyStore();
+    LevelStore levels = new LevelStore(store);
+    Incarnation forgotten = start(store, Role.GATEWAY, OLD);
+    store.delete(levels.recordsOf("n").getFirst());
+    Incarnation paused = start(store, Role.STORAGE, OLD);
+    assertThatThrownBy(levels::writableLevel).hasMessageContaining("skerry upgrade --stopped");
+
+    levels.raiseStopped(3);
+    assertThat(isFenced(store, forgotten)).isTrue();
+    assertThat(isFenced(store, paused)).isTrue();
+    assertThat(levels.writableLevel()).isEqualTo(3);
+    assertThat(levels.firstLevel()).isEqualTo(1);
+
+    Incarnation upgraded = start(store, Role.STORAGE, Levels.OF_THIS_RELEASE);
+    levels.raiseStopped(3);
+    assertThat(isFenced(store, upgraded)).isFalse();
+  }
+
+  /** An old node starts between any two store calls of the raise. */
+  @Test
+  void aStartDuringTheRaiseOfAStoppedClusterIsFencedOrRefusedOrStopsIt() throws Exception {
+    Set<String> outcomes = new HashSet<>();
+    for (int call = 0; call < 40; call++) {
+      ObjectStore store = emptyStore();
+      start(store, Role.STORAGE, OLD);
+      List<Incarnation> running = new ArrayList<>();
+      Callable<?> restart =
+          () -> {
+            try {
+              return running.add(start(store, Role.STORAGE, OLD));
+            } catch (LevelException tooOld) {
+              return outcomes.add("refused");
+            }
+          };
+      try {
+        interrupted(store, call, restart).raiseStopped(3);
+      } catch (IOException stopped) {
+        assertThat(stopped).hasMessageContaining("has started meanwhile");
+        assertThat(new LevelStore(store).level()).isEqualTo(1);
+        outcomes.add("stopped it");
+        continue;
+      }
+      for (Incarnation process : running) {
+        assertThat(isFenced(store, process)).as("at call %d", call).isTrue();
+        outcomes.add("fenced");
+      }
+    }
+    assertThat(outcomes).containsExactlyInAnyOrder("fenced", "refused", "stopped it");
   }
 
   @Test

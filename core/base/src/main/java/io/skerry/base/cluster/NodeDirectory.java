@@ -106,6 +106,15 @@ public final class NodeDirectory {
     return newestUnder(store, prefix(role), known);
   }
 
+  /** The newest incarnation of each node that has ever started. */
+  public static List<Incarnation> newest(ObjectStore store) throws IOException {
+    List<Incarnation> found = new ArrayList<>();
+    for (Role role : Role.values()) {
+      found.addAll(newest(store, role, List.of()));
+    }
+    return found;
+  }
+
   /** The nodes of one role, sorted by id. */
   public static List<NodeInfo> list(ObjectStore store, Role role) throws IOException {
     return newest(store, role, List.of()).stream().map(Incarnation::node).toList();

@@ -53,7 +53,7 @@ public final class FormatLevel {
   /** The level without its lag, for what a finalized upgrade promises at once. It blocks. */
   public int refresh(ObjectStore store) throws IOException {
     if (level < newest) {
-      raiseTo(new LevelStore(store).settledLevel());
+      raiseTo(new LevelStore(store).level());
     }
     return level;
   }

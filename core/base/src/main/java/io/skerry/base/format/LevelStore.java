@@ -5,13 +5,11 @@ import static java.util.stream.Collectors.joining;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeDirectory;
-import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -62,11 +60,9 @@ public final class LevelStore {
     return last().level;
   }
 
-  /** The level, once earlier releases' commands are barred, which a raise may have left undone. */
-  int settledLevel() throws IOException {
-    int level = level();
-    SettingsStore.barEarlierReleases(store, level);
-    return level;
+  /** The level at which the cluster was formatted, or at which it was restored. */
+  public int firstLevel() throws IOException {
+    return store.get(numbered(STEPS, 1)).map(bytes -> STEP.decode(bytes).level).orElse(1);
   }
 
   /** For a command that goes straight to the store: the level, unless this release is too old. */
@@ -74,7 +70,16 @@ public final class LevelStore {
     return requireReadable(level());
   }
 
-  /** The same for the level of a backup. */
+  /** The same for a command that changes the store, which must not be of an earlier level. */
+  public int writableLevel() throws IOException {
+    int level = readableLevel();
+    if (level < Levels.OF_THIS_RELEASE.oldest()) {
+      throw new IOException(tooNew(level, Levels.OF_THIS_RELEASE));
+    }
+    return level;
+  }
+
+  /** Returns the level of a store or a backup, unless this release is too old for it. */
   public static int requireReadable(int level) throws IOException {
     if (level > Levels.OF_THIS_RELEASE.newest()) {
       throw new IOException(
@@ -117,11 +122,15 @@ public final class LevelStore {
               .formatted(own.newest(), step.level));
     }
     if (step.level < own.oldest()) {
-      throw new LevelException(
-          ("this release is too new for the cluster: it needs format level %d, and the cluster is"
-                  + " at %d. Upgrade one release at a time, and finalize each")
-              .formatted(own.oldest(), step.level));
+      throw new LevelException(tooNew(step.level, own));
     }
+  }
+
+  private static String tooNew(int level, Levels own) {
+    return ("this release is too new for the cluster: it needs format level %d, and the cluster is"
+            + " at %d. Stop every node and run 'skerry upgrade --stopped --store STORE', or upgrade"
+            + " one release at a time and finalize each")
+        .formatted(own.oldest(), level);
   }
 
   /** The newest level that each node read at its latest start, by id. */
@@ -136,7 +145,7 @@ public final class LevelStore {
   /** Starts a newly formatted cluster, which has no nodes yet, at this release's newest level. */
   public void format(Levels own) throws IOException {
     var _ = append(new Step(1, own.newest(), own.newest()));
-    var _ = settledLevel();
+    SettingsStore.barEarlierReleases(store, level());
   }
 
   /** Raises the level, unless a node cannot read it. The level never falls. */
@@ -150,20 +159,38 @@ public final class LevelStore {
         var _ = append(proposal.next(target, target));
       }
     }
-    var _ = settledLevel();
+    SettingsStore.barEarlierReleases(store, level());
   }
 
-  /** A gateway of an earlier release forgets a node without fencing it, so it may run on. */
+  /**
+   * A node that was forgotten may only be paused or cut off, and may not read the next level. Once
+   * it is fenced, no later process talks to it, and it ends.
+   */
   private void fenceUncounted() throws IOException {
-    List<Incarnation> starts = new ArrayList<>();
-    for (Role role : Role.values()) {
-      starts.addAll(NodeDirectory.newest(store, role, List.of()));
-    }
+    List<Incarnation> starts = NodeDirectory.newest(store);
     Set<String> counted = nodes().keySet();
     for (Incarnation start : starts) {
-      if (!counted.contains(start.node().id()) && NodeDirectory.isOfEarlierRelease(store, start)) {
+      if (!counted.contains(start.node().id())) {
         NodeDirectory.fence(store, start);
       }
+    }
+  }
+
+  /**
+   * Raises the level of a cluster whose nodes are said to be stopped, by forgetting them all. One
+   * that starts meanwhile stops the raise, or is refused.
+   */
+  public void raiseStopped(int target) throws IOException {
+    if (level() >= target) {
+      return;
+    }
+    for (String key : records(NODES)) {
+      store.delete(key);
+    }
+    try {
+      raise(target);
+    } catch (LevelException started) {
+      throw new IOException("a node has started meanwhile. Stop it, and try again", started);
     }
   }
 

@@ -21,9 +21,9 @@ import java.util.regex.Pattern;
 
 /**
  * A cluster's {@link AuditLine}s. A line is born in the settings, in the same version as its
- * delete, and the controller later moves many at a time into an object, once the format level is 2.
- * That changes only to have its {@linkplain #maskPatterns patterns masked}. A purge that an
- * operator asked for is answered only after that move. Calls block.
+ * delete, and the controller later moves many at a time into an object. That changes only to have
+ * its {@linkplain #maskPatterns patterns masked}. A purge that an operator asked for is answered
+ * only after that move. Calls block.
  */
 public final class AuditLog {
   public static final String PREFIX = "cluster/audit/";
@@ -40,6 +40,12 @@ public final class AuditLog {
 
   /** The lines that may be in no object yet. */
   public static final Setting<Page> RECENT = Setting.of("audit", Page.class, Page.EMPTY);
+
+  /**
+   * The cluster in which the patterns of all lines have been masked. A restored cluster is another,
+   * and may have been given pages that have them in clear.
+   */
+  public static final Setting<String> MASKED_IN = Setting.of("audit-masked-in", String.class, "");
 
   private static final int PAGES_PER_READ = 64;
 

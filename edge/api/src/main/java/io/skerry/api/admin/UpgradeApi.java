@@ -4,6 +4,8 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.format.LevelException;
 import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Levels;
+import io.skerry.base.format.Reviews;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
@@ -19,8 +21,9 @@ public final class UpgradeApi {
    *
    * @param state {@code finalized}, {@code mixed}, or {@code ready} to be finalized
    * @param nodes the newest format level that each node reads
+   * @param review what the operator should check, until and at the finalize
    */
-  record Progress(String state, int formatLevel, Map<String, Integer> nodes) {}
+  record Progress(String state, int formatLevel, Map<String, Integer> nodes, List<String> review) {}
 
   private final Loop loop;
   private final LevelStore levels;
@@ -39,15 +42,25 @@ public final class UpgradeApi {
 
   private Progress progress() throws IOException {
     int level = levels.level();
+    return progress(level, level < Levels.OF_THIS_RELEASE.newest());
+  }
+
+  private Progress progress(int level, boolean upgrading) throws IOException {
     Map<String, Integer> nodes = levels.nodes();
     int newest = newest(nodes);
     boolean mixed = nodes.values().stream().anyMatch(reads -> reads < newest);
-    return new Progress(newest <= level ? "finalized" : mixed ? "mixed" : "ready", level, nodes);
+    return new Progress(
+        newest <= level ? "finalized" : mixed ? "mixed" : "ready",
+        level,
+        nodes,
+        upgrading ? Reviews.since(levels.firstLevel()) : List.of());
   }
 
   private Progress finish() throws IOException, LevelException {
+    int before = levels.level();
     levels.raise(newest(levels.nodes()));
-    return progress();
+    int level = levels.level();
+    return progress(level, level > before);
   }
 
   private static int newest(Map<String, Integer> nodes) {

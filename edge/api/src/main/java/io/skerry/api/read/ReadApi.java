@@ -1,39 +1,28 @@
 package io.skerry.api.read;
 
 import io.skerry.api.write.InfluxHandshake;
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.SettingsLease;
-import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.fanout.ClusterReader;
-import io.skerry.query.fanout.ReadListener;
-import io.skerry.query.fanout.ReadRequest;
-import io.skerry.query.protocol.Chunks;
-import io.skerry.query.protocol.ReadTask;
 import io.skerry.runtime.LowPriority;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
-import io.skerry.series.Selection;
 import io.skerry.series.retention.RetentionGaps;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.SortedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,8 +54,6 @@ public final class ReadApi {
   private interface Job {
     void run(Request request) throws IOException;
   }
-
-  private static final int VALUES_MAX = 10_000;
 
   private final NodeContext context;
   private final GatewayLink link;
@@ -166,44 +153,6 @@ public final class ReadApi {
    */
   public void inspect(HttpExchange exchange, boolean export, Inspection inspection) {
     start(exchange, export, inspections, request -> inspection.run(new StoredPoints(request)));
-  }
-
-  /** Lists a label's values for the gateway itself. Call it on the loop, where it calls back. */
-  public void listValues(
-      Selection selection, String label, Consumer<SortedSet<String>> onDone, Runnable onFailure) {
-    var filter =
-        new ReadTask.Filter(
-            ReadTask.Filter.of(selection).conditions(),
-            selection.minNanos(),
-            selection.maxNanos(),
-            Selection.Need.LABELS);
-    var task = new ReadTask.ListLabels(List.of(filter), Optional.of(label), VALUES_MAX);
-    QueryBudget budget = memory.newBudget();
-    List<Slice> chunks = new ArrayList<>();
-    reader.start(
-        ReadRequest.of(task, context.cluster(), false),
-        budget,
-        new ReadListener() {
-          @Override
-          public boolean onChunk(Slice chunk) {
-            return chunks.add(chunk);
-          }
-
-          @Override
-          public void onComplete() {
-            try (budget) {
-              onDone.accept(Chunks.readTexts(chunks, budget));
-            } catch (QueryException _) {
-              onFailure.run();
-            }
-          }
-
-          @Override
-          public void onFailure(QueryException failure) {
-            budget.close();
-            onFailure.run();
-          }
-        });
   }
 
   private HttpHandler handler(String path, Endpoint endpoint) {

@@ -122,20 +122,6 @@ public final class ClusterClient {
     }
   }
 
-  /**
-   * Throws for a gateway of 0.4.0 or earlier, which changes points of exact lines in silence. It is
-   * known by a path that it lacks, and that later ones refuse to GET before they ask for a token.
-   */
-  void requireExactLines(String gateway) throws IOException {
-    Answer answer = call("GET", gateway + "/admin/deletes/dry-run", GET_TIME);
-    if (answer.json().path("error").asString("").startsWith("no such endpoint")) {
-      throw new IOException(
-          gateway
-              + " is no gateway of 0.5.0 or later, and an earlier one would not copy every point"
-              + " exactly; give --url of an upgraded gateway");
-    }
-  }
-
   /** Posts a body. The answer may have any status. */
   Answer upload(String url, byte[] body) throws NoAnswer {
     return send(url, "application/octet-stream", body, TRANSFER_TIME);

@@ -76,9 +76,6 @@ public final class ExportCommand extends AdminCommand {
             parameter("format", format()),
             parameter("precision", precision),
             parameter("exact", Boolean.toString(format().equals("json")))));
-    if (format().equals("json")) {
-      client.requireExactLines(gateway());
-    }
     try (InputStream in = client.stream(gateway() + "/api/v1/export", String.join("&", query))) {
       withProgress(() -> save(in), () -> "exported %,d bytes".formatted(bytes.get()));
     }

@@ -77,7 +77,7 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
 
   /** The whole plan is checked and shown before any topic is forced. */
   private void force(ObjectStore objects, ClusterSpec cluster) throws IOException {
-    var _ = new LevelStore(objects).readableLevel();
+    var _ = new LevelStore(objects).writableLevel();
     Map<Integer, List<String>> members = ForcedRecovery.members(objects, cluster);
     if (topic != null) {
       members.keySet().retainAll(List.of(topic));

@@ -41,7 +41,6 @@ public final class ImportCommand extends AdminCommand {
             gateway() + "/api/v1/import?precision=" + ClusterClient.escape(precision));
     extraLabels.forEach(
         label -> target.append("&extra_label=").append(ClusterClient.escape(label)));
-    client.requireExactLines(gateway());
     Importer importer = new Importer(client, target.toString(), extraLabels);
     long series;
     try {

@@ -4,6 +4,8 @@ import io.skerry.api.read.PointSelection;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Reviews;
 import io.skerry.cli.node.LogNodes;
 import io.skerry.cli.options.S3Options;
 import io.skerry.runtime.StartupException;
@@ -137,7 +139,6 @@ public final class RestoreCommand extends AdminCommand {
     ObjectStore source = s3.open(from);
     try (PointRestore restore = new PointRestore()) {
       BackupScan scan = restore.open(source, chosen);
-      client.requireExactLines(gateway());
       Importer importer =
           new Importer(client, gateway() + "/api/v1/import?precision=ns", List.of());
       GatewayStore running = GatewayStore.connect(client, admin);
@@ -204,12 +205,13 @@ public final class RestoreCommand extends AdminCommand {
             .put("cluster", cluster.id())
             .put("regions", counts.regions()),
         "restored %s as cluster %s: %s%nstart it on empty directories, with the log nodes %s"
-            .formatted(
-                restore.backup().map(RestoreCommand::name).orElse("all that was flushed"),
-                cluster.id(),
-                CopyThreads.describe(counts),
-                String.join(
-                    ", ", founders.stream().flatMap(List::stream).distinct().sorted().toList())),
+                .formatted(
+                    restore.backup().map(RestoreCommand::name).orElse("all that was flushed"),
+                    cluster.id(),
+                    CopyThreads.describe(counts),
+                    String.join(
+                        ", ", founders.stream().flatMap(List::stream).distinct().sorted().toList()))
+            + Reviews.describe(Reviews.since(new LevelStore(target).firstLevel())),
         restore.erasures());
   }
 

@@ -2,6 +2,7 @@ package io.skerry.cli.local;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelStore;
 import io.skerry.cli.node.LogNodes;
 import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.StoreLocation;
@@ -35,7 +36,14 @@ public final class InitCommand implements Callable<Integer> {
     Map<String, String> zones = LogNodes.zones(logNodes);
     ObjectStore objects = s3.create(store.location);
     boolean existed = ClusterSpec.load(objects).isPresent();
-    ClusterSpec cluster = format.loadOrFormat(objects, zones, found -> checkFounders(found, zones));
+    ClusterSpec cluster =
+        format.loadOrFormat(
+            objects,
+            zones,
+            found -> {
+              checkFounders(found, zones);
+              var _ = new LevelStore(objects).writableLevel();
+            });
     System.out.printf(
         "%s cluster %s with %d regions on %d topics%n",
         existed ? "kept" : "formatted", cluster.id(), cluster.regions(), cluster.topics());

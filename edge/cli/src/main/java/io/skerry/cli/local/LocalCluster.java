@@ -81,9 +81,16 @@ final class LocalCluster implements Closeable {
       throw new StartupException(
           options.directory + " belongs to a cluster that is not in " + options.storeLocation());
     }
-    FormatOptions.Check check = used ? _ -> {} : cluster -> checkFounders(cluster, logZones, store);
+    boolean unused = !used;
+    FormatOptions.Check check =
+        cluster -> {
+          if (unused) {
+            checkFounders(cluster, logZones, store);
+          }
+          StoppedUpgrade.run(store).ifPresent(System.err::println);
+        };
     var _ = options.format.loadOrFormat(store, logZones, check);
-    return !used;
+    return unused;
   }
 
   private void checkFounders(ClusterSpec cluster, Map<String, String> logZones, ObjectStore store)

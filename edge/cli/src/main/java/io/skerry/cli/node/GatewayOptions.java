@@ -2,7 +2,6 @@ package io.skerry.cli.node;
 
 import io.skerry.api.admin.AdminApi;
 import io.skerry.api.admin.LimitsApi;
-import io.skerry.api.admin.RenamedBuckets;
 import io.skerry.api.admin.StoreApi;
 import io.skerry.api.admin.UpgradeApi;
 import io.skerry.api.console.ConsoleApi;
@@ -100,7 +99,6 @@ public final class GatewayOptions implements RoleOptions {
                 queryMemory != null ? queryMemory.bytes() : Runtime.getRuntime().maxMemory() / 4);
     ReadApi readApi = new ReadApi(context, gateway.controlLink(), reads);
     routes.addAll(readApi.routes());
-    RenamedBuckets.keepRetention(context, gateway.controlLink(), readApi);
     routes.addAll(new AdminApi(context, gateway.controlLink(), readApi).routes());
     routes.addAll(new UpgradeApi(context).routes());
     routes.addAll(ConsoleApi.routes());

@@ -26,15 +26,12 @@ final class MemoryPlan {
 
   MemoryPlan(Collection<Member> nodes) {
     double mean = nodes.stream().mapToLong(node -> node.storage.memoryBytes()).average().orElse(0);
-    // A node of 0.4.0 reports no memory, and would be given everything.
-    boolean known =
-        nodes.stream().allMatch(node -> node.leads.isEmpty() || node.storage.memoryBytes() > 0);
     boolean matters =
         nodes.stream()
             .anyMatch(
                 node ->
                     NEGLIGIBLE_ONE_IN * node.storage.memoryBytes() > node.storage.bufferLimit());
-    sharePerByte = known && matters ? 1 / mean : 0;
+    sharePerByte = matters ? 1 / mean : 0;
     nodes.forEach(node -> shares.put(node, sharePerByte * (double) node.storage.memoryBytes()));
   }
 

@@ -8,15 +8,15 @@ import io.skerry.controller.process.Ticks;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Traces;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves audit lines from the settings into objects of the {@link AuditLog}. Once no node can be
- * rolled back, it masks the patterns of earlier lines. Each controller looks through the objects
- * anew, since a restore or a late upload may have brought such lines.
+ * Moves audit lines from the settings into objects of the {@link AuditLog}. Before the first, it
+ * masks the patterns that releases before 0.6.0 left in clear.
  */
 final class AuditWriter {
   private static final Logger LOG = LoggerFactory.getLogger(AuditWriter.class);
@@ -31,8 +31,6 @@ final class AuditWriter {
   private long version = -1;
   private boolean due;
   private long firstPurgeId = Long.MAX_VALUE;
-  private boolean recentMasked;
-  private boolean pagesMasked;
   private boolean writing;
   private long retryAt;
 
@@ -55,7 +53,7 @@ final class AuditWriter {
               .orElse(Long.MAX_VALUE);
       due = firstPurgeId < Long.MAX_VALUE || bytesIn(current) >= PAGE_BYTES;
     }
-    return due && around.context().formats().allows(AuditLog.Page.class);
+    return due;
   }
 
   /** Whether the line of a purge up to this id has yet to be moved. */
@@ -63,45 +61,27 @@ final class AuditWriter {
     return behind() && firstPurgeId <= throughId;
   }
 
-  /** Whether a line may have a pattern in clear that the format level lets it hide. */
+  /** Whether a line may have a pattern in clear. */
   boolean hasClearPatterns() {
-    return !pagesMasked
-        && settings.current().has(Deletes.SETTING)
-        && around.context().formats().level() >= AuditLine.PATTERNS_MASKED_LEVEL;
+    return settings.current().has(Deletes.SETTING) && !isMasked(settings.current(), around);
+  }
+
+  static boolean isMasked(ClusterSettings settings, Surroundings around) {
+    return settings.get(AuditLog.MASKED_IN).equals(around.cluster().id());
   }
 
   void tick() {
     if (writing || !settings.claimed() || around.ticks().now() < retryAt) {
       return;
     }
-    if (hasClearPatterns() && !recentMasked) {
-      maskRecent();
+    if (hasClearPatterns()) {
+      mask();
     } else if (behind()) {
       move();
-    } else if (hasClearPatterns()) {
-      maskPages();
     }
   }
 
-  /** It follows every change that was made at an earlier level. */
-  private void maskRecent() {
-    writing = true;
-    settings.store(
-        stored ->
-            stored.has(AuditLog.RECENT)
-                ? stored.with(AuditLog.RECENT, stored.get(AuditLog.RECENT).withPatternsMasked())
-                : stored,
-        reply -> {
-          if (reply instanceof AdminReply.Failed failed) {
-            onFailure(failed.cause());
-          } else {
-            recentMasked = true;
-            writing = false;
-          }
-        });
-  }
-
-  private void maskPages() {
+  private void mask() {
     writing = true;
     around
         .loop()
@@ -111,11 +91,27 @@ final class AuditWriter {
               AuditLog.maskPatterns(around.context().store());
               return true;
             },
-            _ -> {
-              pagesMasked = true;
-              writing = false;
-            },
+            _ -> settings.store(this::masked, this::onMasked),
             failure -> onFailure(failure.toString()));
+  }
+
+  /**
+   * Masking a page leaves an old version on a versioned bucket, and earlier releases' wipes could
+   * leave entries in the log. So the traces of every purged delete are looked for again.
+   */
+  private ClusterSettings masked(ClusterSettings stored) {
+    return stored
+        .with(AuditLog.RECENT, stored.get(AuditLog.RECENT).withPatternsMasked())
+        .with(AuditLog.MASKED_IN, around.cluster().id())
+        .with(Traces.SETTING, Traces.NONE);
+  }
+
+  private void onMasked(AdminReply reply) {
+    if (reply instanceof AdminReply.Failed failed) {
+      onFailure(failed.cause());
+    } else {
+      writing = false;
+    }
   }
 
   private void move() {

@@ -48,17 +48,10 @@ final class TraceKeeper {
   /** The same for a node that is not ready, as each is for a while after its start. */
   private static final int UNREADY_PATIENCE_TICKS = 20 * Ticks.PER_SECOND;
 
-  /** The format level from which every node answers a {@link ControlMessage.Wipe}. */
-  private static final int ALL_ANSWER = 2;
-
-  /** That from which nodes know {@link ControlMessage.SweepLate}, and tell their commits. */
-  private static final int ALL_SWEEP_LATE = 3;
-
   private final Surroundings around;
   private final Roster roster;
   private final SettingsKeeper settings;
   private final LateSweeps lateSweeps;
-  private final Releases releases;
   private final LogCommits commits = new LogCommits();
   private final Map<String, Long> wipedByNode = new HashMap<>();
 
@@ -86,7 +79,6 @@ final class TraceKeeper {
     this.around = around;
     this.roster = roster;
     this.settings = settings;
-    releases = new Releases(around);
     calmAt = around.ticks().now();
   }
 
@@ -106,24 +98,26 @@ final class TraceKeeper {
   void tick() {
     catchUp();
     Ticks ticks = around.ticks();
+    if (!AuditWriter.isMasked(settings.current(), around)) {
+      // The masking begins the traces anew, and a look from before it must not end them.
+      calmAt = ticks.now();
+      return;
+    }
     long wiped = traces.wipedThrough();
     if (wiped >= deletes.purgedThrough()) {
       calmAt = ticks.now();
       unreadySince.clear();
     } else {
-      releases.learn(holders());
       boolean hasten = deletes.hastenedThrough() > wiped || ticks.since(calmAt) > UNHURRIED_TICKS;
       if (ticks.since(purgedAt) < PATIENCE_TICKS || ticks.every(Ticks.PER_SECOND)) {
         askNodes(hasten);
       }
       wiped = holders().stream().mapToLong(this::wipedBy).min().orElse(wiped);
-      if (allSweepLate()) {
-        long due = wiped > traces.wipedThrough() ? wiped : 0;
-        wiped =
-            Math.max(
-                traces.wipedThrough(),
-                lateSweeps.proceed(due, deletes.hastenedThrough() > traces.wipedThrough()));
-      }
+      long due = wiped > traces.wipedThrough() ? wiped : 0;
+      wiped =
+          Math.max(
+              traces.wipedThrough(),
+              lateSweeps.proceed(due, deletes.hastenedThrough() > traces.wipedThrough()));
     }
     boolean news = wiped > traces.wipedThrough() && lookFailure.isEmpty();
     boolean open = wiped > traces.goneThrough();
@@ -150,7 +144,7 @@ final class TraceKeeper {
       return "";
     } else if (!nodes.isEmpty()) {
       return "the disks of " + String.join(", ", nodes);
-    } else if (allSweepLate() && !lateSweeps.awaited().isEmpty()) {
+    } else if (!lateSweeps.awaited().isEmpty()) {
       return "the deletion of what former leaders have left in regions " + lateSweeps.awaited();
     } else if (!lookFailure.isEmpty()) {
       return "the bucket's old versions, which cannot be listed: " + lookFailure;
@@ -184,11 +178,6 @@ final class TraceKeeper {
 
   private AdminReply unfinished(Failed.Kind kind) {
     return new Failed(kind, "the purge goes on, and waits for " + lingering());
-  }
-
-  private boolean allSweepLate() {
-    return holders().stream()
-        .allMatch(node -> node.role() != Role.STORAGE || !releases.isBelow(node, ALL_SWEEP_LATE));
   }
 
   private String hindrance(Member node) {
@@ -229,15 +218,11 @@ final class TraceKeeper {
     List<Member> asked = behind(throughId).stream().filter(Member::up).toList();
     boolean held =
         asked.stream()
-            .anyMatch(
-                node ->
-                    node.role() == Role.LOG
-                        && !releases.isBelow(node, ALL_SWEEP_LATE)
-                        && !commits.hasAnswered(node, throughId));
+            .anyMatch(node -> node.role() == Role.LOG && !commits.hasAnswered(node, throughId));
     var ofLog = new ControlMessage.Wipe(throughId, hasten, held, commits.furthest(holders()));
     var ofCache = new ControlMessage.Wipe(throughId, hasten, false, List.of());
     for (Member node : asked) {
-      if (releases.isKnown(node) && !mayLeadUnduly(node)) {
+      if (!mayLeadUnduly(node)) {
         around.link().send(node.address(), node.role() == Role.LOG ? ofLog : ofCache);
       }
     }
@@ -255,10 +240,7 @@ final class TraceKeeper {
   }
 
   private long wipedBy(Member node) {
-    boolean cannot = node.up() && releases.isBelow(node, ALL_ANSWER) && !mayLeadUnduly(node);
-    return cannot
-        ? deletes.purgedThrough()
-        : Math.max(traces.wipedThrough(), wipedByNode.getOrDefault(node.id(), 0L));
+    return Math.max(traces.wipedThrough(), wipedByNode.getOrDefault(node.id(), 0L));
   }
 
   private void look(long wiped) {

@@ -154,10 +154,6 @@ public final class Limiter {
         "would take the token %s over its limit of %d an hour"
             .formatted(account.token, account.newSeries.limit());
     RoutedRows known = check.knownRows();
-    if (known == null) {
-      write.onResult(new WriteResult.Refused(growth.newSeries() + " new series " + limit));
-      return;
-    }
     String cause =
         "%d new series, such as %s, %s".formatted(growth.newSeries(), growth.example(), limit);
     int leftOut = write.points - known.points();

@@ -94,13 +94,10 @@ final class SeriesChecks {
       return Growth.of(newSeries, metric, Growth.keyOf(rows, row), host);
     }
 
-    /** The write without its new series. Null if a leader of the last release did not name them. */
-    @Nullable RoutedRows knownRows() {
+    /** The write without its new series. */
+    RoutedRows knownRows() {
       KnownRows known = new KnownRows(rows);
       for (Claims.Share share : withNewSeries.values()) {
-        if (share.newFields().isEmpty()) {
-          return null;
-        }
         known.markNew(new SeriesHashes.Reader(share.rows()), share.newFields());
       }
       return known.build(gateway.partitioner());

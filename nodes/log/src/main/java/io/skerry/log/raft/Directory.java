@@ -33,9 +33,6 @@ public final class Directory {
   /** Changes are fetched one by one, so they must not pile up until a failure needs a reading. */
   private static final int TICKS_UNTIL_STALE = 600;
 
-  /** Below this format level there may be nodes that take any listing of members to be whole. */
-  private static final int PRUNING_LEVEL = 2;
-
   private record Reading(
       RegionLayout layout,
       Map<Integer, StoredMembership> memberships,
@@ -192,9 +189,6 @@ public final class Directory {
 
   /** If it fails, the next change of members catches up. */
   private void prune(int topic) {
-    if (context.formats().level() < PRUNING_LEVEL) {
-      return;
-    }
     context
         .loop()
         .offload(

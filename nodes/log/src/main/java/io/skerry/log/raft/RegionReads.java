@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 
 /**
  * A leader's answers about single regions, for readers that need the latest state or that tail.
- * Those that catch up use {@link Replays}, unless they are of release 0.4.0.
+ * Those that catch up use {@link Replays}.
  */
 final class RegionReads {
   private static final int MAX_WAITING = 1 << 14;

@@ -16,8 +16,7 @@ import java.util.Optional;
  * A file of runs, each the consecutive entries of one region: a regrouped segment, a side file or a
  * copy from a peer. It is a header with the runs' {@link Chunks}, and then their entries as a page
  * holds them. Last comes a checksum for each entry, which is read only if its chunk is damaged.
- * Release 0.5.0 neither writes those nor minds them. Below format level 2 it is written as an
- * {@link IndexFile}, with a slot for each entry.
+ * Those that 0.5.0 wrote lack the checksums, and those of earlier releases are {@link IndexFile}s.
  */
 final class RunFile {
   static final StoredFormat<Header> FORMAT = StoredFormat.of("skerry-log-runs", 1, Header.class);
@@ -38,12 +37,6 @@ final class RunFile {
       throws IOException {
     List<Slice> body = new ArrayList<>();
     contents.forEach(content -> content.blocks.forEach(block -> body.add(block.bytes())));
-    if (!context.formats().allows(Header.class)) {
-      ByteWriter slots = new ByteWriter();
-      var header = new IndexFile.Header(Optional.empty(), addSlots(contents, slots));
-      body.addFirst(slots.slice());
-      return IndexFile.write(context.disk(), name, header, body);
-    }
     List<Run> runs = new ArrayList<>();
     for (Content content : contents) {
       int[] chunks = Chunks.of(content.first, content.blocks, settings.chunkBytes());
@@ -85,28 +78,5 @@ final class RunFile {
       }
     }
     return out.slice();
-  }
-
-  private static List<IndexFile.Run> addSlots(List<Content> contents, ByteWriter slots) {
-    Slots checksums = new Slots();
-    List<IndexFile.Run> runs = new ArrayList<>();
-    int start = 0;
-    for (Content content : contents) {
-      int runStart = start;
-      int count = 0;
-      for (Block block : content.blocks) {
-        for (ByteReader in = new ByteReader(block.bytes()); in.hasRemaining(); count++) {
-          int length = in.readVarInt();
-          int offset = in.skip(length);
-          int position = start + offset - block.bytes().offset();
-          checksums.add(slots, position, content.first + count, in.array(), offset, length);
-        }
-        start = Math.addExact(start, block.bytes().length());
-      }
-      runs.add(
-          new IndexFile.Run(
-              content.topic, content.region, content.first, count, start - runStart, 0));
-    }
-    return runs;
   }
 }

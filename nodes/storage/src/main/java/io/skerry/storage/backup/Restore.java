@@ -129,6 +129,7 @@ public final class Restore {
       level = backup.formatLevel();
     }
     new LevelStore(draft).format(new Levels(level, level));
+    new LevelStore(draft).raiseStopped(Levels.OF_THIS_RELEASE.oldest());
     RegionLayout layout = restored(RegionLayout.of(cluster, settings));
     Deletes listed = settings.get(Deletes.SETTING);
     ClusterSettings placed =

@@ -334,13 +334,13 @@ public final class Checkpointer {
   private void save(Manifest manifest, boolean withRewrite, boolean sealed) {
     publishing = true;
     String key = objects.reserveManifest(manifest.sequence(), sealed);
-    Optional<Origin> origin = intake.origin(manifest.tombstones().appliedThrough());
-    String name = origin.map(known -> known.name(key)).orElse(key);
+    Origin origin = intake.origin(manifest.tombstones().appliedThrough());
+    String name = origin.name(key);
     List<String> flags = objects.flagsOf(manifest);
     upload(
         Loop.Pool.IO,
         () -> {
-          manifest.save(services.context().store(), key, origin);
+          manifest.save(services.context().store(), key, Optional.of(origin));
           return lower(flags);
         },
         left -> {

@@ -4,8 +4,6 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
-import io.skerry.base.format.FormatLevel;
-import io.skerry.base.format.Since;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.Origin;
@@ -21,7 +19,6 @@ import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +41,8 @@ public final class Intake {
   private static final int LONGS_PER_SLOT = 4;
 
   /** From this format level entries name their numbers, so that one can be read after a loss. */
-  private static final int PLACE_LEVEL = PartEntry.Place.class.getAnnotation(Since.class).value();
-
   private final int region;
+
   private final RegionData data;
   private final Log.RegionWriter writer;
   private final Gateways gateways;
@@ -59,7 +55,6 @@ public final class Intake {
 
   private final Numbers numbers;
   private final Loop loop;
-  private final FormatLevel formats;
   private final long claim;
 
   /** Runs while gateways are being told that their numbers will end. */
@@ -97,7 +92,6 @@ public final class Intake {
     memory = services.memory();
     lineage = services.lineage();
     loop = services.loop();
-    formats = services.context().formats();
     claim = Owner.of(services.context()).claimOf(writer.epoch());
     numbers = new Numbers(memory);
     metrics = services.metrics();
@@ -186,9 +180,6 @@ public final class Intake {
 
   /** Logs a part of the frame in hand, unless it is a repeat or must be sent again. */
   public void accept(Arrival arrival, int part) {
-    if (numbers.unnamed() && formats.level() >= PLACE_LEVEL) {
-      numbers.end();
-    }
     Gateways.Session from = arrival.session();
     int stream = from.slot() * LONGS_PER_SLOT;
     boolean checked = isChecked(stream, from);
@@ -285,13 +276,12 @@ public final class Intake {
 
   /** Differs within an epoch, and between epochs but for one chance in 2^32. */
   private int nextNumbering() {
-    return formats.level() >= PLACE_LEVEL ? (int) (1 + (claim + logged) % 0xFFFF_FFFFL) : 0;
+    return (int) (1 + (claim + logged) % 0xFFFF_FFFFL);
   }
 
-  /** What this epoch's manifests are to say of themselves, if the format level lets them. */
-  public Optional<Origin> origin(long deletedThrough) {
-    return Optional.of(new Origin(claim, inherited, deletedThrough))
-        .filter(_ -> formats.allows(Origin.class));
+  /** What this epoch's manifests are to say of themselves. */
+  public Origin origin(long deletedThrough) {
+    return new Origin(claim, inherited, deletedThrough);
   }
 
   private void sampleKeys(FrameReader frame, int part) {

@@ -34,7 +34,7 @@ final class Numbers {
 
   private long heapBytes;
 
-  /** What entries call these numbers; 0 if they do not say. */
+  /** What entries call these numbers. */
   private int id;
 
   Numbers(MemoryBudget memory) {
@@ -50,17 +50,12 @@ final class Numbers {
     return own == null;
   }
 
-  /** Whether numbers are in use that entries have no name for. */
-  boolean unnamed() {
-    return id == 0 && own != null;
-  }
-
-  /** The next entry's place, if it is to have one. New numbers take the given id. */
-  PartEntry.@Nullable Place placeOfNext(int nextId) {
+  /** The next entry's place. New numbers take the given id. */
+  PartEntry.Place placeOfNext(int nextId) {
     if (own == null) {
       id = nextId;
     }
-    return id == 0 ? null : new PartEntry.Place(id, own == null ? 0 : own.count());
+    return new PartEntry.Place(id, own == null ? 0 : own.count());
   }
 
   /** Reads what a part will need, one pointer further at each step. See {@link Intake#warm}. */

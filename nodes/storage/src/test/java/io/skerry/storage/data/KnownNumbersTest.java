@@ -62,8 +62,15 @@ class KnownNumbersTest {
     }
     ByteWriter entry = new ByteWriter();
     var frame = new WriteMessage.Frame(0, 1, 1, null, Slice.EMPTY, Slice.EMPTY, false, 1);
-    var place = id == UNPLACED ? null : new PartEntry.Place(id, first);
-    PartEntry.write(entry, frame, restarts, place, texts, rows);
+    if (id == UNPLACED) {
+      // Version 2, as releases up to 0.5.0 logged it.
+      entry.write(Slice.of(new byte[] {2, 0, 1, 1}));
+      entry.writeVarInt(texts.size() << 1 | (restarts ? 1 : 0));
+      entry.write(texts.slice());
+      entry.write(rows.slice());
+    } else {
+      PartEntry.write(entry, frame, restarts, new PartEntry.Place(id, first), texts, rows);
+    }
     PartEntry part = new PartEntry();
     part.reset(entry.slice());
 

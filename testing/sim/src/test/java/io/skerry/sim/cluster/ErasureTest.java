@@ -136,29 +136,6 @@ final class ErasureTest {
   }
 
   @Test
-  void aNodeThatIsRolledBackToAReleaseWithoutWipesIsPassedOver() throws Exception {
-    startUnfinalized();
-    write(CUSTOMER);
-    call(delete(CUSTOMER));
-    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
-    SimHost old = operator.posts().regionLeaders().getFirst();
-    old.kill();
-    new LevelStore(world.store()).join(old.id(), 2, new Levels(1, 1));
-    world
-        .network()
-        .addFilter(
-            (_, to, message) ->
-                !to.equals(old.id())
-                    || !(message instanceof ControlMessage.Wipe
-                        || message instanceof ControlMessage.SweepLate));
-    cluster.start(old);
-    cluster.awaitReady(PATIENCE);
-    write("another");
-    call(delete("another"));
-    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
-  }
-
-  @Test
   void aForgottenNodeOfAnOldReleaseEndsAsSoonAsItIsHeardAgain() throws Exception {
     startUnfinalized();
     SimHost old = world.hosts(Role.STORAGE).getFirst();
@@ -267,7 +244,7 @@ final class ErasureTest {
   }
 
   private void startUnfinalized() {
-    cluster = start(1, 1);
+    cluster = start(1, Levels.OF_THIS_RELEASE.oldest());
     world = cluster.world();
     operator = new Operator(cluster);
   }

@@ -3,6 +3,8 @@ package io.skerry.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.control.admin.AdminReply;
@@ -11,12 +13,14 @@ import io.skerry.log.LogSettings;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.AuditLine;
+import io.skerry.series.retention.AuditLine.Masked;
+import io.skerry.series.retention.AuditLine.MaskedCondition;
+import io.skerry.series.retention.AuditLine.MaskedSelector;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
 import io.skerry.storage.backup.Backup;
-import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
@@ -27,14 +31,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * At the finalize, one delete's expression is in clear in a page, and another's in the settings.
+ * A cluster of an earlier release has one delete's expression in clear in a page of the audit, and
+ * another's in the settings.
  */
-final class AuditAfterFinalizeTest {
+final class EarlierAuditTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final String NAME = "alicewonder";
 
@@ -45,21 +51,50 @@ final class AuditAfterFinalizeTest {
   private final SimStore backups = emptyStore();
 
   @BeforeEach
-  void deleteAtLevel2() throws IOException {
+  void deleteAsAnEarlierRelease() throws IOException {
     world.cluster().format(store);
-    startAt(2);
+    new LevelStore(store).format(Levels.OF_THIS_RELEASE);
+    start();
     backUp();
     delete(NAME + ".*");
     purge();
     delete(".*" + NAME);
-    backUp();
+    world.hosts().forEach(SimHost::losePower);
+
+    String page = AuditLog.pages(store).getFirst();
+    List<AuditLine> paged = AuditLog.linesOf(store, page);
+    store.delete(page);
+    AuditLog.store(store, inClear(paged, NAME + ".*"));
+    SettingsStore.update(
+        store,
+        settings ->
+            settings
+                .with(AuditLog.RECENT, inClear(settings.get(AuditLog.RECENT).lines(), ".*" + NAME))
+                .with(AuditLog.MASKED_IN, ""));
     assertThat(cluster.placesThatHold(NAME)).anyMatch(key -> key.startsWith(AuditLog.PREFIX));
+  }
+
+  private AuditLog.Page inClear(List<AuditLine> lines, String expression) {
+    var condition =
+        new MaskedCondition(new Condition(Matcher.Type.REGEX, "a", expression), List.of());
+    var clear =
+        new Masked(world.cluster().id(), List.of(new MaskedSelector(List.of(condition))), 0, 1);
+    return new AuditLog.Page(
+        lines.stream()
+            .map(
+                line ->
+                    new AuditLine(
+                        line.id(),
+                        line.askedAtMillis(),
+                        line.asker(),
+                        line.deleted().map(_ -> clear)))
+            .toList());
   }
 
   @Test
   void aPurgeIsAnsweredOnceNoLineHasThem() throws IOException {
     store.failPuts(AuditLog.pages(store)::contains);
-    finalizeUpgrade();
+    start();
     world.after(Duration.ofSeconds(20), () -> store.failPuts(_ -> false));
     purge();
     assertThat(cluster.placesThatHold(NAME)).isEmpty();
@@ -71,7 +106,7 @@ final class AuditAfterFinalizeTest {
   void theyAreHiddenUnaskedAndPastADamagedPage() throws IOException {
     String damaged = AuditLog.PREFIX + "0000000000000001-00000000";
     store.put(damaged, Slice.of(new byte[20]));
-    finalizeUpgrade();
+    start();
     world.runFor(Duration.ofSeconds(5));
     store.delete(damaged);
     assertThat(AuditLog.load(store, 0).toString()).doesNotContain(NAME);
@@ -79,7 +114,10 @@ final class AuditAfterFinalizeTest {
 
   @Test
   void aLineCountsOnceThoughABackupHasItInClear() throws IOException {
-    finalizeUpgrade();
+    for (String page : AuditLog.pages(store)) {
+      backups.put(page, Slice.of(store.get(page).orElseThrow()));
+    }
+    start();
     purge();
     SimStore restored = emptyStore();
     Restore restore =
@@ -96,32 +134,22 @@ final class AuditAfterFinalizeTest {
   }
 
   @Test
-  void aBackupLeavesTheAuditReadableForThoseOfTheLastRelease() throws IOException {
-    List<AuditLine> shared = AuditLog.load(backups, 0);
-    finalizeUpgrade();
-    backUp();
-    assertThat(AuditLog.load(backups, 0)).containsAll(shared);
-  }
-
-  @Test
-  void onceThoseArePrunedTheNextBackupHidesThemInItsCopyOfTheAudit() throws IOException {
-    finalizeUpgrade();
-    Backup backup = new Backup(new Copier(store, backups, Workforce.SERIAL));
-    backup.run(0);
-    backup.prune(1);
-    backUp();
-    assertThat(AuditLog.load(backups, 0).toString()).contains("H{").doesNotContain(NAME);
-    assertThat(new Backups(backups).verify(3, Workforce.SERIAL).problems()).isEmpty();
-  }
-
-  private void finalizeUpgrade() throws IOException {
+  void aPurgeWaitsForTheOldVersionThatTheMaskingLeaves() throws IOException {
+    start();
+    purge();
     world.hosts().forEach(SimHost::losePower);
-    new LevelStore(store).format(new Levels(1, 3));
-    startAt(3);
+    SettingsStore.update(store, settings -> settings.with(AuditLog.MASKED_IN, ""));
+    store.setOldVersions(Optional.of(new ObjectStore.OldVersions(1, 1)));
+    start();
+    assertThat(call(new AdminRequest.Purge()))
+        .isInstanceOfSatisfying(
+            AdminReply.Failed.class, failed -> assertThat(failed.cause()).contains("old versions"));
+
+    store.setOldVersions(Optional.empty());
+    purge();
   }
 
-  private void startAt(int level) {
-    world.hosts().forEach(host -> host.setFormatLevel(level));
+  private void start() {
     world.hosts().forEach(cluster::start);
     cluster.awaitReady(PATIENCE);
   }
@@ -136,16 +164,19 @@ final class AuditAfterFinalizeTest {
 
   private void delete(String expression) {
     Selector selector = new Selector(List.of(new Condition(Matcher.Type.REGEX, "a", expression)));
-    call(new AdminRequest.Delete(new Deletion(List.of(selector), 0, 1), Deletes.Reach.EVERYWHERE));
+    var request =
+        new AdminRequest.Delete(new Deletion(List.of(selector), 0, 1), Deletes.Reach.EVERYWHERE);
+    assertThat(call(request)).isEqualTo(new AdminReply.Done());
   }
 
   private void purge() {
-    call(new AdminRequest.Purge());
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
   }
 
-  private void call(AdminRequest request) {
+  private AdminReply call(AdminRequest request) {
     List<AdminReply> replies = new ArrayList<>();
     new Operator(cluster).call(request, replies::add);
-    world.await("an answer", PATIENCE, () -> replies.contains(new AdminReply.Done()));
+    world.await("an answer", PATIENCE, () -> !replies.isEmpty());
+    return replies.getFirst();
   }
 }
