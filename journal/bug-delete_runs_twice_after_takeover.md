@@ -1,5 +1,7 @@
 # A delete that waits out a lease runs twice if the controller changes
 
+Fixed since: see [changes-run-once.md](changes-run-once.md).
+
 Open, in clusters with followers. **Found by** an independent test of [a362dca6](bug-former_follower_shows_deleted_points.md), which brought it to all clusters and was undone.
 
 **How it shows.** A storage node is down or forgotten, and 150 deletes come within 5 s. The listing calls them hidden while their callers still wait. The points are written anew, and the active controller is killed.

@@ -1,6 +1,8 @@
 # A delete does not wait for a follower of an earlier controller
 
-Open. **Found by** an independent test of deletes, on real processes. 0.5.0 has it too.
+Fixed since: see [who-may-serve.md](who-may-serve.md).
+
+**Found by** an independent test of deletes, on real processes. 0.5.0 has it too.
 
 **How it shows.** The active controller has `--followers 1` and its standby 0, against the manual's advice. A partition cuts off the first with a follower and a gateway. The standby answers a delete
 with 204 within 2 s, and a follower read through that gateway then shows the deleted point.

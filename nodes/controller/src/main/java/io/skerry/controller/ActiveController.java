@@ -39,6 +39,7 @@ import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.settings.DeleteKeeper;
 import io.skerry.controller.settings.RetentionKeeper;
+import io.skerry.controller.settings.ServingKeeper;
 import io.skerry.controller.settings.SettingsKeeper;
 import io.skerry.controller.splits.SplitPolicy;
 import io.skerry.controller.splits.Splitter;
@@ -78,6 +79,7 @@ final class ActiveController implements ControllerNode.Duty {
   private final Identities identities;
   private final Views views;
   private final SettingsKeeper settings;
+  private final ServingKeeper serving;
   private final RetentionKeeper retention;
   private final DeleteKeeper deletes;
   private final Splitter splitter;
@@ -106,7 +108,9 @@ final class ActiveController implements ControllerNode.Duty {
             dispatcher,
             this::actSoon);
     moves = new Moves(around, roster, regions);
-    regionKeeper = new RegionKeeper(around, roster, regions, moves);
+    settings = new SettingsKeeper(around, roster);
+    serving = new ServingKeeper(around, roster, settings);
+    regionKeeper = new RegionKeeper(around, roster, regions, moves, serving::followers);
     storeChecks = new StoreChecks(around, roster, this::onChange);
     WaitBoard waits = new WaitBoard(around.loop());
     slowNodes =
@@ -122,9 +126,8 @@ final class ActiveController implements ControllerNode.Duty {
     topicKeeper = new TopicKeeper(around, roster);
     identities = new Identities(around.context(), writer);
     views = new Views(around, roster, regions, waits);
-    settings = new SettingsKeeper(around, roster);
     retention = new RetentionKeeper(around, roster, settings);
-    deletes = new DeleteKeeper(around, roster, regions, settings);
+    deletes = new DeleteKeeper(around, roster, regions, settings, serving);
     splitter =
         new Splitter(around, roster, regions, settings, surveys, views::topics, moves::remember);
     splitPolicy = new SplitPolicy(around, roster, regions, surveys, splitter);
@@ -207,6 +210,7 @@ final class ActiveController implements ControllerNode.Duty {
     moves.tick();
     surveys.finishRounds();
     settings.tick();
+    serving.tick();
     retention.tick();
     deletes.tick();
     splitter.tick(founding.placed());

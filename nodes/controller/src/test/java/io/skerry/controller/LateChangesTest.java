@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 /** A change that was given up never follows the one that repeats or undoes it. */
 class LateChangesTest {
   private static final Setting<Long> SIZE = Setting.of("size", Long.class, 5L);
-  private static final AdminRequest DELETE =
+  private static final AdminRequest.Delete DELETE =
       new AdminRequest.Delete(
           new Deletion(List.of(Selector.of(List.of(Matcher.equal("id", "a")))), 0, 1),
           Deletes.Reach.EVERYWHERE);
@@ -316,6 +316,51 @@ class LateChangesTest {
     cluster.activeController().kill();
     cluster.run(5_000);
     assertThat(stored().get(SIZE)).isEqualTo(5);
+  }
+
+  @Test
+  void soIsOneThatManyOthersHaveFollowed() throws IOException {
+    cluster
+        .world
+        .network()
+        .addFilter(
+            (_, to, message) -> !to.equals("g2") || !(message instanceof ControlMessage.Answer));
+    sendThroughSecond(size(7), Requester.PATIENT);
+    cluster.run(1_000);
+    for (long size = 100; size <= 200; size++) {
+      cluster.send(size(size));
+    }
+    cluster.run(1_000);
+    long last = stored().get(SIZE);
+    cluster.activeController().kill();
+    cluster.run(5_000);
+    assertThat(stored().get(SIZE)).isEqualTo(last).isNotEqualTo(7);
+  }
+
+  @Test
+  void theSettingsDoNotGrowWithCallsThatWereAnswered() throws IOException {
+    cluster.call(size(1));
+    int bytes = stored().values().get("calls").length;
+    for (long size = 2; size <= 50; size++) {
+      cluster.call(size(size));
+    }
+    assertThat(stored().values().get("calls").length).isLessThan(bytes + 8);
+  }
+
+  @Test
+  void aDeleteWithAClientsIdIsMadeOnceThroughAnyGatewayAndNeverRefusedAsLate() throws IOException {
+    var named = new AdminRequest.Delete(DELETE.deletion(), DELETE.reach(), 17);
+    cluster.send(named);
+    cluster.run(2_000);
+    cluster.activeController().kill();
+    ModelCluster.Pending copy = sendThroughSecond(named, silentFor(Duration.ofSeconds(20)));
+    cluster.run(5_000);
+    assertThat(String.valueOf(copy.reply)).doesNotContain("Failed");
+    assertThat(stored().get(Deletes.SETTING).list()).hasSize(1);
+
+    cluster.send(new AdminRequest.Delete(DELETE.deletion(), DELETE.reach(), 19));
+    cluster.run(1_000);
+    assertThat(stored().get(Deletes.SETTING).list()).hasSize(2);
   }
 
   @Test

@@ -162,8 +162,9 @@ final class Reads implements RegionSource {
   }
 
   /** A delete may be answered without this follower, so its reads go to the leader meanwhile. */
-  private static boolean mayShowAsFollower(Region region) {
-    return region.servesAsFollower()
+  private boolean mayShowAsFollower(Region region) {
+    return services.removals().followersMayAnswer()
+        && region.servesAsFollower()
         && region.owedDeletes().areAllIn(region.data().manifest().tombstones());
   }
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -61,10 +62,13 @@ final class AdminCalls {
   private final Loop loop;
   private final ControlLink link;
   private final Map<Long, Pending> calls = new LinkedHashMap<>();
+  private final long process;
+  private long nextNumber;
   private long awakeNanos;
   private Standstills pauses;
 
-  AdminCalls(Loop loop, ControlLink link) {
+  AdminCalls(Loop loop, long process, ControlLink link) {
+    this.process = process;
     this.loop = loop;
     this.link = link;
     awakeNanos = loop.nowNanos();
@@ -79,7 +83,8 @@ final class AdminCalls {
     }
     noticePause();
     var message =
-        new ControlMessage.Call(loop.random().nextLong(), request, true, requester.name());
+        new ControlMessage.Call(
+            loop.random().nextLong(), request, true, requester.name(), serialFor(request));
     long heldNanos = requester.held().toNanos();
     long nowNanos = loop.nowNanos();
     long readNanos =
@@ -90,6 +95,20 @@ final class AdminCalls {
             : OptionalLong.empty();
     calls.put(message.id(), new Pending(message, requester, onReply, loop.nowNanos(), unreadSince));
     link.sendToActive(message);
+  }
+
+  private Optional<ControlMessage.Serial> serialFor(AdminRequest request) {
+    if (request.effect() != AdminRequest.Effect.SETTINGS) {
+      return Optional.empty();
+    }
+    long number = nextNumber++;
+    long floor =
+        calls.values().stream()
+            .flatMap(call -> call.message.serial().stream())
+            .findFirst()
+            .map(ControlMessage.Serial::number)
+            .orElse(number);
+    return Optional.of(new ControlMessage.Serial(process, number, floor));
   }
 
   void onConfirm(Address controller, ControlMessage.Confirm question) {

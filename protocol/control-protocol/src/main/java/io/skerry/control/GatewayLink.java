@@ -45,7 +45,7 @@ public final class GatewayLink extends ControlLink {
     this.onIdentity = onIdentity;
     routes = new RouteTable(context.cluster().regions());
     rollCaller = new RollCaller(context);
-    calls = new AdminCalls(context.loop(), this);
+    calls = new AdminCalls(context.loop(), context.incarnation(), this);
     examiner = new Examiner(context, this::active);
     watchSettings(settings -> routes.apply(RegionLayout.of(context.cluster(), settings)));
   }

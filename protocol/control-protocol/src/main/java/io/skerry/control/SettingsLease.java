@@ -16,10 +16,8 @@ import java.util.Map;
  * How long a node may act on its settings. Each second it asks the <i>witnesses</i>, a few log
  * nodes, for newer ones, and it reads the store if most of those do not answer. A change succeeds
  * only when a node has it, or a {@link #TERM} after the store and the witnesses had it. So a node
- * that holds the lease has every change that has succeeded, and needs no controller to know that.
- *
- * <p>A controller or a witness of 0.5.0 takes no part in this. While there is one the lease is
- * <i>waived</i>: the node goes on asking, but serves whether or not it is answered.
+ * that holds the lease has every change that has succeeded, and needs no controller to know that. A
+ * node that the settings list as {@link Serving#forgotten} holds none.
  */
 public final class SettingsLease {
   /** From the question, so that an answer which was held up counts for no longer. */
@@ -27,13 +25,10 @@ public final class SettingsLease {
 
   /** What to tell a client that is turned away for want of the lease. */
   public static final String NOT_HELD =
-      "the gateway cannot vouch for the cluster's settings: it is starting, or reaches neither the"
-          + " log nodes of topic 0 nor the object store";
+      "the gateway cannot vouch for the cluster's settings: it is starting, was forgotten, or"
+          + " reaches neither the log nodes of topic 0 nor the object store";
 
   private static final long RENEW_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** From this format level on, every node takes part. */
-  private static final int UNIVERSAL_LEVEL = 3;
 
   private final NodeContext context;
   private final Loop loop;
@@ -45,7 +40,7 @@ public final class SettingsLease {
 
   private List<Address> witnesses = List.of();
   private volatile long vouchedNanos;
-  private volatile boolean noneNamed;
+  private volatile boolean forgotten;
   private long nextQuestionNanos;
   private long nextLoadNanos;
   private boolean loading;
@@ -58,6 +53,9 @@ public final class SettingsLease {
     vouchedNanos = bornNanos - TERM.toNanos();
     nextQuestionNanos = bornNanos;
     nextLoadNanos = bornNanos;
+    link.watchSettings(
+        settings ->
+            forgotten = settings.get(Serving.SETTING).forgotten().contains(context.self().id()));
   }
 
   /** Whether nodes of a role answer clients by the settings. */
@@ -67,7 +65,7 @@ public final class SettingsLease {
 
   /** Any thread may ask, and must do so before it looks at the settings. */
   public boolean held() {
-    return ageNanos() < TERM.toNanos() || waived();
+    return ageNanos() < TERM.toNanos() && !forgotten;
   }
 
   /** Call it only once the node has joined, since no change waits for a node that is unknown. */
@@ -82,12 +80,11 @@ public final class SettingsLease {
   }
 
   void onAck(List<Address> named) {
-    if (!named.isEmpty() && (noneNamed || !named.equals(witnesses))) {
+    if (!named.isEmpty() && !named.equals(witnesses)) {
       witnesses = named;
       answered.keySet().retainAll(named);
       ask();
     }
-    noneNamed = named.isEmpty();
   }
 
   void onAnswer(Address from, ControlMessage.Testimony answer) {
@@ -101,10 +98,6 @@ public final class SettingsLease {
         .skip(witnesses.size() / 2)
         .findFirst()
         .ifPresent(askedAfterNanos -> extend(bornNanos + askedAfterNanos));
-  }
-
-  private boolean waived() {
-    return noneNamed && context.formats().level() < UNIVERSAL_LEVEL;
   }
 
   private void ask() {

@@ -46,7 +46,7 @@ public final class AdminApi {
   }
 
   public List<Route> routes() {
-    DeleteApi deletes = new DeleteApi(context.cluster(), reads, this::call);
+    DeleteApi deletes = new DeleteApi(context, reads, this::call);
     return List.of(
         listing("/admin/regions", new AdminRequest.ListRegions()),
         listing("/admin/nodes", new AdminRequest.ListNodes()),

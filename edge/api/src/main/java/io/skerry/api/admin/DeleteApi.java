@@ -1,10 +1,12 @@
 package io.skerry.api.admin;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.skerry.api.read.PointCount;
 import io.skerry.api.read.PointSelection;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.StoredPoints;
-import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.codec.Codec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -34,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  * @param controller sends a request to the controller, and answers with its reply
  */
 record DeleteApi(
-    ClusterSpec cluster, ReadApi reads, BiConsumer<AdminRequest, HttpExchange> controller) {
+    NodeContext context, ReadApi reads, BiConsumer<AdminRequest, HttpExchange> controller) {
+  private static final int REQUEST_IDS_LEVEL = 4;
+
   /**
    * One delete.
    *
@@ -59,14 +63,11 @@ record DeleteApi(
     if (RemovalParameters.isDryRun(exchange)) {
       reads.inspect(exchange, true, points -> count(filters, points, exchange));
     } else {
-      controller.accept(request(filters), exchange);
+      controller.accept(request(filters, exchange), exchange);
     }
   }
 
-  /**
-   * A dry run under a path of its own. A gateway of 0.4.0 ignores {@code dry_run} and deletes, so
-   * the command, which may be newer than the gateway, asks here.
-   */
+  /** A dry run under a path of its own, which can never delete. */
   void dryRun(HttpExchange exchange) {
     List<ReadTask.Filter> filters = selection(exchange);
     reads.inspect(exchange, true, points -> count(filters, points, exchange));
@@ -85,7 +86,7 @@ record DeleteApi(
           } else if (filters.isEmpty()) {
             exchange.respond(204);
           } else {
-            controller.accept(request(filters), exchange);
+            controller.accept(request(filters, exchange), exchange);
           }
         });
   }
@@ -101,6 +102,7 @@ record DeleteApi(
         "extra_label",
         "extra_filters[]",
         "extra_filters",
+        "request_id",
         "dry_run",
         "timeout");
     RemovalParameters.refuseEmpty(exchange, "start", "end");
@@ -118,7 +120,7 @@ record DeleteApi(
         exchange, filters.isEmpty() ? PointCount.NONE : points.count(filters, _ -> true));
   }
 
-  private AdminRequest request(List<ReadTask.Filter> filters) {
+  private AdminRequest request(List<ReadTask.Filter> filters, HttpExchange exchange) {
     Deletion deletion =
         new Deletion(
             filters.stream().map(filter -> Selector.of(filter.compile().matchers())).toList(),
@@ -128,7 +130,22 @@ record DeleteApi(
       throw new HttpException(
           400, "the selectors are over " + Deletion.CHARACTERS_MAX + " characters");
     }
-    return new AdminRequest.Delete(deletion, Whereabouts.reachOf(filters, cluster));
+    return new AdminRequest.Delete(
+        deletion, Whereabouts.reachOf(filters, context.cluster()), requestKey(deletion, exchange));
+  }
+
+  /** An id that is used again for other points names another delete. */
+  private long requestKey(Deletion deletion, HttpExchange exchange) {
+    RemovalParameters.refuseEmpty(exchange, "request_id");
+    String id = exchange.parameter("request_id");
+    if (id == null) {
+      return 0;
+    } else if (context.formats().level() < REQUEST_IDS_LEVEL) {
+      throw new HttpException(
+          400, "request_id needs format level 4; run 'skerry upgrade --finalize' first");
+    }
+    byte[] coded = Codec.of(Deletion.class).encode(deletion);
+    return Hashing.xxh3_64().hashStream().putString(id).putByteArray(coded).getAsLong() | 1;
   }
 
   /** Answers with the deletes, newest first, that are confined to the caller's db. May block. */

@@ -48,7 +48,16 @@ record InfluxDelete(
 
   static InfluxDelete of(HttpExchange exchange) {
     RemovalParameters.takeOnly(
-        exchange, "bucket", "db", "rp", "org", "orgID", "extra_label", "dry_run", "timeout");
+        exchange,
+        "bucket",
+        "db",
+        "rp",
+        "org",
+        "orgID",
+        "extra_label",
+        "request_id",
+        "dry_run",
+        "timeout");
     Database database = Database.of(exchange);
     if (database.name().isEmpty()) {
       throw new HttpException(400, "the parameter bucket is missing");

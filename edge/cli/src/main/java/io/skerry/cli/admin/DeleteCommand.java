@@ -38,14 +38,20 @@ public final class DeleteCommand extends AdminCommand {
   @Option(names = "--dry-run", description = "Only count the series and points that would go.")
   boolean dryRun;
 
+  @Option(
+      names = "--request-id",
+      paramLabel = "ID",
+      description = "Make the delete only once, however often it is sent with this id.")
+  @Nullable String requestId;
+
   @Mixin Confirmation confirmation = new Confirmation();
 
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
     String tsdb = gateway() + "/api/v1/admin/tsdb";
     String listing = admin + "/deletes";
-    if (selectors.isEmpty() && (start != null || end != null || dryRun)) {
-      throw new StartupException("--start, --end and --dry-run need --match");
+    if (selectors.isEmpty() && (start != null || end != null || dryRun || requestId != null)) {
+      throw new StartupException("--start, --end, --request-id and --dry-run need --match");
     } else if (dryRun && purge) {
       throw new StartupException("--dry-run cannot go with --purge");
     } else if (dryRun) {
@@ -94,18 +100,11 @@ public final class DeleteCommand extends AdminCommand {
 
   private static JsonNode count(ClusterClient client, String admin, String form)
       throws IOException {
-    try {
-      return client.post(admin + "/deletes/dry-run", form);
-    } catch (ClusterClient.Refused refusal) {
-      throw refusal.status == 404
-          ? new ClusterClient.Refused(404, "the points cannot be counted by a gateway before 0.5.0")
-          : refusal;
-    }
+    return client.post(admin + "/deletes/dry-run", form);
   }
 
   private String form() {
-    // A gateway of 0.4.0 takes an empty bound for none, which an unset shell variable must not
-    // mean.
+    // An unset shell variable must not mean that there is no bound.
     if ((start != null && start.isBlank()) || (end != null && end.isBlank())) {
       throw new StartupException("--start and --end cannot be empty");
     }
@@ -113,6 +112,7 @@ public final class DeleteCommand extends AdminCommand {
     selectors.forEach(selector -> ClusterClient.addParameter(form, "match[]", selector));
     ClusterClient.addParameter(form, "start", start);
     ClusterClient.addParameter(form, "end", end);
+    ClusterClient.addParameter(form, "request_id", requestId);
     ClusterClient.addParameter(form, "precision", "ns");
     return form.toString();
   }

@@ -77,9 +77,6 @@ public final class RetentionCommand extends AdminCommand {
     }
     if (preview.hasNonNull("count_error")) {
       lines.add("Warning: " + preview.path("count_error").asString() + ".");
-    } else if (!preview.has("count_error")) {
-      lines.add(
-          "Warning: a gateway before 0.5.0 counts no points, and may drop more than it says.");
     } else if (lines.isEmpty()) {
       lines.add("This drops no point that reads show now, but points will go sooner.");
     }

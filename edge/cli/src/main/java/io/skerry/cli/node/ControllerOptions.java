@@ -9,6 +9,8 @@ import io.skerry.controller.process.ControllerSettings;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.security.Tokens;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A controller's settings. Give every controller the same. */
@@ -18,8 +20,8 @@ public final class ControllerOptions implements RoleOptions {
   @Option(
       names = "--followers",
       paramLabel = "N",
-      description = "Followers for each region (default: ${DEFAULT-VALUE}).")
-  int followers = DEFAULTS.followers();
+      description = "Followers for each region. The cluster stores it (at first 0).")
+  @Nullable Integer followers;
 
   @Option(
       names = "--balance",
@@ -54,7 +56,7 @@ public final class ControllerOptions implements RoleOptions {
   TimeSpan moveCooldown = new TimeSpan(DEFAULTS.moveCooldown());
 
   public int followers() {
-    return followers;
+    return Objects.requireNonNullElse(followers, 0);
   }
 
   @Override
@@ -69,7 +71,7 @@ public final class ControllerOptions implements RoleOptions {
 
   @Override
   public void validate() {
-    if (followers < 0) {
+    if (followers() < 0) {
       throw new StartupException("--followers cannot be negative");
     }
   }
@@ -77,8 +79,7 @@ public final class ControllerOptions implements RoleOptions {
   @Override
   public Built build(NodeContext context, Tokens tokens) {
     ControllerSettings settings =
-        DEFAULTS
-            .withFollowers(followers)
+        (followers == null ? DEFAULTS : DEFAULTS.withFollowers(followers))
             .withBalance(balance.on())
             .withAutoSplit(autoSplit.on())
             .withFailureTimeout(failureTimeout.duration())

@@ -16,7 +16,7 @@ final class Compatibility {
    * What the last release can do without. Its gateways relayed only on request, and resent directly
    * whatever a relay lost. Its appends need not get the receipts that they ask for. Its gateways
    * store both replicas of an HA pair when their proposals go unanswered, and only they read their
-   * horizon.
+   * horizon. Its gateways ask for no fills.
    */
   private static final Set<String> RETIRED =
       Set.of(
@@ -24,6 +24,9 @@ final class Compatibility {
           "messages: 'protocol 22'",
           "stored formats: 'skerry-replica-horizon 1'",
           "logclient.LogMessage.Append: '4 receipts'",
+          "control.admin.AdminRequest: 'tag 35'",
+          "control.admin.AdminRequest: 'tag 36'",
+          "stored formats: 'setting fills'",
           "logclient.LogMessage: 'tag 15'");
 
   private final Schema released;

@@ -145,11 +145,12 @@ public final class Admin {
 
   private void start(Address gateway, ControlMessage.Call call) {
     waiting.put(call.id(), new Waiting(gateway, around.ticks().now()));
-    begin(call.id(), call.request(), call.asker());
+    begin(call);
   }
 
-  private void begin(long id, AdminRequest request, String asker) {
-    switch (request) {
+  private void begin(ControlMessage.Call call) {
+    long id = call.id();
+    switch (call.request()) {
       case AdminRequest.ListNodes() -> answer(id, views.listNodes());
       case AdminRequest.ListTopics() -> answer(id, views.listTopics());
       case AdminRequest.ListMoves() -> answer(id, new AdminReply.Moves(moves.views()));
@@ -166,21 +167,15 @@ public final class Admin {
       case AdminRequest.Forget(String node) -> forget(id, node);
       case AdminRequest.Configure(String name, byte[] value) ->
           settings.storeAndSpread(
-              id, old -> old.withCoded(name, value), reply -> answer(id, reply));
+              call, old -> old.withCoded(name, value), reply -> answer(id, reply));
       case AdminRequest.ChangeRetention change -> {
-        if (!retention.change(id, change, reply -> answer(id, reply))) {
+        if (!retention.change(call, change, reply -> answer(id, reply))) {
           // This controller has only just taken over. The gateway will ask again.
           waiting.remove(id);
         }
       }
-      case AdminRequest.Delete delete ->
-          deletes.delete(id, delete, asker, reply -> answer(id, reply));
-      case AdminRequest.Purge() -> deletes.purge(id, asker, reply -> answer(id, reply));
-      case AdminRequest.BeginFill fill -> deletes.beginFill(fill, reply -> answer(id, reply));
-      case AdminRequest.EndFill(long fill) -> {
-        deletes.endFill(fill);
-        answer(id, new AdminReply.Done());
-      }
+      case AdminRequest.Delete delete -> deletes.delete(call, delete, reply -> answer(id, reply));
+      case AdminRequest.Purge() -> deletes.purge(call, reply -> answer(id, reply));
       case AdminRequest.ListDeletes() -> answer(id, deletes.list());
       case AdminRequest.FlushAll(boolean listManifests) -> {
         if (!regions.layoutLoaded()) {

@@ -32,7 +32,6 @@ final class ChangeOrder {
       this.call = call;
       this.number = number;
       this.takenAt = takenAt;
-      confirmed = !call.confirms();
     }
   }
 

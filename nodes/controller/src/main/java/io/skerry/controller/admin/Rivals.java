@@ -21,7 +21,8 @@ import java.util.zip.CRC32C;
 
 /**
  * The changes after which a late request would take points that are meant to stay. A delete's rival
- * is its repeat. That of a period is a longer one for the same rule, or for the default.
+ * is its repeat, unless its client gave it an id by which that is known. That of a period is a
+ * longer one for the same rule, or for the default.
  */
 final class Rivals {
   /** As many as there can be deletes that await their purge. */
@@ -65,7 +66,7 @@ final class Rivals {
   Optional<Long> millisSince(Call call, Stream<AdminRequest> ahead) {
     AdminRequest late = call.request();
     Optional<Subject> subject = subjectOf(late);
-    if (subject.isEmpty()) {
+    if (subject.isEmpty() || (late instanceof AdminRequest.Delete each && each.requestKey() != 0)) {
       return Optional.empty();
     } else if (ahead.anyMatch(other -> isAlike(other, late) && undoes(late, periodOf(other)))) {
       return Optional.of(0L);
@@ -82,8 +83,8 @@ final class Rivals {
   }
 
   private static boolean isAlike(AdminRequest first, AdminRequest second) {
-    return first instanceof AdminRequest.Delete
-        ? first.equals(second)
+    return (first instanceof AdminRequest.Delete one && second instanceof AdminRequest.Delete other)
+        ? one.deletion().equals(other.deletion())
         : subjectOf(first).equals(subjectOf(second));
   }
 
@@ -122,7 +123,7 @@ final class Rivals {
 
   private static Optional<Subject> subjectOf(AdminRequest request) {
     return switch (request) {
-      case AdminRequest.Delete(Deletion deletion, _) ->
+      case AdminRequest.Delete(Deletion deletion, _, _) ->
           Optional.of(subject(true, Codec.of(Deletion.class).encode(deletion)));
       case AdminRequest.ChangeRetention(RetentionChange change, _, _)
           when change.removeRule() || change.periodMillis().isPresent() -> {

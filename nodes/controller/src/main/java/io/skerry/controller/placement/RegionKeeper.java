@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,8 @@ public final class RegionKeeper {
   private final RegionMap regions;
   private final Moves moves;
   private final Recovery recovery;
+  private final IntSupplier followersWanted;
+  private int followersKept;
 
   /** Regions that lack a leader or follower for want of a node. */
   private final Set<Integer> wanting = new TreeSet<>();
@@ -45,7 +48,10 @@ public final class RegionKeeper {
 
   private int ticksWithANodeUp;
 
-  public RegionKeeper(Surroundings around, Roster roster, RegionMap regions, Moves moves) {
+  public RegionKeeper(
+      Surroundings around, Roster roster, RegionMap regions, Moves moves, IntSupplier followers) {
+    followersWanted = followers;
+    followersKept = followers.getAsInt();
     this.around = around;
     this.roster = roster;
     this.regions = regions;
@@ -65,6 +71,10 @@ public final class RegionKeeper {
     ticksWithANodeUp = Math.min(ticksWithANodeUp + 1, JOINING_TICKS);
     reviewGathering();
     recovery.tick();
+    if (followersKept != followersWanted.getAsInt()) {
+      followersKept = followersWanted.getAsInt();
+      regions.all().forEach(regions::touch);
+    }
   }
 
   /** Looks at the storage nodes as a whole. Failover waits for this, so call it when one joins. */
@@ -185,7 +195,7 @@ public final class RegionKeeper {
   }
 
   private void keepFollowers(Region region, Member leader, Placer placer) {
-    int wanted = region.held ? 0 : around.settings().followers();
+    int wanted = region.held ? 0 : followersKept;
     Placement placement = region.placement;
     List<String> followers = new ArrayList<>();
     for (String id : placement.followers()) {

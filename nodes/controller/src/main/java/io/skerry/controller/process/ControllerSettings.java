@@ -1,11 +1,13 @@
 package io.skerry.controller.process;
 
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * How a controller behaves. No safety rule depends on any of it.
  *
- * @param followers how many followers each region should have
+ * @param followers how many followers each region should have; empty for the cluster's stored
+ *     number
  * @param balance whether to move regions to even out load
  * @param autoSplit whether to split regions unasked, while balancing
  * @param failureTimeout how long a node may be silent before its regions are given to others
@@ -14,7 +16,7 @@ import java.time.Duration;
  * @param snapshotEvery how many log entries to write between snapshots of the controller's state
  */
 public record ControllerSettings(
-    int followers,
+    Optional<Integer> followers,
     boolean balance,
     boolean autoSplit,
     Duration failureTimeout,
@@ -24,12 +26,24 @@ public record ControllerSettings(
 
   public static ControllerSettings defaults() {
     return new ControllerSettings(
-        0, true, true, Duration.ofSeconds(1), Duration.ofSeconds(30), Duration.ofSeconds(30), 2000);
+        Optional.empty(),
+        true,
+        true,
+        Duration.ofSeconds(1),
+        Duration.ofSeconds(30),
+        Duration.ofSeconds(30),
+        2000);
   }
 
   public ControllerSettings withFollowers(int count) {
     return new ControllerSettings(
-        count, balance, autoSplit, failureTimeout, replaceLogAfter, moveCooldown, snapshotEvery);
+        Optional.of(count),
+        balance,
+        autoSplit,
+        failureTimeout,
+        replaceLogAfter,
+        moveCooldown,
+        snapshotEvery);
   }
 
   public ControllerSettings withBalance(boolean on) {

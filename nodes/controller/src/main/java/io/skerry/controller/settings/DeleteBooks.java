@@ -3,6 +3,7 @@ package io.skerry.controller.settings;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.format.FormatLevel;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
@@ -13,47 +14,66 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
-/** One change to the three settings that must agree: the deletes, their backlog and the audit. */
+/** One change to the settings that must agree: the deletes, their calls, backlog and audit. */
 final class DeleteBooks {
   private final String salt;
-  private final int formatLevel;
+  private final FormatLevel formats;
   private final List<AuditLine> audit;
-  private final Set<Long> calls = new HashSet<>();
+  private final StoredCalls calls;
+
+  /** All that is known of repeats below format level 4. */
+  private final Set<Long> listed = new HashSet<>();
+
   private ClusterSettings stored;
   private Deletes deletes;
   private DeleteBacklog backlog;
 
-  DeleteBooks(ClusterSettings stored, String salt, int formatLevel) {
+  DeleteBooks(ClusterSettings stored, String salt, FormatLevel formats) {
     this.stored = stored;
     this.salt = salt;
-    this.formatLevel = formatLevel;
+    this.formats = formats;
+    calls = new StoredCalls(stored, formats);
     audit = new ArrayList<>(stored.get(AuditLog.RECENT).lines());
     deletes = stored.get(Deletes.SETTING);
     backlog = stored.get(DeleteBacklog.SETTING);
-    deletes.list().forEach(delete -> calls.add(delete.callId()));
-    // A restore, or a controller of 0.4.0, records deletes without counting them.
+    deletes.list().forEach(delete -> listed.add(delete.callId()));
+    // A restore records deletes without counting them.
     deletes
         .after(Math.max(backlog.countedThrough(), deletes.purgedThrough()))
         .forEach(delete -> count(delete, ""));
   }
 
-  /** Does nothing if the call is recorded already, or if the backlog has no room for it. */
-  void add(long callId, AdminRequest.Delete request, String asker, long wallMillis) {
-    if (calls.add(callId)) {
-      Deletes next = deletes.with(callId, wallMillis, request.deletion(), request.reach());
-      if (!backlog.with(next.list().getLast()).isOver(1)) {
-        deletes = next;
-        count(next.list().getLast(), asker);
-      }
+  /** The {@link Deletes.Delete#callId} that all copies of a call share. */
+  static long idOf(Call call) {
+    long key = StoredCalls.requestKeyOf(call);
+    return key == 0 ? call.id() : key;
+  }
+
+  /** Records a delete unless it is a repeat. Returns false if the backlog has no room for it. */
+  boolean add(Call call, AdminRequest.Delete request, long wallMillis) {
+    if (calls.has(call) || listed.contains(idOf(call))) {
+      return true;
     }
+    Deletes next = deletes.with(idOf(call), wallMillis, request.deletion(), request.reach());
+    if (backlog.with(next.list().getLast()).isOver(1)) {
+      return false;
+    }
+    calls.add(call);
+    deletes = next;
+    count(next.list().getLast(), call.asker());
+    return true;
   }
 
   /** An operator's purge of every delete so far. */
-  void purge(String asker, long wallMillis) {
+  void purge(Call call, long wallMillis) {
+    if (calls.has(call)) {
+      return;
+    }
+    calls.add(call);
     forgetRemovedRules();
     if (deletes.lastId() > 0) {
       deletes = deletes.purging(true);
-      audit.add(AuditLine.ofPurge(deletes.lastId(), wallMillis, asker));
+      audit.add(AuditLine.ofPurge(deletes.lastId(), wallMillis, call.asker()));
     }
   }
 
@@ -66,21 +86,22 @@ final class DeleteBooks {
   }
 
   ClusterSettings close() {
-    return stored
+    return calls
+        .storedIn(stored)
         .with(Deletes.SETTING, deletes)
         .with(DeleteBacklog.SETTING, backlog.following(deletes))
         .with(AuditLog.RECENT, new AuditLog.Page(audit));
   }
 
   private void forgetRemovedRules() {
-    stored = RetentionGaps.withoutRemovedRules(stored, salt, new FormatLevel(formatLevel));
+    stored = RetentionGaps.withoutRemovedRules(stored, salt, formats);
   }
 
   private void count(Deletes.Delete delete, String asker) {
     backlog = backlog.with(delete);
     // A restore lists its erasures without selectors, and has stored their true lines.
     if (!delete.deletion().selectors().isEmpty()) {
-      audit.add(AuditLine.ofDelete(delete, asker, salt, formatLevel));
+      audit.add(AuditLine.ofDelete(delete, asker, salt, formats.level()));
     }
   }
 }

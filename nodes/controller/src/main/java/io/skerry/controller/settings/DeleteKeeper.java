@@ -8,6 +8,7 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminReply.Failed;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage;
+import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
@@ -51,8 +52,7 @@ public final class DeleteKeeper {
 
   private record Waiter(long id, boolean forPurge, long askedAt, Consumer<AdminReply> onDone) {}
 
-  private record Asked(
-      long callId, AdminRequest.Delete request, String asker, Consumer<AdminReply> onDone) {}
+  private record Asked(Call call, AdminRequest.Delete request, Consumer<AdminReply> onDone) {}
 
   private final Surroundings around;
   private final Roster roster;
@@ -61,7 +61,7 @@ public final class DeleteKeeper {
   private final AuditWriter audit;
   private final LateSweeps lateSweeps;
   private final TraceKeeper traces;
-  private final FillPermits fills;
+  private final ServingKeeper serving;
   private final Metrics.Gauge unpurgedGauge;
 
   /** The deletes that will share the next change of the settings, in their order. */
@@ -91,7 +91,11 @@ public final class DeleteKeeper {
   private boolean recording;
 
   public DeleteKeeper(
-      Surroundings around, Roster roster, RegionMap regions, SettingsKeeper settings) {
+      Surroundings around,
+      Roster roster,
+      RegionMap regions,
+      SettingsKeeper settings,
+      ServingKeeper serving) {
     this.around = around;
     this.roster = roster;
     this.regions = regions;
@@ -99,15 +103,14 @@ public final class DeleteKeeper {
     audit = new AuditWriter(around, settings);
     lateSweeps = new LateSweeps(around, roster, regions);
     traces = new TraceKeeper(around, roster, settings, lateSweeps);
-    fills = new FillPermits(around.loop(), settings);
+    this.serving = serving;
     unpurgedGauge =
         around
             .metrics()
             .gauge("skerry_controller_deletes_unpurged", "Deletes whose bytes may still be stored");
   }
 
-  public void delete(
-      long callId, AdminRequest.Delete request, String asker, Consumer<AdminReply> onDone) {
+  public void delete(Call call, AdminRequest.Delete request, Consumer<AdminReply> onDone) {
     if (audit.full()) {
       onDone.accept(
           new Failed(
@@ -116,39 +119,27 @@ public final class DeleteKeeper {
                   + " way, run 'skerry upgrade --finalize'"));
       return;
     }
-    asked.add(new Asked(callId, request, asker, onDone));
+    asked.add(new Asked(call, request, onDone));
     if (!recording) {
       recordAsked();
     }
   }
 
-  public void purge(long callId, String asker, Consumer<AdminReply> onDone) {
+  public void purge(Call call, Consumer<AdminReply> onDone) {
     recordAsked();
     long wallMillis = around.loop().wallMillis();
     change(
-        books -> books.purge(asker, wallMillis),
+        books -> books.purge(call, wallMillis),
         reply -> {
           if (reply instanceof AdminReply.Done) {
             traces.lookAgain();
             await(
-                callId,
+                call.id(),
                 new Waiter(current().hastenedThrough(), true, around.ticks().now(), onDone));
           } else {
             onDone.accept(reply);
           }
         });
-  }
-
-  public void beginFill(AdminRequest.BeginFill fill, Consumer<AdminReply> onDone) {
-    if (recording || !asked.isEmpty()) {
-      onDone.accept(FillPermits.NOT_NOW);
-    } else {
-      fills.begin(fill, onDone);
-    }
-  }
-
-  public void endFill(long id) {
-    fills.end(id);
   }
 
   /** The caller has had its answer. The work goes on. */
@@ -234,10 +225,6 @@ public final class DeleteKeeper {
     Ticks ticks = around.ticks();
     audit.tick();
     traces.tick();
-    fills.tick();
-    if (!recording) {
-      recordAsked();
-    }
     if (!waiters.isEmpty()) {
       answerWaiters(now);
     }
@@ -261,20 +248,24 @@ public final class DeleteKeeper {
   }
 
   private void recordAsked() {
-    if (asked.isEmpty() || fills.anyOpen()) {
+    if (asked.isEmpty()) {
       return;
     }
     recording = true;
     List<Asked> batch = List.copyOf(asked);
     asked.clear();
     long wallMillis = around.loop().wallMillis();
+    boolean[] taken = new boolean[batch.size()];
     change(
-        books ->
-            batch.forEach(each -> books.add(each.callId, each.request, each.asker, wallMillis)),
+        books -> {
+          for (int index = 0; index < taken.length; index++) {
+            taken[index] = books.add(batch.get(index).call, batch.get(index).request, wallMillis);
+          }
+        },
         reply -> {
           recording = false;
           if (reply instanceof AdminReply.Done) {
-            onRecorded(batch);
+            onRecorded(batch, taken);
           } else {
             batch.forEach(each -> each.onDone.accept(reply));
           }
@@ -282,31 +273,33 @@ public final class DeleteKeeper {
         });
   }
 
-  private void onRecorded(List<Asked> batch) {
+  private void onRecorded(List<Asked> batch, boolean[] taken) {
     long lastId = current().lastId();
+    boolean followed = serving.followersMayAnswer();
     settings.whenInForce(
-        node -> mayShowDeleted(node, lastId),
+        node -> followed && mayShowDeleted(node, lastId),
         () -> knownToFollowers = Math.max(knownToFollowers, lastId));
     Map<Long, Long> idOfCall = new HashMap<>();
     current().list().forEach(delete -> idOfCall.put(delete.callId(), delete.id()));
-    for (Asked each : batch) {
-      Long id = idOfCall.get(each.callId);
-      if (id == null) {
+    for (int index = 0; index < taken.length; index++) {
+      Asked each = batch.get(index);
+      if (!taken[index]) {
         each.onDone.accept(
             new Failed(
                 Failed.Kind.UNAVAILABLE, "too many deletes wait for their purge; try again later"));
       } else {
+        // A repeat whose delete has left the list is among those applied.
+        long id = idOfCall.getOrDefault(DeleteBooks.idOf(each.call), current().appliedThrough());
         int selectors = each.request.deletion().selectors().size();
-        LOG.warn("delete {} by {} is recorded, with {} selectors", id, each.asker, selectors);
-        await(each.callId, new Waiter(id, false, around.ticks().now(), each.onDone));
+        LOG.warn(
+            "delete {} by {} is recorded, with {} selectors", id, each.call.asker(), selectors);
+        await(each.call.id(), new Waiter(id, false, around.ticks().now(), each.onDone));
       }
     }
   }
 
   private boolean mayShowDeleted(Member node, long id) {
-    return around.settings().followers() > 0
-        && node.role() == Role.STORAGE
-        && appliedByFollowers.getOrDefault(node.id(), 0L) < id;
+    return node.role() == Role.STORAGE && appliedByFollowers.getOrDefault(node.id(), 0L) < id;
   }
 
   private void await(long callId, Waiter waiter) {
@@ -434,7 +427,7 @@ public final class DeleteKeeper {
     settings.store(
         stored -> {
           DeleteBooks books =
-              new DeleteBooks(stored, around.cluster().id(), around.context().formats().level());
+              new DeleteBooks(stored, around.cluster().id(), around.context().formats());
           change.accept(books);
           return books.close();
         },

@@ -87,7 +87,7 @@ public final class RetentionKeeper {
 
   /** Returns false if it is too early to tell, as just after a takeover. */
   public boolean change(
-      long callId, AdminRequest.ChangeRetention request, Consumer<AdminReply> onDone) {
+      ControlMessage.Call call, AdminRequest.ChangeRetention request, Consumer<AdminReply> onDone) {
     OptionalLong wall = wallMillis();
     if (!settings.loaded() || wall.isEmpty()) {
       return false;
@@ -100,7 +100,7 @@ public final class RetentionKeeper {
       return true;
     }
     settings.storeAndSpread(
-        callId,
+        call,
         stored -> apply(request, stored, wall.getAsLong()),
         reply -> {
           if (reply instanceof AdminReply.Done) {

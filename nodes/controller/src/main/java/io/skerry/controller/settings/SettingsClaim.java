@@ -10,8 +10,8 @@ import java.util.stream.Stream;
  *
  * @param holder random for each time that a controller becomes active. An epoch would not do, since
  *     epochs go back with a restored or rolled back log
- * @param calls the latest operators' calls that are stored, which a gateway may repeat to the next
- *     controller
+ * @param calls the latest calls that were stored below format level 4, where there are no {@link
+ *     StoredCalls}
  */
 public record SettingsClaim(long holder, List<Long> calls) {
   public static final Setting<SettingsClaim> SETTING =

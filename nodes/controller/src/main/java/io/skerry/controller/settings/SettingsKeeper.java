@@ -4,6 +4,7 @@ import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
+import io.skerry.control.Serving;
 import io.skerry.control.SettingsLease;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminReply.Failed;
@@ -16,7 +17,6 @@ import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,9 +87,6 @@ public final class SettingsKeeper {
   private final Roster roster;
   private final Map<String, Long> versionOfNode = new HashMap<>();
 
-  /** The nodes that were last heard running a release without leases. */
-  private final Set<String> leaseless = new HashSet<>();
-
   /** Those that wait for the next write. {@code Admin} bounds the requests that wait. */
   private final List<Update> updates = new ArrayList<>();
 
@@ -156,13 +153,20 @@ public final class SettingsKeeper {
    * write, whose outcome is unknown, from landing afterwards.
    */
   public void storeAndSpread(
-      long callId, UnaryOperator<ClusterSettings> change, Consumer<AdminReply> onDone) {
+      ControlMessage.Call call,
+      UnaryOperator<ClusterSettings> change,
+      Consumer<AdminReply> onDone) {
     store(
         stored -> {
           SettingsClaim claim = stored.get(SettingsClaim.SETTING);
-          return claim.calls().contains(callId)
-              ? stored
-              : change.apply(stored).with(SettingsClaim.SETTING, claim.withCall(callId));
+          StoredCalls calls = new StoredCalls(stored, around.context().formats());
+          if (calls.has(call) || claim.calls().contains(call.id())) {
+            return stored;
+          }
+          ClusterSettings changed = change.apply(stored);
+          return calls.add(call)
+              ? calls.storedIn(changed)
+              : changed.with(SettingsClaim.SETTING, claim.withCall(call.id()));
         },
         reply -> {
           if (reply instanceof AdminReply.Done) {
@@ -175,14 +179,15 @@ public final class SettingsKeeper {
 
   /** Calls back once none of the concerned nodes can act on settings before the current ones. */
   void whenInForce(Predicate<Member> concerned, Runnable onDone) {
-    spreading.add(new Spreading(current().version(), concerned, onDone));
+    Set<String> gone = Set.copyOf(current().get(Serving.SETTING).gone());
+    spreading.add(
+        new Spreading(
+            current().version(), concerned.and(node -> !gone.contains(node.id())), onDone));
   }
 
-  /** Those whom the nodes ask to renew their {@link SettingsLease}; none if one cannot be asked. */
+  /** Those whom the nodes ask to renew their {@link SettingsLease}. */
   public List<Address> witnesses() {
-    return witnesses.stream().map(Member::id).anyMatch(leaseless::contains)
-        ? List.of()
-        : witnesses.stream().map(Member::address).toList();
+    return witnesses.stream().map(Member::address).toList();
   }
 
   /** Topic 0's replicas are the witnesses, since no controller is active without most of them. */
@@ -194,11 +199,6 @@ public final class SettingsKeeper {
 
   public void onHeartbeat(ControlMessage.Heartbeat heartbeat) {
     versionOfNode.put(heartbeat.node().id(), heartbeat.settingsVersion());
-    if (heartbeat.knowsLeases()) {
-      leaseless.remove(heartbeat.node().id());
-    } else {
-      leaseless.add(heartbeat.node().id());
-    }
     if (heartbeat.settingsVersion() < current().version()) {
       send(heartbeat.node().address());
     }
@@ -235,7 +235,7 @@ public final class SettingsKeeper {
     }
   }
 
-  /** A node that is down, or even forgotten, may only be cut off, and go on serving clients. */
+  /** A node that is down may only be cut off, and go on serving clients. */
   private boolean inForce(Spreading change) {
     boolean lapsed =
         change.witnessedNanos.isPresent()

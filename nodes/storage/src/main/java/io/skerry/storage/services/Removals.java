@@ -1,6 +1,7 @@
 package io.skerry.storage.services;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.control.Serving;
 import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.SharedSelectors;
@@ -25,6 +26,7 @@ public final class Removals {
   private LapseIndex lapses = LapseIndex.NONE;
   private long graceMillis;
   private long version;
+  private boolean followersMayAnswer = true;
   private boolean mayHavePairs;
 
   public void update(ClusterSettings settings) {
@@ -36,6 +38,7 @@ public final class Removals {
     purgeable = retention.purgeable();
     graceMillis = retention.graceMillis();
     version = settings.version();
+    followersMayAnswer = Serving.followersMayAnswer(settings);
     Lapses stored = settings.get(Lapses.SETTING);
     if (!stored.equals(lapses.lapses())) {
       lapses = new LapseIndex(stored);
@@ -54,6 +57,11 @@ public final class Removals {
   /** For reads. */
   public LapseIndex lapses() {
     return lapses;
+  }
+
+  /** If not, deletes do not wait for them. */
+  public boolean followersMayAnswer() {
+    return followersMayAnswer;
   }
 
   public Deletes deletes() {

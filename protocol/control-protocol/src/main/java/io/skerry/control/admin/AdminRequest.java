@@ -20,7 +20,7 @@ public sealed interface AdminRequest {
   default Effect effect() {
     return switch (this) {
       case ListRegions _, ListNodes _, ListTopics _, ListMoves _, ListProblems _ -> Effect.NONE;
-      case ListDeletes _, FlushAll _, BeginFill _, EndFill _ -> Effect.NONE;
+      case ListDeletes _, FlushAll _ -> Effect.NONE;
       case Move _, Drain _, Undrain _, Forget _ -> Effect.PLACEMENT;
       case Split _, Configure _, Delete _, Purge _ -> Effect.SETTINGS;
       case ChangeRetention change -> change.dryRun() ? Effect.NONE : Effect.SETTINGS;
@@ -69,7 +69,7 @@ public sealed interface AdminRequest {
   /**
    * Gets {@link AdminReply.Done} once everything acknowledged so far is in files.
    *
-   * @param listManifests asks for {@link AdminReply.Flushed} in its place, which 0.5.0 never gives
+   * @param listManifests asks for {@link AdminReply.Flushed} in its place
    */
   @Tag(8)
   record FlushAll(boolean listManifests) implements AdminRequest {
@@ -99,9 +99,17 @@ public sealed interface AdminRequest {
   record ChangeRetention(RetentionChange change, boolean confirmed, boolean dryRun)
       implements AdminRequest {}
 
-  /** Gets {@link AdminReply.Done} once the delete is durable and no read shows its points. */
+  /**
+   * Gets {@link AdminReply.Done} once the delete is durable and no read shows its points.
+   *
+   * @param requestKey the same for each copy of a request that its client gave an id; otherwise 0
+   */
   @Tag(32)
-  record Delete(Deletion deletion, Deletes.Reach reach) implements AdminRequest {}
+  record Delete(Deletion deletion, Deletes.Reach reach, long requestKey) implements AdminRequest {
+    public Delete(Deletion deletion, Deletes.Reach reach) {
+      this(deletion, reach, 0);
+    }
+  }
 
   /** Gets {@link AdminReply.Done} once the store holds nothing of the deletes so far. */
   @Tag(33)
@@ -110,16 +118,4 @@ public sealed interface AdminRequest {
   /** Gets {@link AdminReply.DeleteList}. */
   @Tag(34)
   record ListDeletes() implements AdminRequest {}
-
-  /**
-   * From a gateway that is about to write samples which it acknowledged earlier. Gets {@link
-   * AdminReply.Done} if it knows the latest delete. No other then begins before the {@link
-   * EndFill}, or for 30 s.
-   */
-  @Tag(35)
-  record BeginFill(long id, long lastDelete) implements AdminRequest {}
-
-  /** Says that those samples have landed or never will. Gets {@link AdminReply.Done}. */
-  @Tag(36)
-  record EndFill(long id) implements AdminRequest {}
 }

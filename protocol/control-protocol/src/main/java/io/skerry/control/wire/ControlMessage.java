@@ -29,7 +29,7 @@ public sealed interface ControlMessage {
    * @param received the version of the controller's feed that the node has in this session
    * @param leaving whether the process is about to stop and wants its work taken away
    * @param wallMillis the node's clock
-   * @param knowsLeases whether its release knows {@link AskWitness}, which 0.5.0 does not
+   * @param knowsLeases always true, which controllers of 0.6.0 need
    * @param certificateExpiryMillis when its TLS certificate expires; 0 without one, and from 0.5.0
    * @param refusedCertificate as {@link io.skerry.base.env.Network#refusedCertificate}
    * @param connected whether it has lately heard its session's controller; false from 0.5.0
@@ -107,12 +107,23 @@ public sealed interface ControlMessage {
   /**
    * An operator's request, repeated until it is answered. The id is random.
    *
-   * @param confirms whether the gateway answers a {@link Confirm}, which those of 0.4.0 do not
+   * @param confirms always true, which controllers of 0.6.0 need
    * @param asker who sent it, for the audit
+   * @param serial that of a change to the settings; empty from 0.6.0
    */
   @Tag(4)
-  record Call(long id, AdminRequest request, boolean confirms, String asker)
+  record Call(
+      long id, AdminRequest request, boolean confirms, String asker, Optional<Serial> serial)
       implements ToController {}
+
+  /**
+   * A call's place among one gateway process's changes to the settings.
+   *
+   * @param process the gateway's incarnation
+   * @param floor the lowest number that was unanswered when the call was made. The gateway never
+   *     repeats a lower one
+   */
+  record Serial(long process, long number, long floor) {}
 
   /**
    * Says that a change has its place in the order, and asks whether its caller still waits.
@@ -159,8 +170,7 @@ public sealed interface ControlMessage {
    *
    * @param received the version of the node's feed that the controller has
    * @param released whether a leaving node has handed over all that it can
-   * @param witnesses whom to {@link AskWitness ask} for the settings; empty if that is not known,
-   *     or if one of them would not answer
+   * @param witnesses whom to {@link AskWitness ask} for the settings; empty if that is not known
    */
   @Tag(12)
   record Ack(

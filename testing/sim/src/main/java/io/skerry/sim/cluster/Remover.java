@@ -109,7 +109,12 @@ public final class Remover {
    * Repeats a delete until it is answered. No copy of it may take a point that is written later.
    */
   public void deleteInsisting(ImpatientCaller caller) {
-    delete((request, onDone) -> caller.insist(request, request, _ -> onDone.run()));
+    long key = world.chance(0.5) ? world.random().nextLong() | 1 : 0;
+    delete(
+        (plain, onDone) -> {
+          var request = new AdminRequest.Delete(plain.deletion(), plain.reach(), key);
+          caller.insist(request, request, _ -> onDone.run());
+        });
   }
 
   /**
@@ -287,7 +292,7 @@ public final class Remover {
   }
 
   /** Some of the series, at some of the times that have been written or soon will be. */
-  private void delete(BiConsumer<AdminRequest, Runnable> send) {
+  private void delete(BiConsumer<AdminRequest.Delete, Runnable> send) {
     int region = world.random().nextInt(cluster.shape().ranges());
     int device = world.pick(fleet.devices(region));
     boolean oneDevice = world.chance(0.6);

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
 
 /** The four roles' production code on simulated hosts, with limits so small that all are hit. */
 public final class SimCluster {
@@ -37,13 +36,12 @@ public final class SimCluster {
   private final Shape shape;
   private final History history;
   private final LogSettings logSettings;
-  private final ControllerSettings controllerSettings;
+  private ControllerSettings controllerSettings;
   private final GatewaySettings gatewaySettings;
   private StorageSettings storageSettings;
   private final Map<String, Node> nodes = new HashMap<>();
   private final Map<String, Gateway> gateways = new HashMap<>();
   private BiConsumer<NodeContext, Node> onStart = (_, _) -> {};
-  private UnaryOperator<NodeContext> surroundings = UnaryOperator.identity();
 
   public SimCluster(long seed, Shape shape) {
     this(seed, shape, LogSettings.tiny());
@@ -90,14 +88,15 @@ public final class SimCluster {
     storageSettings = storageSettings.withDeletionDelay(delay);
   }
 
+  /** The controllers that start from now on have this {@code --followers}, or none. */
+  void setFollowersOption(Optional<Integer> count) {
+    ControllerSettings plain = ControllerSettings.defaults().withAutoSplit(false);
+    controllerSettings = count.map(plain::withFollowers).orElse(plain);
+  }
+
   /** Adds to the nodes that start from now on what a real process runs beside them. */
   void onStart(BiConsumer<NodeContext, Node> extra) {
     onStart = extra;
-  }
-
-  /** Changes what the nodes that start from now on are given. */
-  void surround(UnaryOperator<NodeContext> change) {
-    surroundings = change;
   }
 
   public SimWorld world() {
@@ -119,7 +118,7 @@ public final class SimCluster {
           host.id(),
           host.start(
               context -> {
-                Node node = build(host, surroundings.apply(context));
+                Node node = build(host, context);
                 onStart.accept(context, node);
                 return node;
               }));

@@ -4,6 +4,7 @@ import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.sim.cluster.DeleteBurst;
 import io.skerry.sim.cluster.ImpatientCaller;
 import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.Remover;
@@ -41,6 +42,7 @@ public final class CrossedChores {
 
   private record Taken(long beganNanos, ClusterSettings settings) {}
 
+  private final SimCluster cluster;
   private final SimWorld world;
   private final Operator operator;
   private final Remover remover;
@@ -54,6 +56,7 @@ public final class CrossedChores {
 
   public CrossedChores(
       SimCluster cluster, Operator operator, Remover remover, Disasters disasters) {
+    this.cluster = cluster;
     this.operator = operator;
     this.remover = remover;
     this.disasters = disasters;
@@ -109,6 +112,9 @@ public final class CrossedChores {
     switch (chore) {
       case DELETE -> {
         remover.deleteInsisting(caller);
+        if (world.chance(0.15)) {
+          new DeleteBurst(cluster, operator).run();
+        }
         if (world.chance(0.3)) {
           world.after(
               Duration.ofMillis(world.random().nextInt(1_000)),

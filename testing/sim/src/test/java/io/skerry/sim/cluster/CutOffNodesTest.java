@@ -21,11 +21,9 @@ import io.skerry.storage.StorageNode;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,9 +34,6 @@ final class CutOffNodesTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
   private static final Setting<Long> SIZE = Setting.of("size", Long.class, 0L);
   private static final String STORE = "store";
-
-  /** The nodes that speak as 0.5.0 did. */
-  private final Set<String> old = new HashSet<>();
 
   private SimCluster cluster;
   private SimWorld world;
@@ -89,43 +84,25 @@ final class CutOffNodesTest {
     assertServesThroughOutage();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"l1 l2 l3", "l2", "c1", "l1 l2 l3 c1"})
-  void theyAlsoGoOnAfterSomeNodesAreRolledBack(String nodes) {
-    startUnfinalized();
-    old.addAll(List.of(nodes.split(" ", -1)));
-    world.runFor(Duration.ofSeconds(3));
-    assertServesThroughOutage();
-  }
-
   @Test
-  void theyAlsoGoOnBeforeTheControllerIsUpgraded() {
-    old.add("c1");
-    startUnfinalized();
-    assertServesThroughOutage();
-  }
-
-  @Test
-  void theLeaseBindsOnceTheLastOldNodeIsUpgraded() {
-    old.addAll(List.of("l1", "c1"));
-    startUnfinalized();
-    old.clear();
-    world.runFor(Duration.ofSeconds(3));
-    cut("g2", "c1 l1 l2 l3 store");
-    assertThat(call(AdminRequest.Configure.of(SIZE, 7L))).isEqualTo(new AdminReply.Done());
-    assertThat(gateway("g2").ready()).isFalse();
-  }
-
-  @Test
-  void aChangeOutwaitsTheLeaseOfAGatewayThatWasForgotten() {
+  void changesOutwaitAForgottenGatewayOnlyUntilItHasStoppedServing() {
     start(1, 2, 0);
     cut("g2", "c1");
     world.runFor(Duration.ofSeconds(3));
     assertThat(call(new AdminRequest.Forget("g2"))).isEqualTo(new AdminReply.Done());
     for (long size = 1; size <= 5; size++) {
       assertThat(call(AdminRequest.Configure.of(SIZE, size))).isEqualTo(new AdminReply.Done());
-      assertThat(gateway("g2").controlLink().settings().get(SIZE)).isEqualTo(size);
+      assertThat(gateway("g2").controlLink().lease().held()).isFalse();
     }
+
+    long beganNanos = world.nowNanos();
+    call(AdminRequest.Configure.of(SIZE, 6L));
+    assertThat(Duration.ofNanos(world.nowNanos() - beganNanos)).isLessThan(Duration.ofSeconds(1));
+
+    world.network().heal();
+    world.await("g2 to be ready", PATIENCE, gateway("g2")::ready);
+    call(AdminRequest.Configure.of(SIZE, 7L));
+    assertThat(gateway("g2").controlLink().settings().get(SIZE)).isEqualTo(7);
   }
 
   @ParameterizedTest
@@ -167,6 +144,42 @@ final class CutOffNodesTest {
     world.store().cutOff(follower, false);
     world.runFor(Duration.ofSeconds(20));
     assertThat(servesAsFollower(follower)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesOneThatAnEarlierControllerPlaced(boolean optionIsZero) {
+    start(2, 1, 1);
+    write(Duration.ZERO);
+    call(new AdminRequest.FlushAll());
+    var regions = (AdminReply.Regions) call(new AdminRequest.ListRegions());
+    String follower = regions.regions().getFirst().followers().getFirst();
+    assertThat(servesAsFollower(follower)).isTrue();
+
+    cluster.setFollowersOption(Optional.of(0).filter(_ -> optionIsZero));
+    world.host("c1").kill();
+    cut(follower, "c1 l1 l2 l3 store");
+    cluster.start(world.host("c1"));
+    deleteAll();
+    assertThat(servesAsFollower(follower)).isFalse();
+
+    world.network().heal();
+    world.store().cutOff(follower, false);
+    world.runFor(Duration.ofSeconds(20));
+    assertThat(servesAsFollower(follower)).isEqualTo(!optionIsZero);
+  }
+
+  @Test
+  void withoutFollowersADeleteOutwaitsNoLease() {
+    start(2, 1, 0);
+    call(new AdminRequest.Drain("s2"));
+    world.host("s2").kill();
+    world.host("c1").kill();
+    cluster.start(world.host("c1"));
+    call(new AdminRequest.FlushAll());
+    long beganNanos = world.nowNanos();
+    deleteAll();
+    assertThat(Duration.ofNanos(world.nowNanos() - beganNanos)).isLessThan(Duration.ofSeconds(2));
   }
 
   @Test
@@ -215,13 +228,6 @@ final class CutOffNodesTest {
 
   private void start(int storage, int gateways, int followers) {
     create(new Shape(3, storage, gateways, 1, 1, 1, followers, 1 << 20, 0));
-    startAll();
-  }
-
-  private void startUnfinalized() {
-    create(new Shape(3, 1, 2, 1, 1, 1, 0, 1 << 20, 0));
-    world.hosts().forEach(host -> host.setFormatLevel(2));
-    cluster.surround(context -> LeaselessNetwork.around(context, old::contains));
     startAll();
   }
 

@@ -1,0 +1,114 @@
+package io.skerry.controller.settings;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.Setting;
+import io.skerry.base.format.FormatLevel;
+import io.skerry.base.format.Since;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.wire.ControlMessage.Call;
+import io.skerry.control.wire.ControlMessage.Serial;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+
+/**
+ * The calls whose changes the settings already have, as far as anyone can still repeat them. They
+ * are stored in the same version as the change, so no call runs twice, whichever controller gets
+ * it. An instance serves one change of the settings.
+ */
+final class StoredCalls {
+  /** A process is dropped once this many others have changed the settings since it last did. */
+  private static final int PROCESSES_KEPT = 256;
+
+  /** A client's id has no floor, so the latest are kept. */
+  private static final int REQUEST_KEYS_KEPT = 4096;
+
+  /** Both lists are oldest first. */
+  @Since(4)
+  record Stored(List<Caller> callers, List<Long> requestKeys) {}
+
+  /**
+   * One gateway process.
+   *
+   * @param floor it has given up, or had answered, all its calls below this number
+   * @param numbers its stored calls from the floor on
+   */
+  record Caller(long process, long floor, List<Long> numbers) {}
+
+  static final Setting<Stored> SETTING =
+      Setting.of("calls", Stored.class, new Stored(List.of(), List.of()));
+
+  private static final class Window {
+    final NavigableSet<Long> numbers = new TreeSet<>();
+    long floor;
+  }
+
+  private final boolean kept;
+  private final SequencedMap<Long, Window> byProcess = new LinkedHashMap<>();
+  private final SequencedSet<Long> requestKeys;
+
+  StoredCalls(ClusterSettings settings, FormatLevel formats) {
+    kept = formats.allows(Stored.class);
+    Stored stored = settings.get(SETTING);
+    requestKeys = new LinkedHashSet<>(stored.requestKeys);
+    for (Caller caller : stored.callers) {
+      Window window = new Window();
+      window.floor = caller.floor;
+      window.numbers.addAll(caller.numbers);
+      byProcess.put(caller.process, window);
+    }
+  }
+
+  /** That of a delete whose client gave it an id; otherwise 0. */
+  static long requestKeyOf(Call call) {
+    return call.request() instanceof AdminRequest.Delete delete ? delete.requestKey() : 0;
+  }
+
+  boolean has(Call call) {
+    return requestKeys.contains(requestKeyOf(call)) || call.serial().filter(this::has).isPresent();
+  }
+
+  private boolean has(Serial serial) {
+    Window window = byProcess.get(serial.process());
+    return window != null
+        && (serial.number() < window.floor || window.numbers.contains(serial.number()));
+  }
+
+  /** Returns false if the call cannot be kept, as before an upgrade from 0.6.0 is finalized. */
+  boolean add(Call call) {
+    if (!kept || call.serial().isEmpty()) {
+      return false;
+    }
+    Serial serial = call.serial().get();
+    Window window = byProcess.computeIfAbsent(serial.process(), _ -> new Window());
+    window.numbers.add(serial.number());
+    window.floor = Math.max(window.floor, serial.floor());
+    window.numbers.headSet(window.floor).clear();
+    byProcess.putLast(serial.process(), window);
+    if (byProcess.size() > PROCESSES_KEPT) {
+      byProcess.pollFirstEntry();
+    }
+    long key = requestKeyOf(call);
+    if (key != 0 && requestKeys.add(key) && requestKeys.size() > REQUEST_KEYS_KEPT) {
+      requestKeys.removeFirst();
+    }
+    return true;
+  }
+
+  ClusterSettings storedIn(ClusterSettings settings) {
+    List<Caller> callers =
+        byProcess.entrySet().stream()
+            .map(
+                each ->
+                    new Caller(
+                        each.getKey(), each.getValue().floor, List.copyOf(each.getValue().numbers)))
+            .toList();
+    return callers.isEmpty()
+        ? settings
+        : settings.with(SETTING, new Stored(callers, List.copyOf(requestKeys)));
+  }
+}
