@@ -1,5 +1,7 @@
 # A backlog after a pause undid corrections
 
+Superseded by [one rule for the age of a request](age-of-a-request.md).
+
 Found by an independent test of the clients; 0.5.0 has it too. 4,000 writes lay for 31 s in a paused gateway with one shared core. What it read in its
 first second got 503. The rest got 204 and undid 3,887 corrections. A delete behind such a backlog took a point written 35 s after it.
 

@@ -1,5 +1,7 @@
 # A gateway out of descriptors takes a pause's backlog for new
 
+Superseded by [one rule for the age of a request](age-of-a-request.md).
+
 Open. **Found by** an independent test of [a72733c7](bug-backlog_after_pause_undoes_correction.md), whose parent has it too.
 
 **How it shows.** A gateway that may open 1,024 files is paused for 31 s with 1,500 writes waiting, each on a new connection. About 890 get 503. The rest get 204 and undo

@@ -1,5 +1,7 @@
 # A write that was pipelined in a paused gateway undid its correction
 
+Superseded by [one rule for the age of a request](age-of-a-request.md).
+
 Found by an independent test of b59f8c77, which left it; 0.5.0 has it too. A write and a delete each lay behind a query in a gateway that was
 paused for 33 s. On waking the queries took 1.5 s. The write then undid a correction, and the delete took a point written 33 s after it.
 

@@ -1,5 +1,7 @@
 # A second pause let old writes undo their corrections
 
+Superseded by [one rule for the age of a request](age-of-a-request.md).
+
 Found by an independent test of the log and the write path. Writes lay for 33 s in a paused gateway's sockets. It ran for 5 ms, stood still for
 1.5 s, and then stored 299 of 300 over their corrections.
 

@@ -1,5 +1,7 @@
 # Requests that waited for a starting gateway undid corrections
 
+Superseded by [one rule for the age of a request](age-of-a-request.md).
+
 **Found by** an independent test of [a72733c7](bug-backlog_after_pause_undoes_correction.md); 0.5.0 has it too. A gateway restarted while the store took 8 s a call,
 or was paused just after it took its port. 20 writes and a delete waited 31 s. All got 204: the writes undid their corrections, and the delete took a later point.
 

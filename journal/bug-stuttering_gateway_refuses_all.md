@@ -1,5 +1,7 @@
 # A gateway that stuttered refused every write
 
+Superseded by [one rule for the age of a request](age-of-a-request.md).
+
 Found by an independent test of b59f8c77, which brought it. A gateway stood still for 1.1 s in every 2 s. From the third pause on
 it refused all writes, 133 of 160, though no answer took over 1.1 s. In the simulator it refused operators' changes too.
 

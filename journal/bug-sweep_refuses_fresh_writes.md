@@ -1,5 +1,7 @@
 # Short pauses under a storm of connections refuse every fresh write
 
+Superseded by [one rule for the age of a request](age-of-a-request.md).
+
 Open. **Found by** an independent test of [a72733c7](bug-backlog_after_pause_undoes_correction.md), which caused it. That fix stays, since the old bug lost data and this one loses none.
 
 **How it shows.** A gateway shares a core with 4 or 12 busy processes, a crowd connects anew for each write, and the gateway stops for 1.2 s in every 3.7 s. Kept-alive writers

@@ -4,6 +4,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -20,7 +21,9 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import io.skerry.base.env.Network.Packets;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
@@ -31,16 +34,17 @@ import java.util.concurrent.Executor;
 public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
 
-  /** How many clients may wait for a listener to accept them. Linux lets in one more. */
-  public static final int BACKLOG = 4096;
+  /** The most connections of one HTTP server. One poll reports all of them that are ready. */
+  public static final int CONNECTIONS_MAX = 20_000;
 
-  /** One poll finds at least this many of a loop's ready sockets, the longest waiting first. */
-  public static final int EVENTS_PER_POLL = EPOLL ? 4096 : 256;
+  /** How many clients may wait for a listener to accept them. */
+  private static final int BACKLOG = 4096;
 
   /** Linux's {@code struct tcp_info}, of which Netty's own copy ends before the fields needed. */
   private static final ChannelOption<ByteBuffer> TCP_INFO =
       new RawUnixChannelOption("TCP_INFO", 6, 11, 224);
 
+  private static final int LAST_DATA_SENT_AT = 44;
   private static final int RTT_AT = 68;
   private static final int TOTAL_RETRANS_AT = 100;
   private static final int BYTES_RECEIVED_AT = 128;
@@ -74,7 +78,10 @@ public final class Sockets {
 
   /** For event loops that are made elsewhere. */
   public static IoHandlerFactory handlers() {
-    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    int events = CONNECTIONS_MAX + BACKLOG;
+    return EPOLL
+        ? EpollIoHandler.newFactory(events, DefaultSelectStrategyFactory.INSTANCE)
+        : NioIoHandler.newFactory();
   }
 
   /**
@@ -108,6 +115,11 @@ public final class Sockets {
     return info(channel).map(info -> 1_000L * info.getInt(RTT_AT)).orElse(0L);
   }
 
+  /** How long ago the kernel made a connection on which nothing has been sent yet, or 0. */
+  public static long ageNanos(Channel channel) {
+    return info(channel).map(info -> 1_000_000L * info.getInt(LAST_DATA_SENT_AT)).orElse(0L);
+  }
+
   /** How many bytes the kernel has received, read or not, or 0. */
   public static long bytesReceived(Channel channel) {
     return info(channel).map(info -> info.getLong(BYTES_RECEIVED_AT)).orElse(0L);
@@ -125,6 +137,24 @@ public final class Sockets {
   }
 
   /**
+   * Takes a port without listening on it, so that clients are still refused. Close the socket just
+   * before {@link #listen}.
+   *
+   * @throws StartupException if the address is taken or is not this machine's
+   */
+  public static Socket reserve(InetSocketAddress address) throws IOException {
+    Socket socket = new Socket();
+    try {
+      socket.setReuseAddress(true);
+      socket.bind(address);
+      return socket;
+    } catch (IOException failure) {
+      socket.close();
+      throw cannotListen(address, failure);
+    }
+  }
+
+  /**
    * Starts to listen. Must not be called on one of the bootstrap's event loops.
    *
    * @throws StartupException if the address is taken or is not this machine's
@@ -139,14 +169,18 @@ public final class Sockets {
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      String cause = String.valueOf(bound.cause().getMessage());
-      throw StartupException.passing(
-          "cannot listen on %s:%d: %s"
-              .formatted(
-                  address.getHostString(),
-                  address.getPort(),
-                  cause.substring(cause.lastIndexOf(':') + 1).strip()));
+      throw cannotListen(address, bound.cause());
     }
     return bound.channel();
+  }
+
+  private static StartupException cannotListen(InetSocketAddress address, Throwable failure) {
+    String cause = String.valueOf(failure.getMessage());
+    return StartupException.passing(
+        "cannot listen on %s:%d: %s"
+            .formatted(
+                address.getHostString(),
+                address.getPort(),
+                cause.substring(cause.lastIndexOf(':') + 1).strip()));
   }
 }

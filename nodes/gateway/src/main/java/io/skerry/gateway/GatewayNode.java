@@ -15,6 +15,7 @@ import io.skerry.logclient.Receipts;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
+import io.skerry.write.NodeClock;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,7 +55,6 @@ public final class GatewayNode implements Node {
   private final KeyNumbers numbers;
   private final Admission admission;
   private final TickTimer ticks;
-  private final Pauses pauses;
   private final WriteMeters meters;
   private final GatewayLink link;
   private final Network.Channel<WriteMessage> channel;
@@ -94,7 +94,6 @@ public final class GatewayNode implements Node {
             routes().tree(),
             destinations,
             (write, why) -> end(write, new WriteResult.Refused(why)));
-    pauses = new Pauses(loop);
     ticks = new TickTimer(loop, settings.coalesce(), this::tick);
     channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
     context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
@@ -124,9 +123,15 @@ public final class GatewayNode implements Node {
     return settings;
   }
 
-  /** Safe to use from any thread. */
-  public Pauses pauses() {
-    return pauses;
+  /**
+   * The time from which a request's deadlines count. One that lay unread for long is older than it
+   * looks: its client may have given up on it, and sent a correction by another way.
+   *
+   * @param held for how long it may have waited to be read. That is only a bound, so its first
+   *     second is left out, which fits in what the deadlines leave of 30 s
+   */
+  public static long arrivalOf(long readNanos, Duration held) {
+    return readNanos - Math.max(0, held.toNanos() - NodeClock.UNCOUNTED_NANOS);
   }
 
   /** Writes a batch whose rows may be for any regions. */
@@ -134,9 +139,14 @@ public final class GatewayNode implements Node {
     write(RoutedRows.of(batch, partitioner), listener);
   }
 
-  /** Writes rows that were routed with {@link #partitioner}, and have only just been read. */
+  /** Writes rows that were routed with {@link #partitioner}, and have only just arrived. */
   public void write(RoutedRows rows, WriteListener listener) {
-    write(rows, pauses.arrivalOf(loop.nowNanos()), listener);
+    write(rows, Duration.ZERO, listener);
+  }
+
+  /** Writes rows that have only just been read, and may have waited this long for that. */
+  public void write(RoutedRows rows, Duration held, WriteListener listener) {
+    write(rows, arrivalOf(loop.nowNanos(), held), listener);
   }
 
   /** Writes rows whose deadlines count from an earlier moment. */
@@ -176,7 +186,7 @@ public final class GatewayNode implements Node {
 
   @Override
   public boolean ready() {
-    return serves() && link.lease().held() && !pauses.justEnded() && !link.cutOff();
+    return serves() && link.lease().held() && !link.cutOff();
   }
 
   private boolean serves() {

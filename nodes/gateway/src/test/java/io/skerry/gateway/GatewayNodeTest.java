@@ -368,67 +368,18 @@ class GatewayNodeTest {
 
     assertThat(rig.await(stale)).isInstanceOf(Refused.class);
     assertThat(rig.rowsStored(stale, 0)).isZero();
-    rig.world.runFor(ofSeconds(1));
     assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
-  }
-
-  @Test
-  void aSecondPauseDoesNotMakeAWaitingWriteNew() {
-    pauseFor(ofSeconds(31));
-    rig.world.runFor(ofMillis(5));
-    rig.host.pause();
-    Sent unread = rig.write(0);
-    rig.world.runFor(ofMillis(1500));
-    rig.host.resume();
-
-    assertThat(rig.await(unread)).isInstanceOf(Refused.class);
-    rig.world.runFor(ofSeconds(2));
-    assertThat(rig.await(rig.write(0))).isInstanceOf(Stored.class);
-  }
-
-  @Test
-  void shortPausesWithNoTimeToReadBetweenThemAddUp() {
-    for (int pause = 0; pause < 15; pause++) {
-      rig.world.runFor(ofMillis(5));
-      pauseFor(ofSeconds(2));
-    }
-    assertThat(rig.await(rig.write(0))).isInstanceOf(Refused.class);
   }
 
   @Test
   void shortPausesWithTimeToReadBetweenThemRefuseNothing() {
     for (int pause = 0; pause < 10; pause++) {
-      pauseFor(ofMillis(1100));
+      rig.host.pause();
       Sent waiting = rig.write(0);
+      pauseFor(ofMillis(2900));
       rig.world.runFor(ofMillis(900));
       assertThat(rig.await(waiting)).isInstanceOf(Stored.class);
     }
-  }
-
-  @Test
-  void aWaitOnItsConnectionDoesNotHideThePauseBeforeIt() {
-    pauseFor(ofSeconds(31));
-    rig.world.runFor(ofMillis(1500));
-    assertThat(ageOfWriteHeldFor(ofMillis(1500))).isGreaterThan(ofSeconds(31));
-    assertThat(ageOfWriteHeldFor(ofMillis(100))).isLessThan(ofSeconds(1));
-
-    pauseFor(ofMillis(1100));
-    assertThat(ageOfWriteHeldFor(ofMillis(1900))).isGreaterThan(ofSeconds(31));
-  }
-
-  @Test
-  void aBacklogDoesNotHideThePauseBeforeIt() {
-    pauseFor(ofSeconds(31));
-    rig.world.runFor(ofSeconds(10));
-    assertThat(ageOfWriteUnreadFor(ofSeconds(41))).isGreaterThan(ofSeconds(31));
-    assertThat(ageOfWriteUnreadFor(ofSeconds(9))).isZero();
-  }
-
-  @Test
-  void aBacklogAfterAShortPauseAgesNoWrite() {
-    pauseFor(ofMillis(1100));
-    rig.world.runFor(ofSeconds(10));
-    assertThat(ageOfWriteUnreadFor(ofSeconds(12))).isZero();
   }
 
   @Test
@@ -467,18 +418,6 @@ class GatewayNodeTest {
   private void suspendGateway() {
     rig.nodes.forEach(node -> node.keepsDeadlines = true);
     rig.hosts.forEach(host -> host.jumpClock(ofSeconds(33)));
-  }
-
-  private Duration ageOfWriteHeldFor(Duration held) {
-    long nowNanos = rig.context.loop().nowNanos();
-    return Duration.ofNanos(nowNanos - rig.gateway.pauses().arrivalOf(nowNanos, held, nowNanos));
-  }
-
-  private Duration ageOfWriteUnreadFor(Duration time) {
-    long nowNanos = rig.context.loop().nowNanos();
-    return Duration.ofNanos(
-        nowNanos
-            - rig.gateway.pauses().arrivalOf(nowNanos, Duration.ZERO, nowNanos - time.toNanos()));
   }
 
   private void pauseFor(Duration time) {

@@ -9,6 +9,7 @@ import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.control.wire.Session;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.RoutedRows;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
@@ -110,7 +111,10 @@ final class Rig {
           sent.result = result;
           sent.took = Duration.ofNanos(world.nowNanos() - sent.startedNanos);
         };
-    host.post(() -> gateway.write(batch.build(), listener));
+    RoutedRows rows = RoutedRows.of(batch.build(), gateway.partitioner());
+    host.post(
+        () ->
+            gateway.write(rows, Duration.ofNanos(world.nowNanos() - sent.startedNanos), listener));
     return sent;
   }
 

@@ -15,8 +15,8 @@ public final class NodeClock {
   /** A smaller gain fits in what a write's deadlines leave of its 30 s. */
   private static final long LEAP_NANOS = 3_000_000_000L;
 
-  /** All that lay in the gateway's sockets is read this soon after it wakes. */
-  private static final long BACKLOG_NANOS = 1_000_000_000;
+  /** A request may have waited this much longer in the gateway's socket than its age says. */
+  public static final long UNCOUNTED_NANOS = 1_000_000_000;
 
   /** No write lives this long, so leaps that are further apart do not add up. */
   private static final long KEPT_NANOS = 60_000_000_000L;
@@ -64,7 +64,7 @@ public final class NodeClock {
 
   /** Whether a request that seems to have arrived at this time may have waited through a leap. */
   public boolean doubts(long arrivedNanos) {
-    return leapSince(arrivedNanos - BACKLOG_NANOS) > 0;
+    return leapSince(arrivedNanos - UNCOUNTED_NANOS) > 0;
   }
 
   /** Whether no reply has come since this time on the gateway's clock. */

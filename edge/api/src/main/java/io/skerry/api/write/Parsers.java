@@ -196,7 +196,7 @@ final class Parsers {
   private void parse(Worker worker, Job job, Slice body, long expectedBytes, long arrivedNanos) {
     long startNanos = System.nanoTime();
     if (startNanos - arrivedNanos >= QUEUE_NANOS) {
-      job.refuse(OVERLOADED + ", or has been paused");
+      job.refuse(OVERLOADED + ", or left the request unread for too long");
       return;
     }
     worker.parser.setWatch(

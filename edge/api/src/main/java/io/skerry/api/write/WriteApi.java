@@ -9,7 +9,6 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.GatewayLink;
 import io.skerry.gateway.GatewayNode;
-import io.skerry.gateway.Pauses;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.ingest.BodyException;
@@ -48,7 +47,6 @@ public final class WriteApi {
   private static final String IMPORT = "/api/v1/import";
   private static final int TYPICAL_SNAPPY_RATIO = 4;
 
-  private final Pauses pauses;
   private final Parsers parsers;
   private final int otlpRowsBytes;
   private final Mailbox mailbox;
@@ -67,7 +65,6 @@ public final class WriteApi {
     Handover handover = new Handover(gateway.settings().memoryBytes() / 4);
     mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
-    pauses = gateway.pauses();
     otlpRowsBytes = Limits.otlpRowsBytes(gateway.settings().memoryBytes());
     partitioner = gateway.partitioner();
     formatLevel = context.formats()::level;
@@ -179,8 +176,7 @@ public final class WriteApi {
       this.exchange = exchange;
       this.decoder = decoder;
       this.style = style;
-      arrivedNanos =
-          pauses.arrivalOf(exchange.beganNanos(), exchange.held(), exchange.unreadSinceNanos());
+      arrivedNanos = GatewayNode.arrivalOf(exchange.readNanos(), exchange.held());
     }
 
     @Override

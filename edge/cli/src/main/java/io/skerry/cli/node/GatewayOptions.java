@@ -19,6 +19,7 @@ import io.skerry.runtime.StartupException;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Caller;
 import io.skerry.runtime.security.Tokens;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,14 @@ public final class GatewayOptions implements RoleOptions {
       description = "A gateway's memory for queries (default: a quarter of its heap).")
   @Nullable ByteSize queryMemory;
 
+  @Option(
+      names = "--stop-delay",
+      paramLabel = "TIME",
+      description =
+          "How long a gateway serves on after SIGTERM, so that a load balancer sees /ready fail"
+              + " first (default: 10s).")
+  @Nullable TimeSpan stopDelay;
+
   /** Not an option of the role. The command sets it, for backups to note. */
   String storeLocation = "";
 
@@ -79,6 +88,11 @@ public final class GatewayOptions implements RoleOptions {
     return httpThreads != null
         ? httpThreads
         : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  }
+
+  @Override
+  public Duration stopDelay() {
+    return stopDelay != null ? stopDelay.duration() : Duration.ofSeconds(10);
   }
 
   @Override

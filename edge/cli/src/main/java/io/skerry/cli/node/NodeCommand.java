@@ -163,14 +163,13 @@ public abstract class NodeCommand implements Callable<Integer> {
             common.jvm.queueBudgetBytes(),
             metrics);
     // Both ports are taken before the node makes itself known, so a failed start disturbs no one.
-    NodeProcess process = new NodeProcess(loop, metrics, serving);
+    NodeProcess process = new NodeProcess(loop, metrics, serving, roleOptions());
     Incarnation incarnation = Registration.take(self, peers.resolve(), objects, loop);
     FormatLevel formats = Registration.joinFormatLevel(incarnation, objects, loop);
     folder.recordStart(incarnation);
     IdentityCheck check = new IdentityCheck(incarnation, loop, objects, Registration::yieldTo);
     network.start(check);
     process.start(
-        roleOptions(),
         new NodeContext(
             self,
             incarnation.token(),

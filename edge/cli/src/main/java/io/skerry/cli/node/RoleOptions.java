@@ -5,6 +5,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Tokens;
+import java.time.Duration;
 import java.util.List;
 
 /** The options that belong to one role, and how they build its node. */
@@ -22,6 +23,11 @@ public interface RoleOptions {
 
   default int httpThreads() {
     return 1;
+  }
+
+  /** For how long after SIGTERM the node serves on, while {@code /ready} says that it stops. */
+  default Duration stopDelay() {
+    return Duration.ZERO;
   }
 
   /** Called on the node's loop. */

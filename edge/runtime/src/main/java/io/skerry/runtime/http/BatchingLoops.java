@@ -44,10 +44,6 @@ final class BatchingLoops {
     return tickets.getAndIncrement() & Integer.MAX_VALUE;
   }
 
-  List<BatchingLoop> all() {
-    return loops;
-  }
-
   /** Where a connection belongs for now. */
   BatchingLoop loopOf(int ticket) {
     return loops.get(ticket % inUse);

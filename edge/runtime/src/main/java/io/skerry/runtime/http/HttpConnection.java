@@ -73,8 +73,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final HttpServer server;
   private final SocketChannel channel;
   private final LoopChoice loops;
-  private final SocketBacklog backlog;
-  private final PausedBytes paused;
+  private final UnreadBytes unread;
   private final ArrayDeque<ParkedPart> pipelined = new ArrayDeque<>(0);
   private @Nullable Call call;
   private @Nullable Future<?> deadlineCheck;
@@ -93,9 +92,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   HttpConnection(HttpServer server, SocketChannel channel) {
     this.server = server;
     this.channel = channel;
-    backlog = new SocketBacklog(channel);
-    paused = new PausedBytes(channel, server.catchUp());
-    channel.pipeline().addFirst(backlog, paused);
+    unread = new UnreadBytes(channel);
+    channel.pipeline().addFirst(unread);
     loops = new LoopChoice(channel.eventLoop(), server.batchingLoops());
   }
 
@@ -134,16 +132,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       ReferenceCountUtil.release(message);
     } else if ((call != null && call.received) || !pipelined.isEmpty() || moving) {
       park((HttpObject) message);
-      backlog.stopReading();
+      unread.stopReading();
     } else {
-      accept((HttpObject) message, backlog.ageNanos(), paused.unreadSinceNanos());
+      accept((HttpObject) message, unread.sinceNanos());
     }
   }
 
   /** One request may always wait, since the answer before it may have promised to keep alive. */
   private void park(HttpObject part) {
-    long arrivedNanos = System.nanoTime() - backlog.ageNanos();
-    var parked = ParkedPart.of(part, arrivedNanos, paused.unreadSinceNanos(), server.bodyBudget());
+    var parked = ParkedPart.of(part, unread.sinceNanos(), server.bodyBudget());
     if (part instanceof HttpRequest && !parked.fits() && pipelinedRequests > 0) {
       overflowed = true;
       ReferenceCountUtil.release(parked.part());
@@ -162,7 +159,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    backlog.onReadComplete();
     if (call != null && !call.received && channel.eventLoop() instanceof BatchingLoop loop) {
       loop.notePartialBody();
     }
@@ -189,22 +185,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     close();
   }
 
-  private void accept(HttpObject part, long heldNanos, long unreadSinceNanos) {
+  private void accept(HttpObject part, long arrivedNanos) {
     if (!channel.isActive()) {
       ReferenceCountUtil.release(part);
       return;
     }
     if (part instanceof HttpRequest request) {
-      long startNanos = server.catchUp().heldByStartNanos(unreadSinceNanos);
-      Duration held = Duration.ofNanos(Math.max(heldNanos, startNanos));
-      var exchange = new HttpExchange(this, request, held, unreadSinceNanos, idleSinceNanos);
-      call = new Call(exchange, request);
+      call = new Call(new HttpExchange(this, request, idleSinceNanos), request);
       server.requestBegan();
       allow(server.limits().transfer());
     }
     Call current = call;
     try {
       if (current != null) {
+        current.exchange.noteRead(arrivedNanos);
         advance(current, part);
       }
     } catch (HttpException refusal) {
@@ -406,7 +400,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else if (!pipelined.isEmpty() && !resuming) {
       resuming = true;
       channel.eventLoop().execute(this::resume);
-    } else if (!resuming && !backlog.exists()) {
+    } else if (!resuming) {
       idleSinceNanos = System.nanoTime();
       moveTo(loops.next());
     }
@@ -419,20 +413,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     moving = true;
     stopWatching();
-    channel.config().setAutoRead(false);
-    long reachedNanos = server.catchUp().reachedNanos();
-    var _ = channel.deregister().addListener(_ -> register(next, reachedNanos));
+    unread.stopReading();
+    var _ = channel.deregister().addListener(_ -> register(next));
   }
 
-  private void register(EventLoop next, long reachedNanos) {
+  private void register(EventLoop next) {
     if (channel.isActive()) {
-      var _ = next.register(channel).addListener(_ -> arrive(reachedNanos));
+      var _ = next.register(channel).addListener(_ -> arrive());
     }
   }
 
-  private void arrive(long reachedNanos) {
+  private void arrive() {
     if (channel.isActive()) {
-      paused.mark(reachedNanos); // A sweep misses a socket that is between loops.
       moving = false;
       watchDeadline();
       resuming = true;
@@ -452,11 +444,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (!next.fits() && call != null && call.body != null) {
         refuse(call, 503, BodyBuffer.NO_ROOM);
       }
-      accept(next.part(), System.nanoTime() - next.arrivedNanos(), next.unreadSinceNanos());
+      accept(next.part(), next.arrivedNanos());
     }
     resuming = false;
     if (pipelined.isEmpty() && !overflowed) {
-      backlog.resumeReading();
+      unread.resumeReading();
     }
   }
 

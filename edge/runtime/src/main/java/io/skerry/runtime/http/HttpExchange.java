@@ -54,23 +54,15 @@ public final class HttpExchange {
 
   private final AtomicBoolean answered = new AtomicBoolean();
   private final CompletableFuture<Boolean> left = new CompletableFuture<>();
-  private final long beganNanos = System.nanoTime();
-  private final Duration held;
-  private final long unreadSinceNanos;
   private final long idleSinceNanos;
+  private long readNanos;
+  private long heldNanos;
   private String path = "";
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
   private Caller caller = Caller.ANONYMOUS;
 
-  HttpExchange(
-      HttpConnection connection,
-      HttpRequest request,
-      Duration held,
-      long unreadSinceNanos,
-      long idleSinceNanos) {
-    this.held = held;
-    this.unreadSinceNanos = unreadSinceNanos;
+  HttpExchange(HttpConnection connection, HttpRequest request, long idleSinceNanos) {
     this.idleSinceNanos = idleSinceNanos;
     this.connection = connection;
     this.request = request;
@@ -80,19 +72,23 @@ public final class HttpExchange {
     return request.method().name();
   }
 
-  /** When the request's head was read, by {@link System#nanoTime}. */
-  public long beganNanos() {
-    return beganNanos;
+  /** When the last of the request was read, by {@link System#nanoTime}. */
+  public long readNanos() {
+    return readNanos;
   }
 
-  /** For how long its head may have waited behind its connection's requests or for a slow start. */
+  /**
+   * The longest that any part of it can have waited on this machine to be read: for the connection
+   * to be accepted, behind other requests, or for a paused or starved thread. It may be up to half
+   * a second too long.
+   */
   public Duration held() {
-    return held;
+    return Duration.ofNanos(heldNanos);
   }
 
-  /** Its head may have lain unread through any pause that ended after this time. */
+  /** The earliest that all of it can have been here. */
   public long unreadSinceNanos() {
-    return unreadSinceNanos;
+    return readNanos - heldNanos;
   }
 
   /** How long ago it can have been sent, if the network has held it up on its connection. */
@@ -314,6 +310,12 @@ public final class HttpExchange {
   /** Refuses the request now, where reading one of its parameters would later. */
   void checkParameters() {
     parameters.keySet().forEach(this::parameters);
+  }
+
+  /** A part has been read that came no earlier than this. */
+  void noteRead(long arrivedNanos) {
+    readNanos = System.nanoTime();
+    heldNanos = Math.max(heldNanos, readNanos - arrivedNanos);
   }
 
   void setCaller(Caller authorized) {

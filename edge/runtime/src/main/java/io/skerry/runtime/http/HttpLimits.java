@@ -1,5 +1,6 @@
 package io.skerry.runtime.http;
 
+import io.skerry.runtime.Sockets;
 import java.time.Duration;
 
 /**
@@ -32,7 +33,7 @@ public record HttpLimits(
    */
   public static HttpLimits withBodyBudget(long bodyBudgetBytes) {
     return new HttpLimits(
-        20_000,
+        Sockets.CONNECTIONS_MAX,
         bodyBudgetBytes,
         Duration.ofSeconds(2),
         Duration.ofSeconds(30),

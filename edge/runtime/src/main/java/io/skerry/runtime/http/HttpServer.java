@@ -16,7 +16,6 @@ import io.skerry.runtime.security.Tokens;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,34 +56,23 @@ public final class HttpServer implements AutoCloseable {
   /** A loop accepts one client a turn, so one that naps would keep a crowd of them waiting. */
   private final EventLoopGroup acceptor = Sockets.newEventLoops("accept", 1);
 
-  private final CatchUp catchUp;
   private final Channel listener;
   private final AtomicInteger connections = new AtomicInteger();
   private final Set<HttpConnection> served = ConcurrentHashMap.newKeySet();
   private final AtomicInteger requests = new AtomicInteger();
-  private volatile Router router = new Router(List.of());
+  private final Router router;
   private volatile boolean closing;
 
   /** Starts to serve. */
   public HttpServer(Options options, List<Route> routes) {
-    this(options);
-    serve(routes);
-  }
-
-  /** Takes the port. Clients wait in the kernel's backlog until {@link #serve}. */
-  public HttpServer(Options options) {
     this.options = options;
+    this.router = new Router(routes);
     this.bodyBudget = new BodyBudget(options.limits());
     this.threads = Sockets.newPacedEventLoops("http", options.threads());
     this.batchingLoops = new BatchingLoops(options.threads(), System.nanoTime());
-    List<EventExecutor> loops = new ArrayList<>(batchingLoops.all());
-    threads.forEach(loops::add);
-    this.catchUp = new CatchUp(acceptor(), loops, connections::get);
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(acceptor, threads)
-            .option(ChannelOption.AUTO_READ, false)
-            .handler(catchUp)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES))
@@ -96,18 +84,6 @@ public final class HttpServer implements AutoCloseable {
                   }
                 });
     this.listener = Sockets.listen(bootstrap, options.address());
-  }
-
-  /** Starts to accept clients. */
-  public void serve(List<Route> routes) {
-    router = new Router(routes);
-    listener.config().setAutoRead(true);
-    catchUp.start();
-  }
-
-  /** Whether a request that is sent from now on is told from those that waited for the start. */
-  public boolean pastStart() {
-    return catchUp.pastStart();
   }
 
   public int port() {
@@ -241,10 +217,6 @@ public final class HttpServer implements AutoCloseable {
 
   EventExecutor acceptor() {
     return acceptor.next();
-  }
-
-  CatchUp catchUp() {
-    return catchUp;
   }
 
   BodyBudget bodyBudget() {

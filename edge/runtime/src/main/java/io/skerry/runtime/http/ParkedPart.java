@@ -12,20 +12,17 @@ import java.util.Map;
  * buffer, which would keep all of that from the other connections.
  *
  * @param arrivedNanos the earliest that it can have arrived
- * @param unreadSinceNanos as {@link PausedBytes} had it when the part was read
  * @param bytes what it has of the {@link BodyBudget}
  * @param fits if not, the budget had no room for it, and a body's part has lost its bytes
  */
-record ParkedPart(
-    HttpObject part, long arrivedNanos, long unreadSinceNanos, int bytes, boolean fits) {
+record ParkedPart(HttpObject part, long arrivedNanos, int bytes, boolean fits) {
   /** Roughly what the objects of a part take, and those of each header. */
   private static final int PART_BYTES = 256;
 
   private static final int HEADER_BYTES = 64;
 
   /** Releases the part that was read. */
-  static ParkedPart of(
-      HttpObject read, long arrivedNanos, long unreadSinceNanos, BodyBudget budget) {
+  static ParkedPart of(HttpObject read, long arrivedNanos, BodyBudget budget) {
     int bytes = sizeOf(read);
     boolean fits = budget.reserveParked(bytes);
     HttpObject kept = read;
@@ -38,9 +35,9 @@ record ParkedPart(
       kept.setDecoderResult(content.decoderResult());
       content.release();
     } else if (read instanceof HttpContent) {
-      return new ParkedPart(read, arrivedNanos, unreadSinceNanos, fits ? bytes : 0, true);
+      return new ParkedPart(read, arrivedNanos, fits ? bytes : 0, true);
     }
-    return new ParkedPart(kept, arrivedNanos, unreadSinceNanos, fits ? bytes : 0, fits);
+    return new ParkedPart(kept, arrivedNanos, fits ? bytes : 0, fits);
   }
 
   private static int sizeOf(HttpObject part) {

@@ -190,13 +190,8 @@ class HttpServerTest {
       Duration waited = Duration.ofNanos(System.nanoTime() - sentNanos);
       first.respond(204);
       assertThat(List.of(held.take(), held.take()))
-          .allSatisfy(age -> assertThat(age).isStrictlyBetween(waited, since(openedNanos)));
-
-      // The connection is as new once its backlog is gone.
-      do {
-        Thread.sleep(1);
-        socket.getOutputStream().write(request.getBytes(UTF_8));
-      } while (!held.take().isZero());
+          .allSatisfy(
+              age -> assertThat(age).isStrictlyBetween(waited, since(openedNanos).plusMillis(10)));
     }
   }
 

@@ -15,6 +15,7 @@ import io.skerry.sim.history.Cell;
 import io.skerry.sim.history.Write;
 import io.skerry.testkit.SimWorld;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -99,7 +100,13 @@ final class Writers {
         Replicas.mark(
             parsed.rows(), REPLICA_LABEL, Levels.OF_THIS_RELEASE.newest(), fleet.partitioner());
     write.handTo(gateway.host());
-    gateway.host().post(() -> gateway.node().write(rows, onResult::accept));
+    long sentNanos = world.nowNanos();
+    Runnable read =
+        () -> {
+          Duration held = Duration.ofNanos(world.nowNanos() - sentNanos);
+          gateway.node().write(rows, held, onResult::accept);
+        };
+    gateway.host().post(read);
   }
 
   private Cell addWitness(Write write, int region, StringBuilder lines) {
