@@ -29,6 +29,7 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import org.slf4j.LoggerFactory;
 
 /** The one place that picks Netty's transport: epoll on Linux, NIO elsewhere. */
 public final class Sockets {
@@ -52,6 +53,17 @@ public final class Sockets {
   private static final int DSACK_DUPS_AT = 216;
 
   private Sockets() {}
+
+  /** Says what a node on Linux lacks if Netty's native library did not load. */
+  public static void warnOfMissingEpoll() {
+    if (!EPOLL && System.getProperty("os.name").equals("Linux")) {
+      LoggerFactory.getLogger(Sockets.class)
+          .warn(
+              "the native library for epoll did not load, so this node heals slowly after a network"
+                  + " fault, and may take a write that waited for new",
+              Epoll.unavailabilityCause());
+    }
+  }
 
   /** Daemon event loops, each started when first used. */
   public static EventLoopGroup newEventLoops(String name, int threads) {

@@ -100,6 +100,20 @@ class QuarantineTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 200, 600})
+  void aLeaderAndItsFollowerThatDieTogetherHaveNothingHeld(int apartMillis) {
+    var cluster = ModelCluster.running(1, 24, 3, ControllerSettings.defaults().withFollowers(1));
+    cluster.run(10_000);
+    cluster.world.host("s2").pause();
+    cluster.crash("s1");
+    cluster.run(apartMillis);
+    cluster.crash("s2");
+    cluster.run(5_000);
+    assertThat(held(cluster)).isEmpty();
+    assertThat(cluster.listRegions()).extracting(RegionView::state).containsOnly("active");
+  }
+
   @Test
   void sixKillsThatEachHitOneRegionOfASmallClusterHoldNothing() {
     var cluster = ModelCluster.running(1, 8, 3, ControllerSettings.defaults());

@@ -2,6 +2,7 @@ package io.skerry.cli.node;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.ByteSize;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,9 @@ public final class JvmOptions {
     options.add("-XX:AsyncDeflationInterval=0");
     options.add("--sun-misc-unsafe-memory-access=allow");
     options.add("-Dio.netty.leakDetection.level=disabled");
+    // Otherwise Netty unpacks its native library into the temporary folder, which may be noexec.
+    Path jar = Path.of(System.getProperty("java.class.path")).toAbsolutePath();
+    options.add("-Djava.library.path=" + jar.resolveSibling("lib"));
     options.add("-Xmx" + heapMib + "m");
     options.add("-XX:MaxDirectMemorySize=" + (queueBudgetBytes() / MIB + 256) + "m");
     // Gateways are few, and stay busy however many storage nodes there are. A heap that is touched

@@ -17,6 +17,7 @@ import io.skerry.cli.options.StoreLocation;
 import io.skerry.runtime.LowPriority;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.PrometheusMetrics;
+import io.skerry.runtime.Sockets;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.http.HttpLimits;
 import io.skerry.runtime.http.HttpServer;
@@ -98,6 +99,7 @@ public abstract class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    TcpNetwork.shortenNameCache();
     checkId(id);
     roleOptions().validate();
     if (printJvmOptions) {
@@ -123,6 +125,7 @@ public abstract class NodeCommand implements Callable<Integer> {
 
   private NodeProcess start(NodeInfo self, HostPort peers, NodeFolder folder)
       throws IOException, InterruptedException {
+    Sockets.warnOfMissingEpoll();
     Tls tls = common.security.tls();
     PrometheusMetrics metrics = new PrometheusMetrics();
     long expiryMillis = tls == null ? 0 : OwnCertificate.check(tls, self.address()).toEpochMilli();

@@ -9,6 +9,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.IdentityCheck.Verdict;
 import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.codec.Codec;
 import io.skerry.base.env.Network;
 import io.skerry.runtime.security.Tls;
@@ -165,6 +166,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Handshake.Hello other = hello;
     if (other == null) {
       hello = handshake.readHello(bytes);
+      checkWasDialled(hello.sender().node());
       writeHandshake(handshake.proof());
     } else if (established && peer != null) {
       if (network.check().superseded(other.sender())) {
@@ -178,6 +180,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
       network.check().judge(other.credentials(), verdict -> onOwnVerdict(other.sender(), verdict));
     } else {
       onVerdictOf(other.sender(), OUTCOME.decode(Slice.of(bytes)).verdict());
+    }
+  }
+
+  /** A name may still lead to an address that another node has taken since. */
+  private void checkWasDialled(NodeInfo reached) {
+    if (peer != null && !peer.address().equals(reached.address())) {
+      throw new MalformedException(
+          "%s was dialled, but %s answered, which advertises %s"
+              .formatted(peer.address(), reached.id(), reached.address()));
     }
   }
 

@@ -25,6 +25,7 @@ import io.skerry.runtime.security.ClusterSecret;
 import io.skerry.runtime.security.Tls;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.security.Security;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -98,7 +99,8 @@ public final class TcpNetwork implements Network {
     refused =
         metrics.counter(
             "skerry_network_refused_connections_total",
-            "Connections closed for a wrong cluster, incarnation, secret, version or certificate");
+            "Connections closed for a wrong cluster, node, incarnation, secret, version or"
+                + " certificate");
     listener =
         Sockets.listen(
             new ServerBootstrap()
@@ -106,6 +108,15 @@ public final class TcpNetwork implements Network {
                 .option(ChannelOption.AUTO_READ, false)
                 .childHandler(initializer(null)),
             listen);
+  }
+
+  /**
+   * Has the JVM keep a name's address, or its lack of one, for less time than a node takes to
+   * restart, and not for 30 s. It takes effect only before the process's first look-up.
+   */
+  public static void shortenNameCache() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }
 
   /** Starts to take connections, once the process has its incarnation. Comes before any send. */
@@ -258,6 +269,9 @@ public final class TcpNetwork implements Network {
 
   private void connect(Peer peer, InetSocketAddress to) {
     if (to.isUnresolved()) {
+      warn(
+          "cannot reach %s: the name does not resolve. Check that node's --advertise, and DNS"
+              .formatted(peer.address()));
       peer.onDialEnded();
       return;
     }
@@ -303,9 +317,13 @@ public final class TcpNetwork implements Network {
 
   void warnOfRefusal(io.netty.channel.Channel channel, String cause) {
     refused.increment();
+    warn("closed the connection with %s: %s".formatted(channel.remoteAddress(), cause));
+  }
+
+  private void warn(String text) {
     if (System.nanoTime() - nextWarningNanos >= 0) {
       nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();
-      LOG.warn("closed the connection with {}: {}", channel.remoteAddress(), cause);
+      LOG.warn("{}", text);
     }
   }
 

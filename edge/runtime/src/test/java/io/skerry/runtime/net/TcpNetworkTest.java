@@ -263,6 +263,19 @@ class TcpNetworkTest {
   }
 
   @Test
+  void aNodeDoesNotPassForAnotherWhoseNameLeadsToIt() throws Exception {
+    End caller = new End(free());
+    End reached = new End(free());
+    Address meant = new Address("127.0.0.1", reached.address.port());
+    caller.send(meant, HELLO);
+    assertThat(caller.next()).isEqualTo(new Lost(meant));
+
+    Note own = new Note(Slice.of("own".getBytes(UTF_8)));
+    caller.send(reached.address, own);
+    assertThat(reached.next()).isEqualTo(new Heard(caller.address, own));
+  }
+
+  @Test
   void strangersAreTurnedAway() throws Exception {
     End member = new End(free());
     for (End stranger :

@@ -72,7 +72,7 @@ public final class Quarantine {
     List<Region> open = new ArrayList<>();
     for (RegionReport report : process.reports.values()) {
       Region region = regions.get(report.region());
-      if (region.placement.leader().equals(node.id()) && !region.held) {
+      if (region.placement.leader().equals(node.id()) && !region.held && hadBegun(report)) {
         open.add(region);
       }
     }
@@ -102,6 +102,11 @@ public final class Quarantine {
     lateDeaths
         .onDeath(new Death(node, process, around.ticks().now(), false), unsuspected, others)
         .ifPresent(Quarantine::accuse);
+  }
+
+  /** A dead follower is made the leader before its death is known, and never hears of that. */
+  private static boolean hadBegun(RegionReport report) {
+    return report.holdsEpoch() || report.phase() == RegionReport.Phase.CATCHING_UP;
   }
 
   /** Its trials must last longer than it takes to kill. */
