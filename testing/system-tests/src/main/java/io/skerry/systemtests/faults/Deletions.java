@@ -62,6 +62,14 @@ final class Deletions {
     post("/api/v1/admin/tsdb/clean_tombstones");
   }
 
+  /** The delete that stays unpurged is for another release to carry on with. */
+  void purgeOneAndLeaveOne() throws InterruptedException {
+    round();
+    purge();
+    round();
+    checkAll();
+  }
+
   void checkAll() throws InterruptedException {
     checkAllIn(cluster);
   }

@@ -82,12 +82,8 @@ final class MixedReleaseScenarios {
     OutageScenarios.restartTogether(cluster.nodes());
   }
 
-  /** Leaves one delete unpurged, for the next mix to carry on with. */
   private void doChores(String command) throws IOException, InterruptedException {
-    deletions.round();
-    deletions.purge();
-    deletions.round();
-    deletions.checkAll();
+    deletions.purgeOneAndLeaveOne();
     Programs.run(command, "backup", "--url=" + cluster.url(), "--to=" + backups(), "--keep=2");
   }
 

@@ -124,7 +124,7 @@ public final class PromiseCheck implements Callable<Integer> {
 
   @Option(
       names = "--upgrade-from",
-      description = "Start with this bin/skerry of an earlier release, and upgrade first.")
+      description = "Start with this bin/skerry of the previous release, and upgrade first.")
   private @Nullable String earlierRelease;
 
   @Option(names = "--up", description = "Options of `skerry up`.")
@@ -307,9 +307,7 @@ public final class PromiseCheck implements Callable<Integer> {
       throw new IllegalArgumentException("no scenario matches " + only);
     }
 
-    // Before an upgrade is finalized, a pair's replicas share one series.
-    Pair pair =
-        mainSuite && earlierRelease == null ? new Pair(cluster, recorder.history(), seed) : null;
+    Pair pair = mainSuite ? new Pair(cluster, recorder.history(), seed) : null;
     boolean completed = true;
     try {
       for (int round = 0; round < rounds; round++) {

@@ -1,7 +1,6 @@
 package io.skerry.systemtests.faults;
 
 import static io.skerry.systemtests.history.Expectation.INVISIBLE;
-import static io.skerry.systemtests.history.Expectation.INVISIBLE_TO_WRITERS;
 import static io.skerry.systemtests.history.Expectation.OUTAGE;
 import static io.skerry.systemtests.history.Expectation.RESUMES_IN_10_S;
 
@@ -47,15 +46,14 @@ final class UpgradeScenarios {
             .toList();
     List<NodeProcess> gateway = cluster.nodes("gateway").subList(0, 1);
     return List.of(
-        new Scenario("upgrade-half", INVISIBLE_TO_WRITERS, () -> restart(first, later)),
+        new Scenario("upgrade-half", INVISIBLE, () -> restart(first, later)),
         new Scenario("upgrade-half-gateway", RESUMES_IN_10_S, () -> restart(gateway, later)),
         new Scenario("upgrade-mixed-flush", INVISIBLE, this::flushWhileMixed),
         new Scenario("upgrade-mixed-kill", RESUMES_IN_10_S, () -> kill(first.get(1))),
         new Scenario("upgrade-rollback-gateway", RESUMES_IN_10_S, () -> restart(gateway, earlier)),
-        new Scenario(
-            "upgrade-rollback", INVISIBLE_TO_WRITERS, () -> restart(first.reversed(), earlier)),
+        new Scenario("upgrade-rollback", INVISIBLE, () -> restart(first.reversed(), earlier)),
         new Scenario("upgrade-log", INVISIBLE, () -> upgrade("log")),
-        new Scenario("upgrade-storage", INVISIBLE_TO_WRITERS, () -> upgrade("storage")),
+        new Scenario("upgrade-storage", INVISIBLE, () -> upgrade("storage")),
         new Scenario("upgrade-controller", INVISIBLE, () -> upgrade("controller")),
         new Scenario("upgrade-gateway", RESUMES_IN_10_S, () -> upgrade("gateway")),
         new Scenario(

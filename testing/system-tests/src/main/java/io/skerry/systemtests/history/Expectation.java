@@ -4,7 +4,7 @@ package io.skerry.systemtests.history;
 public enum Expectation {
   /** Every write is acknowledged, within 10 s, and no read fails. */
   INVISIBLE(10_000),
-  /** As above, but a read may need a store that is away, or an earlier release that stops. */
+  /** As above, but a read may need a store that is away. */
   INVISIBLE_TO_WRITERS(10_000),
   /** Another client or a machine misbehaves. As above, and reads go on too. */
   BYSTANDER(10_000),

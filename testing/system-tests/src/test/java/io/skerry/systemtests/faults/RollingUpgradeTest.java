@@ -1,42 +1,46 @@
 package io.skerry.systemtests.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import io.skerry.base.bytes.ByteReader;
-import io.skerry.runtime.store.DirectoryStore;
+import io.skerry.base.format.Levels;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
 import io.skerry.systemtests.harness.Scale;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs the fault suite's upgrade scenarios, from this build to one with {@code next-release.patch}:
- * half way, back, all the way, and final. No write of the bulk load may fail until the full stop.
+ * Runs the fault suite's upgrade scenarios from the previous release to this build: half way, back,
+ * all the way, and final. No write of the bulk load may fail until the full stop. In each mix a
+ * client deletes and purges.
  */
 class RollingUpgradeTest {
-  private static final int NEXT_MANIFEST_VERSION = 100;
+  private static final int NO_HISTORY = 3;
+  private static final int BEFORE = Levels.OF_THIS_RELEASE.oldest();
+  private static final int AFTER = Levels.OF_THIS_RELEASE.newest();
 
   @Test
   void upgradesAndRollsBackUnderLoad(@TempDir Path dir) throws Exception {
-    Programs.run("./build-next-release", dir.resolve("next").toString());
-    String next = dir.resolve("next/bin/skerry").toString();
-    String shape = Scale.pick("--small --storage 2 --regions 8", "--storage 6 --regions 600");
+    String previous = previousRelease();
+    String shape =
+        Scale.pick("--small --storage 2 --regions 8 --auto-split off", "--storage 6 --regions 600");
     String load =
         Scale.pick(
             "--series 10k --rate 10k --batch 100 --connections 16", "--series 1M --rate 500k");
     try (LocalCluster cluster =
-        LocalCluster.start(
+        LocalCluster.startWith(
+            previous,
             dir,
             shape
                 + " --topics 2 --gateways 2 --controllers 2 --followers 1 --partition-by device")) {
@@ -47,54 +51,65 @@ class RollingUpgradeTest {
               1,
               Scale.pick(1, Audit.WRITERS));
       audit.recorder().awaitWrites();
+      Deletions deletions = new Deletions(cluster, audit.recorder().history());
       Duration mixed = Duration.ofSeconds(Scale.pick(1, 10));
       for (Scenario step :
-          new UpgradeScenarios(cluster, audit.recorder(), Programs.skerry(), next, mixed).all()) {
+          new UpgradeScenarios(cluster, audit.recorder(), previous, Programs.skerry(), mixed)
+              .all()) {
         assertThat(PromiseCheck.run(step, cluster, audit.recorder())).as(step.name()).isTrue();
         switch (step.name()) {
-          case "upgrade-mixed-flush" -> checkMixed(cluster);
-          case "upgrade-gateway" -> checkUpgradedButNotFinal(cluster);
+          case "upgrade-mixed-flush" -> {
+            checkMixed(cluster);
+            deletions.purgeOneAndLeaveOne();
+          }
+          case "upgrade-rollback" -> deletions.purgeOneAndLeaveOne();
+          case "upgrade-gateway" -> {
+            assertThat(upgrade(cluster))
+                .contains("level " + BEFORE, "Every node runs the new release");
+            deletions.purgeOneAndLeaveOne();
+          }
           case "upgrade-finalize" -> {
-            awaitNewFormat(cluster);
+            awaitNewLevel(cluster);
+            deletions.purgeOneAndLeaveOne();
             System.out.println("answers before the full stop: " + audit.loadStatuses());
             assertThat(audit.loadStatuses()).containsOnlyKeys("204");
           }
           default -> {}
         }
       }
+      deletions.checkAll();
       assertThat(audit.finish(dir.resolve("history.jsonl"))).isTrue();
-      checkOldReleaseRefuses(cluster.nodes("storage").getFirst());
+      checkRefuses(cluster.nodes("storage").getFirst(), previous);
     }
+  }
+
+  private static String previousRelease() throws IOException, InterruptedException {
+    Process build =
+        new ProcessBuilder("./previous-release").redirectError(Redirect.INHERIT).start();
+    String launcher = new String(build.getInputStream().readAllBytes(), UTF_8).strip();
+    assumeFalse(build.waitFor() == NO_HISTORY, "the previous release is built from the history");
+    assertThat(build.exitValue()).isZero();
+    return launcher;
   }
 
   private static void checkMixed(LocalCluster cluster) throws Exception {
-    assertThat(cluster.node("l1").output()).contains("a peer of the previous release");
     assertThat(upgrade(cluster))
-        .contains("level 3", "Still on the old release: c2, g2, l2, l3, s2");
+        .contains("level " + BEFORE, "Still on the old release: c2, g2, l2, l3, s2");
     assertThatThrownBy(() -> upgrade(cluster, "--finalize"))
         .hasMessageContaining("needs the new release on c2, g2, l2, l3, s2");
-    assertThat(manifestVersions(cluster)).isNotEmpty().doesNotContain(NEXT_MANIFEST_VERSION);
   }
 
-  private static void checkUpgradedButNotFinal(LocalCluster cluster) throws Exception {
-    assertThat(cluster.node("l1").output()).contains("a peer of release next");
-    assertThat(upgrade(cluster)).contains("level 3", "Every node runs the new release");
-    cluster.client().post("/admin/flush");
-    assertThat(manifestVersions(cluster)).isNotEmpty().doesNotContain(NEXT_MANIFEST_VERSION);
-  }
-
-  private static void awaitNewFormat(LocalCluster cluster) throws Exception {
-    assertThat(upgrade(cluster)).contains("level 4");
-    for (NodeProcess node : cluster.nodes("storage")) {
-      Await.until(node + " knows the level", () -> node.output().contains("format level is now 4"));
+  private static void awaitNewLevel(LocalCluster cluster) throws Exception {
+    assertThat(upgrade(cluster)).contains("level " + AFTER);
+    for (NodeProcess node : cluster.nodes()) {
+      Await.until(
+          node + " knows the level", () -> node.output().contains("format level is now " + AFTER));
     }
-    cluster.client().post("/admin/flush");
-    assertThat(manifestVersions(cluster)).contains(NEXT_MANIFEST_VERSION);
   }
 
-  private static void checkOldReleaseRefuses(NodeProcess node) throws Exception {
+  private static void checkRefuses(NodeProcess node, String previous) throws Exception {
     node.kill();
-    node.useRelease(Programs.skerry());
+    node.useRelease(previous);
     node.start();
     Await.until(node + " has exited", () -> !node.isAlive());
     assertThat(node.output()).contains("this release is too old for the cluster");
@@ -106,23 +121,5 @@ class RollingUpgradeTest {
                 Stream.of(Programs.skerry(), "upgrade", "--url", cluster.url().toString()),
                 Stream.of(options))
             .toArray(String[]::new));
-  }
-
-  private static Set<Integer> manifestVersions(LocalCluster cluster) throws IOException {
-    Set<Integer> versions = new TreeSet<>();
-    var store = new DirectoryStore(cluster.dataDir().resolve("store"));
-    for (String key : store.list("manifests/")) {
-      if (key.endsWith(".manifest")) {
-        store
-            .get(key)
-            .map(ByteReader::new)
-            .ifPresent(
-                in -> {
-                  in.readString();
-                  versions.add(in.readVarInt());
-                });
-      }
-    }
-    return versions;
   }
 }
