@@ -1,3 +1,5 @@
+Superseded: the added rules and the step are gone, and [the raise of a stopped cluster warns instead](old-releases.md).
+
 # The rule that an upgrade added kept the old default for good
 
 Found by an independent test of cca36dd2. No release had it.

@@ -1,3 +1,5 @@
+Superseded: it no longer arises, since [no node runs beside 0.5.0](old-releases.md).
+
 # A backup copies a masked page to where 0.5.0's backups need it in clear
 
 Open. **Found by** an independent test of [2f89f9f1](bug-new_backup_spoils_audit_for_last_release.md).

@@ -1,3 +1,5 @@
+Superseded: it no longer arises, since [no node runs beside 0.5.0](old-releases.md).
+
 # Open: beside a new gateway, an old one answers a standby's write with one 504
 
 **Found by** an independent test, and by the history checker in an upgrade with no fault. With one of two gateways upgraded, the replica that 0.5.0 calls standby wrote through the other. It got 504 after 4.3 s,

@@ -1,3 +1,5 @@
+Superseded: it no longer arises, since [no node runs beside 0.5.0](old-releases.md).
+
 # Open: a backlog before the finalize counts twice beside what 0.5.0 had stored
 
 **Found by** an independent test of [7de4e273](bug-pair_counted_twice_in_upgrade.md). 0.5.0 stored a. After the upgrade, and before `--finalize`, b sent its backlog. 20 scrapes counted as 39, with 19 resets. The manual's own advice led there.

@@ -1,3 +1,5 @@
+Superseded: it no longer arises, since [no node runs beside 0.5.0](old-releases.md).
+
 # Open: a pair counts too often behind a balancer over gateways of both releases
 
 **Found by** an independent test. Each replica's requests went to a gateway of 0.5.0 and a new one in turn. After the finalize 20 scrapes counted as 30, and a rate of 1 read as 34,263.

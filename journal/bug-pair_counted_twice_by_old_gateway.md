@@ -1,3 +1,5 @@
+Superseded: it no longer arises, since [no node runs beside 0.5.0](old-releases.md).
+
 # Open: a pair is counted twice while gateways of both releases run
 
 **Found by** the work on [the wider bug](bug-pair_counted_twice_in_upgrade.md), as what is left of it. One replica wrote through a gateway of 0.5.0, and the other through a new one. 8 scrapes counted as 16.

@@ -1,3 +1,5 @@
+Superseded: it no longer arises, since [no node runs beside 0.5.0](old-releases.md).
+
 # Open: before the finalize, one replica's sample replaces the other's of the same time
 
 **Found by** an independent test of [7de4e273](bug-pair_counted_twice_in_upgrade.md). a sent `up` 1 and b sent 0 with the same timestamps, as two vmagents do unasked. Reads showed 0, ten times of ten. 0.5.0 and a finalized cluster show 1.

@@ -1,3 +1,5 @@
+Superseded: it no longer arises, since [no node runs beside 0.5.0](old-releases.md).
+
 # A restore stores later erasures in forms that 0.5.0 cannot read
 
 Open. **Found by** an independent test of upgrades.

@@ -1,3 +1,5 @@
+Superseded: it no longer arises, since [no node runs beside 0.5.0](old-releases.md).
+
 # Open: `retention_lengthened_before_finalize_shows_gaps`
 
 It was admitted, and shown on real processes by an independent test. **A fix was tried, and hid acknowledged points.** [Its script](../testing/known-bugs/scripts/retention_lengthened_before_finalize_shows_gaps.py) shows it.

@@ -1,3 +1,5 @@
+Superseded: it no longer arises, since [no node runs beside 0.5.0](old-releases.md).
+
 # Open: `retention_lengthened_before_upgrade_looks_whole`
 
 Found by an independent test. **No later release can fix it.** [Its script](../testing/known-bugs/scripts/retention_lengthened_before_upgrade_looks_whole.py) shows it.

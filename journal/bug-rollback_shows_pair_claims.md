@@ -1,3 +1,5 @@
+Superseded: it no longer arises, since [no node runs beside 0.5.0](old-releases.md).
+
 # Open: after a rollback, 0.5.0 counts a pair twice and lists its claims
 
 **Found by** the work on [the upgrade's double count](bug-pair_counted_twice_in_upgrade.md). A pair wrote through a new gateway, and all was rolled back. `sum` was right, but 8 scrapes counted as 16, and `/api/v1/series` gave three series for one.

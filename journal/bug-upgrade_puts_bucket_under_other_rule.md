@@ -1,3 +1,5 @@
+Superseded: the added rules and the step are gone, and [the raise of a stopped cluster warns instead](old-releases.md).
+
 # An upgrade put a bucket under another's rule
 
 Found by an independent test.

@@ -1,3 +1,5 @@
+Superseded: it no longer arises, since [no node runs beside 0.5.0](old-releases.md).
+
 # The step for a renamed bucket stops at tags `rp` and `exported_rp` together
 
 Open. **Found by** an independent test of 893473e2, with 18 shapes of tags.

@@ -1,3 +1,5 @@
+Superseded: the added rules and the step are gone, and [the raise of a stopped cluster warns instead](old-releases.md).
+
 # The step for a renamed bucket left corrections undone if old points expired
 
 **Found by.** An independent test of [f37b2e9e](bug-upgrade_step_undoes_correction.md), from 0.4.0.

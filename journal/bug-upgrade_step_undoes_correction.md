@@ -1,3 +1,5 @@
+Superseded: the added rules and the step are gone, and [the raise of a stopped cluster warns instead](old-releases.md).
+
 # The step for a renamed bucket undid corrections made since the upgrade
 
 **Found by.** An independent test of upgrades, which followed the changelog to the letter.

@@ -21,8 +21,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Opens the data directory of each release, as {@code save-data-directory} left it. If this fails,
- * a stored format changed: teach the code to read the old one, and leave the archive alone.
+ * Opens a data directory of each release up to 0.5.0. It has {@code lines-flushed.txt} in files,
+ * {@code lines-logged.txt} only in the log, and a drained node. If this fails, a stored format
+ * changed: teach the code to read the old one, and leave the archive alone.
  */
 class SavedDirectoryTest {
   private static final List<String> POINTS =

@@ -177,11 +177,14 @@ public final class AdminApi {
   }
 
   private void call(AdminRequest request, HttpExchange exchange) {
-    Runnable send =
-        () ->
-            link.call(
-                request, requesterOf(exchange), reply -> answerOffLoop(request, exchange, reply));
-    context.loop().post(() -> new RollbackCheck(context).pass(request, exchange, send));
+    context
+        .loop()
+        .post(
+            () ->
+                link.call(
+                    request,
+                    requesterOf(exchange),
+                    reply -> answerOffLoop(request, exchange, reply)));
   }
 
   static Requester requesterOf(HttpExchange exchange) {
