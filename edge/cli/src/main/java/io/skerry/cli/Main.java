@@ -16,6 +16,7 @@ import io.skerry.cli.admin.RestoreCommand;
 import io.skerry.cli.admin.RetentionCommand;
 import io.skerry.cli.admin.SplitCommand;
 import io.skerry.cli.admin.StatusCommand;
+import io.skerry.cli.admin.UnflushedCommand;
 import io.skerry.cli.admin.UpgradeCommand;
 import io.skerry.cli.local.DemoCommand;
 import io.skerry.cli.local.InitCommand;
@@ -73,6 +74,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       BackupCommand.class,
       RestoreCommand.class,
       ForceRecoveryCommand.class,
+      UnflushedCommand.class,
       BenchCommand.class
     })
 public final class Main {

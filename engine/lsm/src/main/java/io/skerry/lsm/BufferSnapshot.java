@@ -2,6 +2,11 @@ package io.skerry.lsm;
 
 import io.skerry.lsm.buffer.BufferContents;
 import io.skerry.lsm.buffer.Inbox;
+import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import java.util.List;
 
 /**
  * The whole batches that a {@link WriteBuffer} had at one moment. Immutable, safe for any thread,
@@ -30,6 +35,11 @@ public final class BufferSnapshot {
   /** Whether it has a point before a time, which must not be the earliest there is. */
   public boolean beginsBefore(long nanos) {
     return contents().overlaps(Long.MIN_VALUE, nanos - 1);
+  }
+
+  /** Every series with all its points, for a reader outside a region. */
+  public SeriesCursor scanAll() {
+    return MergingCursor.open(List.of(contents()), Selection.of(), ScanGuard.NONE);
   }
 
   BufferContents contents() {

@@ -3,10 +3,7 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.log.state.HighWaterMark;
-import io.skerry.log.state.Snapshot;
-import io.skerry.log.state.TopicRegions;
-import io.skerry.log.state.TopicState;
+import io.skerry.log.state.ReplayQuestion;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;
@@ -16,8 +13,8 @@ import io.skerry.logclient.Waiver;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,76 +30,96 @@ class BaselineTest {
   private final LogCluster cluster = LogCluster.small(1);
   private final SimWorld world = cluster.world;
   private final Client client = new Client(cluster, new History(world), "s1");
+  private Checkpoint flushed = Checkpoint.NONE;
 
   @BeforeEach
   void writeAndFlush() {
     client.write(client.claim(0), 4, 10);
     Client.Lease lease = client.claim(0);
     lease.flushesWhenAsked = false;
-    Checkpoint flushed = stored(2, 1, 4, new Origin(ownClaim(), 4, 7)).checkpoint();
+    flushed = stored(2, 1, 4, new Origin(ownClaim(), 4, 7)).checkpoint();
     client.call("a checkpoint", done -> lease.writer.publish(flushed, () -> done.accept(1)));
     client.write(lease, 6, 10);
   }
 
+  /** Each could be of this history or of another, whatever its origin says. */
   @ParameterizedTest
   @CsvSource({
-    "2, true, 4, 2, 6, a flush whose commit it missed",
-    "2, false, 4, 2, 10, the same epoch of another process",
-    "3, false, 10, 2, 6, a later leader's flush in mid-replay",
-    "3, false, 4, 2, 10, a later leader that never had these entries",
-    "1, false, 0, 2, 6, a deposed leader's upload",
-    "1, false, 0, 3, 10, an earlier epoch that committed what this log did not"
+    "2, 2, true, 6, a flush whose commit it missed",
+    "2, 2, false, 6, the same epoch of another process",
+    "3, 2, false, 6, a later leader's flush",
+    "3, 2, false, 12, a flush of as many entries as it has",
+    "1, 2, false, 6, a deposed leader's upload",
+    "1, 3, false, 6, an earlier epoch that committed what this log did not",
+    "3, 1, false, 6, another history's manifest of the same version",
+    "3, 2, false, 2, another history's manifest of fewer entries"
   })
-  void aManifestsSequenceCountsOnlyInItsOwnHistory(
-      long epoch, boolean ownClaim, long inherited, long version, long expected, String writer)
-      throws IOException {
-    Origin origin = new Origin(ownClaim ? ownClaim() : 1, inherited, 7);
-    ManifestKey manifest = stored(epoch, version, 6, origin);
-    assertThat(forceTo(List.of(manifest)).checkpoint())
+  void entriesWaitForAnAnswerUnlessTheyFollowTheNewestManifest(
+      long epoch, long version, boolean ownClaim, long sequence, String writer) throws IOException {
+    ManifestKey manifest =
+        stored(epoch, version, sequence, new Origin(ownClaim ? ownClaim() : 1, 4, 7));
+    force(List.of(manifest));
+    ReplayQuestion question = awaitQuestion();
+    assertThat(question.regions())
         .as(writer)
-        .isEqualTo(new Checkpoint(version, expected, manifest.key()));
+        .containsExactly(new ReplayQuestion.Region(0, flushed, manifest.checkpoint(), 10));
+
+    question.answer(world.store(), List.of());
+    cluster.awaitReady();
+    assertThat(state().checkpoint())
+        .isEqualTo(new Checkpoint(Math.max(2, version), Math.max(4, sequence), manifest.key()));
+    assertThat(ReplayQuestion.open(world.store())).isEmpty();
+  }
+
+  @Test
+  void entriesThatFollowTheNewestManifestAreReplayedUnasked() throws IOException {
+    ManifestKey own = ManifestKey.parse(flushed.key()).orElseThrow();
+    assertThat(forceTo(List.of(own)))
+        .extracting(RegionState::checkpoint, RegionState::nextSequence)
+        .containsExactly(flushed, 11L);
+  }
+
+  @Test
+  void aTopicWaitsThroughRestartsAndThenGoesOnWithoutWhatIsDiscarded() throws IOException {
+    ManifestKey manifest = ManifestKey.of(world.cluster(), 0, 3, 2, 2, 6);
+    force(List.of(manifest));
+    ReplayQuestion question = awaitQuestion();
+    cluster.ids().forEach(cluster::restart);
+    assertThat(awaitQuestion()).isEqualTo(question);
+
+    cluster.ids().forEach(id -> cluster.host(id).losePower());
+    question.answer(world.store(), List.of(0));
+    cluster.ids().forEach(cluster::start);
+    cluster.awaitReady();
+    assertThat(state().checkpoint())
+        .isEqualTo(new Checkpoint(2, 10, Origin.ofForcedRecovery(0).name(manifest.key())));
+  }
+
+  @Test
+  void anAnswerDoesNotCountForOtherEntries() throws IOException {
+    ManifestKey manifest = stored(3, 2, 6, new Origin(1, 4, 7));
+    var fewer = new ReplayQuestion.Region(0, flushed, manifest.checkpoint(), 9);
+    new ReplayQuestion(0, BASELINE_EPOCH, List.of(fewer)).answer(world.store(), List.of(0));
+    force(List.of(manifest));
+    assertThat(awaitQuestion().regionIds()).containsExactly(0);
   }
 
   @ParameterizedTest
-  @CsvSource({"7, 4", "8, 10"})
-  void aManifestThatMakesUpForADeleteTakesOnlyEntriesFromAfterIt(long delete, long expected)
+  @CsvSource({"7, false", "8, true"})
+  void aManifestThatMakesUpForADeleteTakesOnlyEntriesFromAfterIt(long delete, boolean mayPrecede)
       throws IOException {
-    ManifestKey manifest = stored(BASELINE_EPOCH, 50, 2, Origin.ofForcedRecovery(delete));
-    assertThat(forceTo(List.of(manifest)).checkpoint())
-        .isEqualTo(new Checkpoint(50, expected, manifest.key()));
+    force(List.of(stored(BASELINE_EPOCH, 50, 2, Origin.ofForcedRecovery(delete))));
+    assertThat(awaitQuestion().regions().getFirst().mayPrecedeDelete()).isEqualTo(mayPrecede);
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, 6", "7, 6", "8, 10"})
-  void anEarlierEpochsManifestIsOfAnotherHistoryIfItFinishedADeleteThatTheLogLacks(
-      long finished, long expected) throws IOException {
-    ManifestKey manifest = stored(1, 2, 6, new Origin(1, 0, 8, finished));
-    assertThat(forceTo(List.of(manifest)).checkpoint())
-        .isEqualTo(new Checkpoint(2, expected, manifest.key()));
-  }
-
-  /** The entries behind one voter's damage may be of another history than the best log. */
-  @ParameterizedTest
-  @CsvSource({
-    "2, true, 4, true",
-    "2, false, 4, false",
-    "3, false, 10, true",
-    "3, false, 4, false",
-    "1, false, 0, false"
-  })
-  void aSalvageIsOfferedOnlyAManifestThatTheLogBeforeItMayHaveLedTo(
-      long epoch, boolean ownClaim, long inherited, boolean offered) throws IOException {
-    ManifestKey manifest = stored(epoch, 2, 6, new Origin(ownClaim ? ownClaim() : 1, inherited, 7));
-    new Baseline(BASELINE_EPOCH, List.of(manifest)).store(world.store(), 0);
-    Snapshot initial = Snapshot.initial(world.cluster(), 0);
-    List<RegionState> regions = new ArrayList<>(initial.regions());
-    regions.set(0, state());
-    TopicState log =
-        new TopicState(
-            TopicRegions.of(world.cluster(), 0),
-            new Snapshot(initial.position(), List.of(), initial.membership(), regions));
-    assertThat(HighWaterMark.read(world.store(), world.cluster(), 0, true).successors(log))
-        .isEqualTo(offered ? List.of(manifest) : List.of());
+  @Test
+  void theControllersDoubtfulEntriesAreDiscardedUnasked() throws IOException {
+    int region = world.cluster().controlRegion();
+    client.write(client.claim(region), 5, 10);
+    ManifestKey snapshot = ManifestKey.of(world.cluster(), region, 1, 1, 1, 2);
+    forceTo(List.of(snapshot));
+    RegionState state = client.call("its state", done -> client.log.describe(region, done));
+    assertThat(state.checkpoint()).isEqualTo(new Checkpoint(1, 5, snapshot.key()));
   }
 
   @Test
@@ -128,14 +145,25 @@ class BaselineTest {
     return key;
   }
 
+  private ReplayQuestion awaitQuestion() throws IOException {
+    world.runFor(LogCluster.PATIENCE);
+    assertThat(cluster.leaderStatus(0).serving()).isFalse();
+    assertThat(cluster.leaderStatus(0).waiting()).contains("regions [0]", "skerry unflushed");
+    return Objects.requireNonNull(ReplayQuestion.open(world.store()).get(0));
+  }
+
   private RegionState forceTo(List<ManifestKey> manifests) throws IOException {
+    force(manifests);
+    cluster.awaitReady();
+    return state();
+  }
+
+  private void force(List<ManifestKey> manifests) throws IOException {
     world.runFor(Duration.ofSeconds(1));
     cluster.ids().forEach(id -> cluster.host(id).losePower());
     ForcedRecovery.force(
         world.store(), 0, cluster.ids(), () -> new Baseline(BASELINE_EPOCH, manifests));
     cluster.ids().forEach(cluster::start);
-    cluster.awaitReady();
-    return state();
   }
 
   private RegionState state() {

@@ -126,37 +126,17 @@ class HistoriesTest {
     assertThat(keepsAside("l1", 100)).isTrue();
   }
 
-  /** The files that hold the first entry of the old history, once l1 has set it aside. */
-  private List<String> setAsideBelowTheNewestLevel() throws IOException {
-    write(0, 10, 100);
-    var old = stop();
-    FOUNDERS.forEach(id -> cluster.host(id).setFormatLevel(2));
-    force(FOUNDERS);
-    startOn(EMPTY, EMPTY, EMPTY);
-    write(0, 3, 200);
-    startOn("l1", old.get("l1"));
-    cluster.awaitReady();
-    cluster.restart("l1");
-    cluster.awaitReady();
-    return filesWithFirstEntry("l1", 100);
-  }
-
+  /** Below format level 3, 0.6.0 gave a copy a temporary name, and an empty file named that. */
   @Test
-  void whileAnEarlierReleaseMayReturnACopyHasANameThatItDeletes() throws IOException {
-    assertThat(setAsideBelowTheNewestLevel())
-        .anyMatch(name -> name.matches("journal-0-\\d+\\.tmp"))
-        .noneMatch(name -> name.startsWith("aside-"));
-  }
-
-  @Test
-  void suchACopyGoesAtTheStartAfterItsLabelIsDeleted() throws IOException {
-    setAsideBelowTheNewestLevel();
+  void aCopyUnderATemporaryNameOutlastsAStart() throws IOException {
     Map<String, byte[]> files = new TreeMap<>(stop().get("l1").files());
-    assertThat(files.keySet().removeIf(name -> name.startsWith("aside-"))).isTrue();
+    files.put("aside-0-1-9.journal-1.in.journal-0-1.tmp", new byte[0]);
+    files.put("journal-0-1.tmp", new byte[] {7});
     startOn("l1", new SimDisk.Image(files));
     world.runFor(Duration.ofSeconds(1));
-    assertThat(cluster.host("l1").disk().image().files().keySet())
-        .noneMatch(name -> name.startsWith("journal-0-"));
+    Map<String, byte[]> after = cluster.host("l1").disk().image().files();
+    assertThat(after.get("aside-0-1-9.journal-1")).containsExactly(7);
+    assertThat(after.keySet()).noneMatch(name -> name.endsWith("journal-0-1.tmp"));
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.log.raft.RollbackGuard;
 import io.skerry.log.state.ProgressNote;
+import io.skerry.log.state.ReplayQuestion;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.LogMessage;
@@ -271,6 +272,8 @@ class RollbackTest {
     ForcedRecovery.force(
         world.store(), 0, cluster.ids(), () -> new Baseline(100, List.of(flushed)));
     restartOn(images());
+    cluster.await("a question", () -> !world.store().list("log/questions/").isEmpty());
+    ReplayQuestion.open(world.store()).get(0).answer(world.store(), List.of());
     assertThat(state())
         .extracting(RegionState::epoch, RegionState::nextSequence, RegionState::checkpoint)
         .containsExactly(100L, 11L, new Checkpoint(1, 10, flushed.key()));

@@ -96,8 +96,8 @@ class LostManifestTest {
     assertThat(manifest.tombstones().appliedThrough()).isEqualTo(ID + laterDeletes);
     assertThat(key.epoch()).isLessThanOrEqualTo(baseline.epoch());
     if (way == Way.FORCED_RECOVERY) {
-      // Whichever checkpoint the surviving log has, it must not replay what the delete covered.
-      assertThat(key.supersedes(before) && key.supersedes(after)).isTrue();
+      // It takes the place of whichever checkpoint the surviving log has.
+      assertThat(key.isLater(before) && key.isLater(after)).isTrue();
     }
   }
 
@@ -105,13 +105,11 @@ class LostManifestTest {
   void aForcedRecoveryChangesNoRegionThatLacksNothingOrThatTheDeleteDidNotReach()
       throws IOException {
     writeAndDelete(0);
-    Origin finished = after.origin().orElseThrow().withFinishedDelete(ID);
     assertThat(RecoveryBaseline.prepare(store, rig.world.cluster(), 0))
         .isEqualTo(StoredRegion.baseline(store, rig.world.cluster(), 0));
     assertThat(StoredRegion.baseline(store, rig.world.cluster(), 0).manifests())
         .map(ManifestKey::checkpoint)
-        .containsExactly(
-            new Checkpoint(after.version(), after.sequence(), finished.name(after.key())));
+        .containsExactly(after);
     assertThat(after.origin()).contains(new Origin(rig.log.state(0).owner().claimOf(1), 0, ID));
     Deletes.Reach elsewhere = new Deletes.Reach(List.of(), 1);
     SettingsStore.update(
@@ -134,7 +132,7 @@ class LostManifestTest {
         RecoveryBaseline.prepare(store, rig.world.cluster(), 0).manifests().getFirst();
     assertThat(key.checkpoint().origin()).contains(Origin.ofForcedRecovery(ID));
     assertThat(key.sequence()).isEqualTo(before.sequence());
-    assertThat(key.supersedes(before) && key.supersedes(after)).isTrue();
+    assertThat(key.isLater(before) && key.isLater(after)).isTrue();
     assertThat(List.of(before, after))
         .map(Checkpoint::origin)
         .map(origin -> origin.orElseThrow().deletedThrough())

@@ -103,10 +103,21 @@ public record ManifestKey(
     return new Checkpoint(version, sequence, key);
   }
 
+  /** What a checkpoint of this sequence calls it. Only one with an origin may lie beyond it. */
+  public String nameAt(long checkpointSequence) {
+    return checkpointSequence > sequence && checkpoint().origin().isEmpty()
+        ? Origin.ofForcedRecovery(0).name(key)
+        : key;
+  }
+
+  /** Whether this manifest was written after the checkpoint's, in whichever history. */
+  public boolean isLater(Checkpoint checkpoint) {
+    return parse(checkpoint.key()).filter(it -> OLDEST_FIRST.compare(this, it) > 0).isPresent();
+  }
+
   /** Whether this manifest was written to follow the checkpoint's, directly or not. */
   public boolean supersedes(Checkpoint checkpoint) {
-    boolean forced = checkpoint().origin().filter(Origin::forced).isPresent();
-    return (sequence >= checkpoint.sequence() || forced)
+    return sequence >= checkpoint.sequence()
         && !checkpoint().key().equals(checkpoint.key())
         && parse(checkpoint.key()).map(other -> version > other.version).orElse(true);
   }

@@ -7,10 +7,15 @@ import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;
 import java.util.Arrays;
 
-/** Gathers points as the lines of an exact export in nanoseconds, which an import takes back. */
+/** Gathers points as the lines of an exact export, which an import takes back. */
 public final class ExactLines {
   private final JsonWriter out = new JsonWriter();
-  private final ExportLines lines = new ExportLines(out, true, true);
+  private final ExportLines lines;
+
+  /** Lines in nanoseconds need an import that is told so. */
+  public ExactLines(boolean inNanos) {
+    lines = new ExportLines(out, inNanos, true);
+  }
 
   /** Adds one line. There must be points. */
   public void add(SeriesKey key, Points points) {

@@ -116,6 +116,8 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
           objects, id, step.getValue(), () -> RecoveryBaseline.prepare(objects, cluster, id));
       System.out.println("topic " + id + " will go on with " + String.join(", ", step.getValue()));
     }
+    System.out.println(
+        "start the nodes. If a topic then waits, skerry unflushed says what it asks");
   }
 
   private static void describe(int topic, List<String> members, List<String> kept) {

@@ -60,7 +60,7 @@ final class PointRestore implements Closeable {
 
   private static final class Batches implements BackupScan.Sink {
     private final Importer importer;
-    private final ExactLines lines = new ExactLines();
+    private final ExactLines lines = new ExactLines(true);
 
     Batches(Importer importer) {
       this.importer = importer;

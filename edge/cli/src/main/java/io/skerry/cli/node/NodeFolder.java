@@ -44,15 +44,21 @@ public final class NodeFolder implements Closeable {
     }
   }
 
+  /** Refuses the directory of another cluster's node. */
+  public void checkBelongsTo(String clusterId) throws IOException {
+    if (owner().filter(found -> !found.startsWith(clusterId + ".")).isPresent()) {
+      throw new StartupException(path + " belongs to another cluster than the one in --store");
+    }
+  }
+
   /** Marks the directory as this node's, unless it is another's, and returns its data's part. */
   Disk claim(String clusterId, Role role, String id) throws IOException {
     String node = role.label() + "." + id;
+    checkBelongsTo(clusterId);
     String found = owner().orElse(null);
     if (found == null) {
       top.open(OWNER + clusterId + "." + node).close();
       top.syncDirectory();
-    } else if (!found.startsWith(clusterId + ".")) {
-      throw new StartupException(path + " belongs to another cluster than the one in --store");
     } else if (!found.equals(clusterId + "." + node)) {
       String other = found.substring(clusterId.length() + 1).replaceFirst("\\.", " node ");
       throw new StartupException(path + " belongs to " + other);

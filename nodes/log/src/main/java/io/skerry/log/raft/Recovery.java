@@ -199,7 +199,7 @@ final class Recovery implements Phase {
     obstacle = holder + " has yet to copy the entries behind the damage in its journal";
     replica.onSameHistory();
     if (holder.equals(replica.id()) && source.equals(holder)) {
-      replica.rollbackGuard().mark().ifPresent(replica.salvage()::begin);
+      replica.salvage().begin();
     } else if (holder.equals(replica.id())) {
       salvagesNext = true;
       adopt(source);

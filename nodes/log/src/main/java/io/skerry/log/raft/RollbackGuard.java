@@ -39,8 +39,10 @@ public final class RollbackGuard {
   /** The same, while another topic has it. */
   public static final String OLD_DISKS = "its log is on disks that are too old for topic ";
 
-  /** Is in every complaint that only an operator can end. */
+  /** One of these two is in every complaint that only an operator can end. */
   public static final String PUT_BACK = "Put back the log nodes' latest directories.";
+
+  public static final String DECIDE = "To decide, run: skerry unflushed --store STORE";
 
   private static final Logger LOG = LoggerFactory.getLogger(RollbackGuard.class);
   private static final int TICKS_AFTER_FAILURE = 5;
@@ -56,7 +58,7 @@ public final class RollbackGuard {
   private final Neighbours neighbours;
   private final ProgressNotes notes;
   private final ProgressNotes checkpointNotes;
-  private final Waivers waivers;
+  private final BaselineAdvance baselineAdvance;
 
   /** Those that have restarted since the topic last had a leader. */
   private final Set<String> restartedPeers = new HashSet<>();
@@ -103,7 +105,7 @@ public final class RollbackGuard {
     neighbours = new Neighbours(replica);
     notes = ProgressNotes.ofEntries(replica);
     checkpointNotes = ProgressNotes.ofCheckpoints(replica);
-    waivers = new Waivers(replica);
+    baselineAdvance = new BaselineAdvance(replica);
   }
 
   /** Forgets what it knew, as at a start. */
@@ -194,11 +196,6 @@ public final class RollbackGuard {
     return markReached || mark != null;
   }
 
-  /** Empty until it is read, and again once a leader's state has reached it. */
-  Optional<HighWaterMark> mark() {
-    return Optional.ofNullable(mark);
-  }
-
   boolean reached() {
     return reached;
   }
@@ -285,25 +282,26 @@ public final class RollbackGuard {
 
   private void compareWith(HighWaterMark stored, Leader leader) {
     TopicState state = replica.log().state();
-    Optional<Command.Advance> advance = stored.advance(state);
+    boolean belowBaseline = stored.isBelowBaseline(state);
     Optional<String> proof = stored.proofAgainst(state);
-    if (advance.isEmpty() && proof.isEmpty()) {
+    if (!belowBaseline && proof.isEmpty()) {
       mark = null;
       markReached = true;
       complaint = "";
-    } else if (leader.established()) {
-      advance.ifPresentOrElse(command -> propose(leader, command), () -> hold(proof.orElseThrow()));
+    } else if (leader.established() && !belowBaseline) {
+      hold(proof.orElseThrow());
+    } else if (leader.established()
+        && advancedInTerm != replica.log().term()
+        && !leader.transferring()) {
+      baselineAdvance.prepare(stored, state).ifPresent(advance -> propose(leader, advance));
+      complaint = baselineAdvance.complaint();
     }
   }
 
   private void propose(Leader leader, Command.Advance advance) {
-    if (advancedInTerm != replica.log().term()
-        && !leader.transferring()
-        && waivers.cover(advance)) {
-      advancedInTerm = replica.log().term();
-      LOG.info("topic {} goes on from the object store's manifests", replica.log().topic());
-      leader.propose(advance);
-    }
+    advancedInTerm = replica.log().term();
+    LOG.info("topic {} goes on from the object store's manifests", replica.log().topic());
+    leader.propose(advance);
   }
 
   /** A listing taken while the topic ran may have missed a manifest, so it asks again first. */
@@ -322,7 +320,8 @@ public final class RollbackGuard {
 
   /** What to do about a topic whose log is lost, or older than it should be. */
   static String wayOut(Replica replica) {
-    return (". %s Or, to keep all that was flushed and give up the rest, stop the storage nodes,"
+    return (". %s If it last served from other directories, skerry unflushed exports their writes."
+            + " To keep all that was flushed and give up the rest, stop the storage nodes,"
             + " controllers and gateways and run: skerry force-recovery --store STORE --topic %d"
             + " --survivors %s --accept-data-loss")
         .formatted(

@@ -1,13 +1,10 @@
 package io.skerry.log.raft;
 
 import io.skerry.log.state.Graft;
-import io.skerry.log.state.HighWaterMark;
 import io.skerry.log.state.Position;
-import io.skerry.log.state.TopicState;
 import io.skerry.log.store.RegionIndex;
 import io.skerry.log.store.Remnant;
 import io.skerry.log.store.TopicLog;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,10 +31,9 @@ final class Salvage {
     this.log = log;
   }
 
-  /** Where its remnant ends. Empty while a peer may be of a release that would not wait for it. */
+  /** Where its remnant ends. */
   Optional<Position> reach() {
-    boolean allowed = replica.host().context().formats().allows(Remnant.class);
-    return log.remnant().filter(_ -> allowed).map(Remnant::last);
+    return log.remnant().map(Remnant::last);
   }
 
   /** The voter with a remnant that reaches beyond the best log. Each voter finds the same. */
@@ -66,12 +62,8 @@ final class Salvage {
   }
 
   /** Copies the remnant's entries to files of their own. The log must be the best. */
-  void begin(HighWaterMark mark) {
-    List<Integer> ids = log.regions().stream().map(RegionIndex::region).toList();
-    TopicState state = log.projected();
-    Graft begun =
-        new Graft(
-            state.snapshot(), ids, log.remnant().orElseThrow().entries(), mark.successors(state));
+  void begin() {
+    Graft begun = log.remnant().orElseThrow().graftOn(log);
     graft = begun;
     for (Graft.Run run : begun.runs()) {
       RegionIndex region = Objects.requireNonNull(log.region(run.region()));

@@ -6,17 +6,16 @@ import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.ManifestKey;
-import io.skerry.logclient.Origin;
 import io.skerry.logclient.RegionState;
 import io.skerry.logclient.migration.OldManifests;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * What the object store proves that a topic has committed. A state below it comes from disks that
@@ -24,6 +23,7 @@ import java.util.Set;
  */
 public final class HighWaterMark {
   private final int topic;
+  private final int controlRegion;
   private final List<Integer> regions;
   private final Baseline baseline;
   private final List<ManifestKey> manifests;
@@ -33,6 +33,7 @@ public final class HighWaterMark {
 
   private HighWaterMark(
       int topic,
+      int controlRegion,
       List<Integer> regions,
       Baseline baseline,
       List<ManifestKey> manifests,
@@ -40,6 +41,7 @@ public final class HighWaterMark {
       List<ManifestKey> committed) {
     this.committed = committed;
     this.topic = topic;
+    this.controlRegion = controlRegion;
     this.note = note;
     this.regions = regions;
     this.baseline = baseline;
@@ -57,6 +59,7 @@ public final class HighWaterMark {
     Baseline baseline = Baseline.load(store, topic);
     return new HighWaterMark(
         topic,
+        cluster.controlRegion(),
         regions,
         baseline,
         manifests,
@@ -69,82 +72,70 @@ public final class HighWaterMark {
     return baseline.epoch();
   }
 
-  /** The command that brings a state up to the baseline, unless it is there. */
-  public Optional<Command.Advance> advance(TopicState state) {
-    Map<Integer, ManifestKey> newest = new HashMap<>();
-    baseline.manifests().forEach(manifest -> newest.put(manifest.region(), manifest));
-    List<Command.Advance.Region> moved = new ArrayList<>();
-    for (int region : regions) {
-      if (state.region(region).epoch() < baseline.epoch()) {
-        Checkpoint checkpoint = state.region(region).checkpoint();
-        ManifestKey manifest = newest.get(region);
-        if (manifest != null && manifest.supersedes(checkpoint)) {
-          long version = Math.max(checkpoint.version() + 1, manifest.version());
-          long sequence =
-              Math.max(manifest.sequence(), unfitThrough(manifest, state.region(region)));
-          checkpoint = new Checkpoint(version, sequence, manifest.key());
-        }
-        moved.add(new Command.Advance.Region(region, checkpoint));
-      }
-    }
-    return moved.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new Command.Advance(baseline.epoch(), moved));
-  }
-
-  /** The baseline's manifests that a log may have come to after this state. Each has an origin. */
-  public List<ManifestKey> successors(TopicState state) {
-    return baseline.manifests().stream()
-        .filter(manifest -> regions.contains(manifest.region()))
-        .filter(manifest -> succeeds(manifest, state.region(manifest.region())))
-        .toList();
-  }
-
-  private boolean succeeds(ManifestKey manifest, RegionState region) {
-    return manifest.epoch() >= region.epoch()
-        && manifest.supersedes(region.checkpoint())
-        && manifest
-            .checkpoint()
-            .origin()
-            .filter(origin -> !origin.forced() && fits(manifest, origin, region))
-            .isPresent();
-  }
-
-  /** The last of a log's entries that must not be replayed over a manifest, wherever that is. */
-  private long unfitThrough(ManifestKey manifest, RegionState region) {
-    boolean fits =
-        manifest.checkpoint().origin().map(origin -> fits(manifest, origin, region)).orElse(true);
-    return fits ? region.checkpoint().sequence() : region.nextSequence() - 1;
+  /** Whether the state has yet to {@link #advance}. */
+  public boolean isBelowBaseline(TopicState state) {
+    return regions.stream().anyMatch(region -> state.region(region).epoch() < baseline.epoch());
   }
 
   /**
-   * A manifest's sequence counts only in the history that it was written in. One that a forced
-   * recovery wrote has deletes that the store had lost, and takes only entries from after those.
+   * The regions whose unflushed entries would follow another checkpoint than their own. Histories
+   * use the same epochs and sequences, so nothing here shows whether that is right.
    */
-  private boolean fits(ManifestKey manifest, Origin origin, RegionState region) {
-    Checkpoint checkpoint = region.checkpoint();
-    if (origin.forced()) {
-      return checkpoint
-          .origin()
-          .filter(logged -> logged.deletedThrough() >= origin.deletedThrough())
-          .isPresent();
-    } else if (manifest.epoch() > region.epoch()) {
-      return region.nextSequence() - 1 <= origin.inherited();
-    } else if (manifest.epoch() == region.epoch()) {
-      return origin.claim() == region.owner().claimOf(region.epoch());
-    }
-    // This log has all that the epoch committed. So if it is of that history, the manifest never
-    // was, and no delete has finished that it has and the log's checkpoint lacks.
-    return origin.finishedDelete() <= deletedThrough(checkpoint)
-        && manifest.version() <= checkpoint.version() + 1
-        && (checkpoint.version() == 0 || keys.contains(checkpoint.key()));
+  public ReplayQuestion question(TopicState state) {
+    List<ReplayQuestion.Region> doubtful = new ArrayList<>();
+    successors(state)
+        .forEach(
+            (id, manifest) -> {
+              Checkpoint logged = state.region(id).checkpoint();
+              long last = state.region(id).nextSequence() - 1;
+              if (id != controlRegion && last > logged.sequence()) {
+                doubtful.add(new ReplayQuestion.Region(id, logged, manifest.checkpoint(), last));
+              }
+            });
+    return new ReplayQuestion(topic, baseline.epoch(), doubtful);
   }
 
-  /** The latest delete that a checkpoint may have applied. One with no origin does not say. */
-  static long deletedThrough(Checkpoint checkpoint) {
-    return checkpoint.version() == 0
-        ? 0
-        : checkpoint.origin().map(Origin::deletedThrough).orElse(Long.MAX_VALUE);
+  /**
+   * The command that brings a state up to the baseline. The controller's doubtful entries are
+   * discarded unasked: they hold no points, and nodes join and are given regions again.
+   *
+   * @param discarded the regions of the {@link #question} whose entries are not to be replayed
+   */
+  public Command.Advance advance(TopicState state, List<Integer> discarded) {
+    Map<Integer, ManifestKey> successors = successors(state);
+    List<Command.Advance.Region> moved = new ArrayList<>();
+    for (int id : regions) {
+      RegionState region = state.region(id);
+      Checkpoint checkpoint = region.checkpoint();
+      ManifestKey manifest = successors.get(id);
+      if (manifest != null) {
+        boolean replays = id != controlRegion && !discarded.contains(id);
+        long skipped = replays ? checkpoint.sequence() : region.nextSequence() - 1;
+        checkpoint =
+            new Checkpoint(
+                Math.max(checkpoint.version() + 1, manifest.version()),
+                Math.max(manifest.sequence(), skipped),
+                id == controlRegion ? manifest.key() : manifest.nameAt(skipped));
+      }
+      if (region.epoch() < baseline.epoch()) {
+        moved.add(new Command.Advance.Region(id, checkpoint));
+      }
+    }
+    return new Command.Advance(baseline.epoch(), moved);
+  }
+
+  /** By region, the baseline's manifests that are to take the place of the log's checkpoints. */
+  private Map<Integer, ManifestKey> successors(TopicState state) {
+    Map<Integer, ManifestKey> successors = new TreeMap<>();
+    for (ManifestKey manifest : baseline.manifests()) {
+      RegionState region = state.region(manifest.region());
+      if (regions.contains(manifest.region())
+          && region.epoch() < baseline.epoch()
+          && (manifest.supersedes(region.checkpoint()) || manifest.isLater(region.checkpoint()))) {
+        successors.put(manifest.region(), manifest);
+      }
+    }
+    return successors;
   }
 
   /**

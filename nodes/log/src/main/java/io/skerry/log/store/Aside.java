@@ -11,8 +11,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,22 +20,11 @@ import org.slf4j.LoggerFactory;
  * Keeps a copy of a log of another history, which may hold writes that no other disk has. Topics
  * share their files, so all live ones are copied, under names that no start reads. Only an operator
  * or a purge deletes them. Used on the loop.
- *
- * <p>The purge of an earlier release does not know these names. So while the node can still go back
- * to one, a copy is a <i>guest</i>: it has the name of an unfinished file, which such a release
- * deletes as it starts. This one keeps it for as long as an empty file under the usual name ends in
- * the guest's.
  */
 public final class Aside {
   static final String PREFIX = "aside-";
 
   private static final Logger LOG = LoggerFactory.getLogger(Aside.class);
-  private static final String GUEST_PREFIX = "journal-0-";
-  private static final String IN = ".in.";
-
-  /** From this format level on, every release that can start deletes the copies in a purge. */
-  private static final int PURGED_LEVEL = 3;
-
   private static final Duration RETRY = Duration.ofSeconds(10);
   private static final int COPY_BYTES = 2 << 20;
 
@@ -46,26 +35,42 @@ public final class Aside {
   /** Where each topic's log ended in the last copy. */
   private Map<Integer, Position> copied = Map.of();
 
-  private boolean anyOnDisk;
+  /** The names of the copies on the disk, whole or not. */
+  private final Set<String> names;
+
   private boolean busy;
 
-  Aside(NodeContext context, LogStore store, Catalog catalog, boolean anyOnDisk) {
+  Aside(NodeContext context, LogStore store, Catalog catalog, Set<String> names) {
     this.context = context;
     this.store = store;
     this.catalog = catalog;
-    this.anyOnDisk = anyOnDisk;
+    this.names = names;
   }
 
-  /** Whether one of these names keeps a file that otherwise looks unfinished. */
-  static boolean isGuest(String name, List<String> names) {
-    return names.stream().anyMatch(label -> guestOf(label).equals(Optional.of(name)));
+  /**
+   * The names of the copies on a disk. Below format level 3 a copied file had another name, in
+   * which that of an empty file ended. It now takes that file's place. Blocks.
+   */
+  static Set<String> find(Disk disk) throws IOException {
+    Set<String> names = new TreeSet<>();
+    List<String> files = disk.list();
+    for (String file : files) {
+      if (file.startsWith(PREFIX) && file.contains(".")) {
+        names.add(file.substring(0, file.indexOf('.')));
+        String[] parts = file.split("\\.in\\.", 2);
+        if (parts.length == 2 && files.contains(parts[1])) {
+          disk.rename(parts[1], parts[0]);
+          disk.syncDirectory();
+          disk.delete(file);
+        }
+      }
+    }
+    return names;
   }
 
-  private static Optional<String> guestOf(String label) {
-    int at = label.indexOf(IN + GUEST_PREFIX);
-    return label.startsWith(PREFIX) && at >= 0
-        ? Optional.of(label.substring(at + IN.length()))
-        : Optional.empty();
+  /** What the files of each copy have before the first dot. */
+  public List<String> names() {
+    return List.copyOf(names);
   }
 
   /** Takes a step, and says whether a log that no longer changes may be dropped. */
@@ -74,12 +79,13 @@ public final class Aside {
       return true;
     }
     if (!busy) {
-      copy("%s%s-%s-%s.".formatted(PREFIX, log.topic(), log.last().term(), log.lastIndex()));
+      copy("%s%s-%s-%s".formatted(PREFIX, log.topic(), log.last().term(), log.lastIndex()));
     }
     return false;
   }
 
-  private void copy(String prefix) {
+  private void copy(String copyName) {
+    String prefix = copyName + ".";
     busy = true;
     Map<StoredFile, Long> sizes = new LinkedHashMap<>();
     catalog.files().stream()
@@ -96,25 +102,24 @@ public final class Aside {
     store.topics().forEach(log -> ends.put(log.topic(), log.last()));
     sizes.keySet().forEach(file -> file.readers++);
     Runnable release = () -> sizes.keySet().forEach(file -> file.readers--);
-    anyOnDisk = true;
+    names.add(copyName);
     context
         .loop()
         .offload(
             Loop.Pool.BACKGROUND,
             () -> {
               delete(prefix);
-              boolean asGuests = context.formats().level() < PURGED_LEVEL;
               for (Map.Entry<StoredFile, Long> file : sizes.entrySet()) {
                 String name = file.getKey().name();
-                copy(name, file.getValue(), asGuests ? admitGuest(prefix + name) : prefix + name);
+                copy(name, file.getValue(), prefix + name);
               }
               context.disk().syncDirectory();
               return ends;
             },
             done -> {
               LOG.warn(
-                  "the files {}* keep the log as it was. Delete them, and any that they name, to"
-                      + " give it up",
+                  "the files {}* keep the log as it was. Export it with skerry unflushed --aside,"
+                      + " or delete them",
                   prefix);
               release.run();
               copied = done;
@@ -124,19 +129,6 @@ public final class Aside {
               release.run();
               retryLater("cannot set the log aside: " + failure);
             });
-  }
-
-  /** Returns the guest's name. No segment has generation 0, or a serial number. */
-  private String admitGuest(String label) throws IOException {
-    List<String> names = context.disk().list();
-    String guest =
-        IntStream.iterate(1, serial -> serial + 1)
-            .mapToObj(serial -> GUEST_PREFIX + serial + Framed.UNFINISHED)
-            .filter(name -> names.stream().noneMatch(taken -> taken.endsWith(name)))
-            .findFirst()
-            .orElseThrow();
-    context.disk().open(label + IN + guest).close();
-    return guest;
   }
 
   private void copy(String name, long size, String target) throws IOException {
@@ -156,7 +148,7 @@ public final class Aside {
 
   /** Takes a step toward deleting every copy, and says whether none is left. */
   boolean discard() {
-    if (anyOnDisk && !busy) {
+    if (!names.isEmpty() && !busy) {
       busy = true;
       context
           .loop()
@@ -165,28 +157,22 @@ public final class Aside {
               () -> delete(PREFIX),
               deleted -> {
                 LOG.info("a purge has deleted {} files that were set aside", deleted.size());
-                anyOnDisk = false;
+                names.clear();
                 busy = false;
               },
               failure -> retryLater("cannot delete the files that were set aside: " + failure));
     }
-    return !anyOnDisk;
+    return names.isEmpty();
   }
 
   private List<String> delete(String prefix) throws IOException {
     Disk disk = context.disk();
-    List<String> names = disk.list().stream().filter(name -> name.startsWith(prefix)).toList();
-    for (String name : names) {
-      disk.delete(name);
-    }
-    List<String> left = disk.list();
-    for (String name : left) {
-      if (name.startsWith(GUEST_PREFIX) && !isGuest(name, left)) {
-        disk.delete(name);
-      }
+    List<String> files = disk.list().stream().filter(name -> name.startsWith(prefix)).toList();
+    for (String file : files) {
+      disk.delete(file);
     }
     disk.syncDirectory();
-    return names;
+    return files;
   }
 
   private void retryLater(String cause) {

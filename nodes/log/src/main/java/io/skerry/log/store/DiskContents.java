@@ -30,7 +30,7 @@ public final class DiskContents implements TopicLog.Recorder {
   final FloorFiles floorFiles;
   final RunMemory memory;
   long freeBytes;
-  boolean anyAside;
+  Set<String> aside = Set.of();
 
   /** How many files were found damaged or missing. */
   int damagedFiles;
@@ -89,6 +89,7 @@ public final class DiskContents implements TopicLog.Recorder {
   }
 
   private void listFiles() throws IOException {
+    aside = Aside.find(disk);
     List<String> names = disk.list();
     for (String name : names) {
       Optional<Cuts.Cut> cut = Cuts.Cut.parse(name);
@@ -99,14 +100,11 @@ public final class DiskContents implements TopicLog.Recorder {
       }
       if (name.endsWith(Framed.UNFINISHED)) {
         String finished = name.substring(0, name.length() - Framed.UNFINISHED.length());
-        if (StoredFile.parse(finished).isPresent()
-            && !Aside.isGuest(name, names)
-            && !name.startsWith(Remnant.PREFIX)) {
+        if (StoredFile.parse(finished).isPresent() && !name.startsWith(Remnant.PREFIX)) {
           disk.delete(name);
         }
       }
       StoredFile.parse(name).ifPresent(files::add);
-      anyAside |= name.startsWith(Aside.PREFIX);
     }
     disk.syncDirectory();
     files.sort(StoredFile.OLDEST_FIRST);

@@ -83,7 +83,7 @@ public final class LogStore {
     images = new ImageWriter(context, settings, memory, catalog, journal, this::onImageWritten);
     scrubber = new Scrubber(context, catalog, damage, this::holdsUnapplied, () -> roll(false));
     cuts = new Cuts(context);
-    aside = new Aside(context, this, catalog, contents.anyAside);
+    aside = new Aside(context, this, catalog, contents.aside);
     wiper = new Wiper(catalog, trimmer, aside, () -> roll(false));
     journal.roll(segment, true);
     images.capture(topics.values());

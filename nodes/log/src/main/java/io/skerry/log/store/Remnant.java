@@ -5,6 +5,7 @@ import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import io.skerry.base.format.Since;
 import io.skerry.log.state.Entry;
+import io.skerry.log.state.Graft;
 import io.skerry.log.state.Position;
 import java.io.IOException;
 import java.util.List;
@@ -15,8 +16,7 @@ import java.util.Optional;
  * a peer has the whole of that. They are kept until the replica has recovered, in case none does
  * and the topic is forced on. Calls block.
  *
- * <p>The purge of an earlier release knows no remnant. So its file has the name of an unfinished
- * one, which such a release deletes as it starts. No other file has generation 0 and these kinds.
+ * <p>Its file is named like an unfinished side file. No other has generation 0 and these kinds.
  *
  * @param last where the log would have ended
  */
@@ -28,6 +28,12 @@ public record Remnant(Position last, List<Entry> entries) {
 
   private static final StoredFormat<Remnant> FORMAT =
       StoredFormat.of("skerry-log-remnant", 1, Remnant.class);
+
+  /** The state that a log comes to with these entries, once all its own are committed. */
+  public Graft graftOn(TopicLog log) {
+    List<Integer> ids = log.regions().stream().map(RegionIndex::region).toList();
+    return new Graft(log.projected().snapshot(), ids, entries);
+  }
 
   static String nameOf(int topic) {
     return PREFIX + topic + Framed.UNFINISHED;

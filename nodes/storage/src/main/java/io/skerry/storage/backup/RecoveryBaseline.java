@@ -6,7 +6,6 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.FormatLevel;
 import io.skerry.base.format.LevelStore;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.CheckpointNote;
@@ -40,19 +39,18 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryBaseline {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryBaseline.class);
 
-  /** Far more entries and checkpoints than a region can have had since a manifest that is left. */
+  /** Far more checkpoints than a region can have had since a manifest that is left. */
   private static final long JUMP = 1L << 40;
 
   private final ObjectStore store;
   private final RegionLayout layout;
-  private final boolean namesOrigins;
   private final Deletes listed;
   private final List<AuditLine> unlisted;
 
   private RecoveryBaseline(ObjectStore store, ClusterSpec cluster) throws IOException {
     this.store = store;
     ClusterSettings settings = SettingsStore.load(store);
-    namesOrigins = new FormatLevel(new LevelStore(store).readableLevel()).allows(Origin.class);
+    var _ = new LevelStore(store).readableLevel();
     layout = RegionLayout.of(cluster, settings);
     listed = settings.get(Deletes.SETTING);
     unlisted =
@@ -140,22 +138,19 @@ public final class RecoveryBaseline {
     }
     LOG.warn(
         "the store has lost the manifest of a finished delete in region {}. The region loses what"
-            + " it flushed since the manifest before, and all writes that are not known to have"
-            + " come after the delete",
+            + " it flushed since the manifest before",
         region);
-    // The log knows from its checkpoint's origin whether its entries came after the delete.
-    long sequence = (best == null ? 0 : best.sequence()) + (namesOrigins ? 0 : JUMP);
+    long sequence = best == null ? 0 : best.sequence();
     long version = (best == null ? 0 : best.version()) + JUMP;
     ManifestKey key = ManifestKey.of(layout.cluster(), region, epoch, 1, version, sequence);
     long latest = lacking.stream().mapToLong(Delete::id).max().orElseThrow();
-    Optional<Origin> origin =
-        Optional.of(Origin.ofForcedRecovery(latest)).filter(_ -> namesOrigins);
+    Origin origin = Origin.ofForcedRecovery(latest);
     manifest
         .followedBy(lacking)
         .pastDelete(listed.appliedThrough())
         .skippingTo(sequence)
-        .save(store, key.key(), origin);
-    return Optional.of(origin.map(key::with).orElse(key));
+        .save(store, key.key(), Optional.of(origin));
+    return Optional.of(key.with(origin));
   }
 
   /** A child with no manifest starts from that of an ancestor whose split is unfinished. */

@@ -172,7 +172,9 @@ public record Manifest(
     boolean skips = checkpoint.origin().isPresent() && manifest.sequence < checkpoint.sequence();
     long expected =
         skips
-            ? ManifestKey.parse(checkpoint.key()).map(ManifestKey::sequence).orElse(-1L)
+            ? ManifestKey.parse(checkpoint.key())
+                .map(ManifestKey::sequence)
+                .orElse(manifest.sequence)
             : checkpoint.sequence();
     if (manifest.region != region || manifest.sequence != expected) {
       throw new MalformedException(

@@ -1,17 +1,13 @@
 package io.skerry.storage.manifest;
 
 import io.skerry.base.bytes.MalformedException;
-import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
-import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
-import io.skerry.logclient.Origin;
 import io.skerry.logclient.migration.OldManifests;
 import io.skerry.lsm.FileInfo;
-import io.skerry.series.retention.Deletes;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -87,16 +83,14 @@ public final class StoredRegion {
       throws IOException {
     long epoch = Baseline.load(store, topic).epoch();
     List<ManifestKey> chosen = new ArrayList<>();
-    ClusterSettings settings = SettingsStore.load(store);
-    RegionLayout layout = RegionLayout.of(cluster, settings);
-    Deletes deletes = settings.get(Deletes.SETTING);
+    RegionLayout layout = RegionLayout.load(cluster, store);
     for (StoredRegion region : ofTopic(store, cluster, topic)) {
       epoch = Math.max(epoch, region.newest(store).map(ManifestKey::epoch).orElse(0L));
       // A retired region is never read again, so its files need not be there.
       Optional<ManifestKey> key =
           layout.isRetired(region.id) ? region.newest(store) : region.best(store);
       if (key.isPresent()) {
-        chosen.add(withFinishedDelete(withOrigin(store, key.get()), layout, deletes));
+        chosen.add(withOrigin(store, key.get()));
       }
     }
     return new Baseline(epoch + EPOCH_JUMP, chosen);
@@ -108,26 +102,6 @@ public final class StoredRegion {
     } catch (NoSuchFileException | MalformedException _) {
       return key;
     }
-  }
-
-  /**
-   * A child's first manifest is left as it is, since its deletes may have finished in the parent.
-   */
-  private static ManifestKey withFinishedDelete(
-      ManifestKey key, RegionLayout layout, Deletes deletes) {
-    Optional<Origin> origin = key.checkpoint().origin();
-    if (origin.isEmpty()
-        || (key.region() >= layout.cluster().firstAddedRegion() && key.version() == 1)) {
-      return key;
-    }
-    int formatted = layout.lineage(key.region()).min().orElseThrow();
-    long latest =
-        deletes.list().stream()
-            .filter(delete -> deletes.isFinishedIn(formatted, delete))
-            .mapToLong(Deletes.Delete::id)
-            .filter(id -> id <= origin.get().deletedThrough())
-            .reduce(0, Math::max);
-    return key.with(origin.get().withFinishedDelete(latest));
   }
 
   public int id() {

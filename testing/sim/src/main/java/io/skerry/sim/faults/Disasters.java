@@ -6,6 +6,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.ForcedRecovery;
+import io.skerry.log.state.ReplayQuestion;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.series.retention.Deletes;
 import io.skerry.sim.cluster.Clients;
@@ -24,6 +25,7 @@ import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import io.skerry.testkit.WatchedStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -203,10 +205,11 @@ public final class Disasters {
   }
 
   private void forceEveryTopic() throws IOException {
-    force(ForcedRecovery.members(world.store(), world.cluster()));
+    force(ForcedRecovery.members(world.store(), world.cluster()), 0.5);
   }
 
-  private void force(Map<Integer, List<String>> membersByTopic) throws IOException {
+  private void force(Map<Integer, List<String>> membersByTopic, double discardChance)
+      throws IOException {
     LOG.info("FORCE topics {}", membersByTopic.keySet());
     for (Map.Entry<Integer, List<String>> topic : membersByTopic.entrySet()) {
       List<String> voters = topic.getValue().stream().limit(ClusterSpec.REPLICAS).toList();
@@ -217,6 +220,27 @@ public final class Disasters {
           () -> RecoveryBaseline.prepare(world.store(), world.cluster(), topic.getKey()));
     }
     world.hosts().forEach(cluster::start);
+    answerQuestions(discardChance, PATIENCE.toSeconds());
+  }
+
+  /** Looks once a second. Writes that were not flushed may be replayed or discarded. */
+  private void answerQuestions(double discardChance, long secondsLeft) {
+    try {
+      for (ReplayQuestion question : ReplayQuestion.open(world.store()).values()) {
+        List<Integer> discarded =
+            question.regions().stream()
+                .filter(region -> region.mayPrecedeDelete() || world.chance(discardChance))
+                .map(ReplayQuestion.Region::id)
+                .toList();
+        LOG.info("ANSWER {} by discarding {}", question, discarded);
+        question.answer(world.store(), discarded);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    if (secondsLeft > 0) {
+      world.after(Duration.ofSeconds(1), () -> answerQuestions(discardChance, secondsLeft - 1));
+    }
   }
 
   /**
@@ -237,7 +261,7 @@ public final class Disasters {
     if (!wentOn.isEmpty() && !right.keySet().stream().allMatch(cluster::ready)) {
       // For these topics the right disks were a rollback too, which takes an operator.
       stopEverything();
-      force(wentOn);
+      force(wentOn, 0);
     }
   }
 

@@ -11,6 +11,7 @@ import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.WriteResult;
 import io.skerry.log.ForcedRecovery;
 import io.skerry.log.LogSettings;
+import io.skerry.log.state.ReplayQuestion;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.ManifestKey;
@@ -188,7 +189,10 @@ final class NewestManifestTest {
     String damaged = checkpointDamaged ? manifests().getLast().key() : "damaged";
     assertThat(logs.getFirst().disk().corruptEvery(damaged.getBytes(UTF_8))).isEqualTo(1);
     force();
-    start();
+    world.hosts().forEach(cluster::start);
+    world.await("a question", PATIENCE, () -> !store.list("log/questions/").isEmpty());
+    ReplayQuestion.open(store).get(0).answer(store, List.of());
+    cluster.awaitReady(PATIENCE);
 
     History history = new History(1);
     new Readers(cluster, new Fleet(cluster), "kw", history).read(new int[] {0}, true, _ -> {});
