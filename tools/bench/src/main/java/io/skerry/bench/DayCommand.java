@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
         "Run a grid operator's whole day: three kinds of sender, rules, dashboards and moves.",
     mixinStandardHelpOptions = true,
     sortOptions = false)
-final class DayCommand implements Callable<Integer> {
+public final class DayCommand implements Callable<Integer> {
   @Mixin private StoreOptions store = new StoreOptions();
 
   @Option(
@@ -82,12 +83,18 @@ final class DayCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the results as one JSON object.")
   private boolean json;
 
-  @Override
-  public Integer call() throws InterruptedException {
-    return BenchCommand.exitCodeOf(this::run);
+  /** Runs a day with the options of this command, and prints nothing. */
+  public static DayReport run(String... arguments) throws IOException, InterruptedException {
+    DayCommand command = CommandLine.populateCommand(new DayCommand(), arguments);
+    return new Day(command.plan(), command.store.open()).run(_ -> {});
   }
 
-  private boolean run() throws IOException, InterruptedException {
+  @Override
+  public Integer call() throws InterruptedException {
+    return BenchCommand.exitCodeOf(this::runAndPrint);
+  }
+
+  private boolean runAndPrint() throws IOException, InterruptedException {
     Day day = new Day(plan(), store.open());
     if (progress) {
       System.err.println("Requests that have ended so far:\n" + Period.HEADING);
