@@ -125,13 +125,17 @@ public final class DemoCommand implements Callable<Integer> {
         System.err.println("The nodes' logs are in " + directory.resolve("logs"));
         return;
       }
-      try (Stream<Path> files = Files.walk(directory)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
+      deleteTree(directory);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  static void deleteTree(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
     }
   }
 }

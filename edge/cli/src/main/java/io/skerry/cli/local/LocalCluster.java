@@ -4,6 +4,7 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.admin.ClusterClient;
+import io.skerry.cli.node.AotCache;
 import io.skerry.cli.node.NodeFolder;
 import io.skerry.cli.node.RoleOptions;
 import io.skerry.log.ForcedRecovery;
@@ -36,10 +37,12 @@ final class LocalCluster implements Closeable {
   private static final Duration STUCK_TIME = Duration.ofMinutes(5);
   private static final Duration SHARING_TIME = Duration.ofSeconds(10);
   private static final Duration STOP_TIME = Duration.ofSeconds(5);
+  private static final Duration RECORDING_TIME = Duration.ofMinutes(2);
   private static final int NAMES_IN_PROGRESS = 8;
 
   private final UpOptions options;
   private final NodeFolder folder;
+  private final AotCache cache = AotCache.of(AotCache.ownJar());
   private final Ports ports;
   private final ClusterClient client;
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
@@ -123,7 +126,7 @@ final class LocalCluster implements Closeable {
 
   private synchronized void launch(RoleOptions role, String id, int port) throws IOException {
     checkOpen();
-    nodes.add(LocalNode.start(options, role, id, port, ports.take()));
+    nodes.add(LocalNode.start(options, cache, role, id, port, ports.take()));
   }
 
   List<LocalNode> nodes() {
@@ -278,7 +281,7 @@ final class LocalCluster implements Closeable {
     for (LocalNode node : nodes) {
       node.process().getOutputStream().close();
     }
-    long deadline = System.nanoTime() + STOP_TIME.toNanos();
+    long deadline = System.nanoTime() + (options.training ? RECORDING_TIME : STOP_TIME).toNanos();
     for (LocalNode node : nodes) {
       node.process()
           .onExit()

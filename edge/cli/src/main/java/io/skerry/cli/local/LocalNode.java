@@ -1,6 +1,7 @@
 package io.skerry.cli.local;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.cli.node.AotCache;
 import io.skerry.cli.node.NodeProcess;
 import io.skerry.cli.node.RoleOptions;
 import io.skerry.cli.options.HostPort;
@@ -30,16 +31,15 @@ record LocalNode(
     return role.label().substring(0, 1) + number;
   }
 
-  static LocalNode start(UpOptions up, RoleOptions options, String id, int port, int peerPort)
+  static LocalNode start(
+      UpOptions up, AotCache cache, RoleOptions options, String id, int port, int peerPort)
       throws IOException {
     Path directory = up.directory.resolve(id);
     HostPort listen = new HostPort(HostPort.LOOPBACK, port);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(up.common.jvm.forNode(options, up.machine()));
-    command.addAll(
-        List.of(
-            "-jar", Path.of(System.getProperty("java.class.path")).toAbsolutePath().toString()));
+    command.addAll(List.of("-jar", AotCache.ownJar().toString()));
     command.addAll(List.of(options.role().label(), "--id", id, "--dir", directory.toString()));
     command.addAll(List.of("--store", up.storeLocation(), "--listen", listen.toString()));
     command.addAll(List.of("--peer-listen", new HostPort(HostPort.LOOPBACK, peerPort).toString()));
@@ -51,8 +51,15 @@ record LocalNode(
 
     Path log = Files.createDirectories(up.directory.resolve("logs")).resolve(id + ".log");
     long logStart = log.toFile().length();
+    // The command that is kept names no cache, since it may be run after the jars have changed.
+    List<String> launch = new ArrayList<>(command);
+    launch.addAll(
+        command.indexOf("-jar"),
+        up.training && id.equals(id(options.role(), 1))
+            ? List.of("-XX:AOTMode=record", "-XX:AOTConfiguration=" + recording(directory))
+            : cache.options(options.role()));
     ProcessBuilder builder =
-        new ProcessBuilder(command)
+        new ProcessBuilder(launch)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     // Every setting is in the command, so that it means the same to whoever runs it again.
@@ -61,6 +68,11 @@ record LocalNode(
     String url = up.common.security.scheme() + "://" + listen;
     return new LocalNode(
         options.role(), id, url, directory, log, logStart, command, builder.start());
+  }
+
+  /** Where the node with this directory leaves its part of a training run. */
+  static Path recording(Path directory) {
+    return Path.of(directory + ".recording");
   }
 
   /** The message of the first line with this text that the process has logged. */

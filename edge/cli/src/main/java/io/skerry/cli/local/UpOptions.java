@@ -67,6 +67,9 @@ final class UpOptions {
       description = "With --tokens-file: an admin token, to see when the cluster is ready.")
   @Nullable String token;
 
+  /** Whether the first node of each role records what an ahead-of-time cache is made from. */
+  boolean training;
+
   List<RoleOptions> roles() {
     return List.of(log, controller, storage, gateway);
   }

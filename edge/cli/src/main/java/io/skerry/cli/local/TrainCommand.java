@@ -1,0 +1,112 @@
+package io.skerry.cli.local;
+
+import io.skerry.base.cluster.Role;
+import io.skerry.bench.DayCommand;
+import io.skerry.bench.day.DayReport;
+import io.skerry.cli.node.AotCache;
+import io.skerry.cli.options.Settings;
+import io.skerry.cli.options.TimeSpan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code skerry train}: makes the {@link AotCache}s from a small day on a throwaway cluster. */
+@Command(
+    name = "train",
+    description =
+        "Make the JVM's caches that let nodes start fast. Repeat it when the JDK changes.")
+public final class TrainCommand implements Callable<Integer> {
+  /** Many regions with a few small files each, as a node of a large cluster has them. */
+  private static final String CLUSTER =
+      "--port 0 --controllers 1 --regions 240 --topics 6 --partition-by site --flush-age 4s";
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      description = "How long to write and read (default: ${DEFAULT-VALUE}).")
+  TimeSpan duration = new TimeSpan(Duration.ofSeconds(15));
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path directory = Files.createDirectories(AotCache.ownJar().resolveSibling("aot"));
+    Path work = Files.createTempDirectory(directory, "training");
+    AotCache cache = AotCache.of(AotCache.ownJar());
+    try {
+      System.err.println("skerry: training the JVM's caches, which takes about half a minute");
+      UpOptions options = new UpOptions();
+      Settings.registerTypes(new CommandLine(options)).parseArgs(CLUSTER.split(" ", -1));
+      options.directory = work;
+      options.training = true;
+      create(record(options), work, cache);
+    } finally {
+      DemoCommand.deleteTree(work);
+    }
+    List<Path> current = Stream.of(Role.values()).map(cache::file).toList();
+    try (var caches = Files.newDirectoryStream(directory, "*.aot")) {
+      for (Path file : caches) {
+        if (!current.contains(file)) {
+          Files.delete(file);
+        }
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the first node of each role, which wrote down what it learnt as it ended. */
+  private List<LocalNode> record(UpOptions options) throws IOException, InterruptedException {
+    try (LocalCluster cluster = new LocalCluster(options)) {
+      cluster.start();
+      DayReport day =
+          DayCommand.run(
+              "--cluster=" + options.directory,
+              "--scale=0.04",
+              "--slice",
+              "--check-sites=2",
+              "--warmup=0s",
+              "--duration=" + Math.max(1, duration.duration().toSeconds()) + "s");
+      if (!day.passed()) {
+        throw new IOException("the training run failed:\n" + day.text());
+      }
+      return Stream.of(Role.values()).map(role -> cluster.nodes(role).getFirst()).toList();
+    }
+  }
+
+  private static void create(List<LocalNode> trained, Path work, AotCache cache)
+      throws IOException, InterruptedException {
+    List<Process> makers = new ArrayList<>();
+    for (LocalNode node : trained) {
+      List<String> command = new ArrayList<>(node.command());
+      command.addAll(
+          command.indexOf("-jar"),
+          List.of(
+              "-XX:AOTMode=create",
+              "-XX:AOTConfiguration=" + LocalNode.recording(node.directory()),
+              "-XX:AOTCache=" + work.resolve(node.id() + ".aot")));
+      makers.add(
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(node.log().toFile())
+              .start());
+    }
+    makers.forEach(maker -> maker.onExit().join());
+    for (int index = 0; index < trained.size(); index++) {
+      LocalNode node = trained.get(index);
+      if (makers.get(index).waitFor() != 0) {
+        throw new IOException("the JVM made no cache: " + Files.readString(node.log()));
+      }
+      Files.move(
+          work.resolve(node.id() + ".aot"),
+          cache.file(node.role()),
+          StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+}
