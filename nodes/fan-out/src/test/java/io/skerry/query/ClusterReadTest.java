@@ -97,7 +97,8 @@ class ClusterReadTest {
                     List.of(),
                     Slice.of(new byte[] {(byte) run}),
                     Optional.of(ReadMessage.Progress.NONE),
-                    last);
+                    last,
+                    0);
             test.world.after(
                 Duration.ofMillis(20 - 10 * run),
                 () -> node.post(() -> channel.get().send(from, page)));
@@ -207,7 +208,7 @@ class ClusterReadTest {
         (from, message) -> {
           if (message instanceof ReadMessage.Open open) {
             taskSizes.add(open.task().length());
-            var working = new ReadMessage.Working(open.scan(), false, 0);
+            var working = new ReadMessage.Working(open.scan(), false, 0, false, 0);
             test.world.after(
                 Duration.ofSeconds(5), () -> node.post(() -> channel.get().send(from, working)));
           }

@@ -15,6 +15,7 @@ import io.skerry.query.fanout.ReadListener;
 import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.node.ReadService;
 import io.skerry.query.node.RegionSource;
+import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.rows.Partitioner;
 import io.skerry.series.Labels;
@@ -193,8 +194,12 @@ final class ReadWorld {
   }
 
   Outcome read(ReadTask task) {
+    return read(task, ReadRequest.GATEWAY, 0);
+  }
+
+  Outcome read(ReadTask task, ReadClient client, int concurrentMax) {
     var outcome = new Outcome();
-    var request = ReadRequest.of(task, world.cluster(), false);
+    var request = ReadRequest.of(task, world.cluster(), false).by(client, concurrentMax);
     gateway.post(
         () -> outcome.read = reader.start(request, new QueryMemory(64 << 20).newBudget(), outcome));
     return outcome;

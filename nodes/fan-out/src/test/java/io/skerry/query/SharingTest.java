@@ -58,10 +58,18 @@ class SharingTest {
     test.world.setSlowJobChance(0.05);
     List<Asked> storm = storm(test, 300);
     test.world.await("the first 60", Duration.ofMinutes(1), () -> finished(storm) >= 60);
-    assertThat(test.openSnapshots()).isLessThanOrEqualTo(2 * ReadWorld.REGIONS);
 
     assertThat(Asked.of(test, ONE).await(test)).isEqualTo(40);
     assertThat(finished(storm)).isLessThan(100);
+    test.world.await(
+        "the nodes have all the scans",
+        Duration.ofMinutes(1),
+        () ->
+            test.nodes.stream()
+                .allMatch(node -> node.metrics().sum("skerry_storage_scans_total") >= 300));
+    test.world.runFor(Duration.ofMillis(500));
+    assertThat(finished(storm)).isLessThan(250);
+    assertThat(test.openSnapshots()).isLessThanOrEqualTo(2 * ReadWorld.REGIONS);
     storm.forEach(asked -> assertThat(asked.await(test)).isEqualTo(FLEET_SUM));
     assertThat(storm).anyMatch(asked -> asked.outcome.wasQueued);
     test.world.runFor(Duration.ofSeconds(1));

@@ -6,6 +6,7 @@ import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Corrector;
 import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.Pair;
+import io.skerry.sim.cluster.ReadStorm;
 import io.skerry.sim.cluster.Remover;
 import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
@@ -145,6 +146,7 @@ public final class Run {
         case SLOW_LOG_LEADER -> promises.add(slowdowns().slowALogLeader());
         case SLOW_STORAGE_MACHINE -> promises.add(slowdowns().slowAStorageMachine());
         case NOBODY_IS_SLOW -> slowdowns().slowNobodyInParticular();
+        case READ_STORM -> readStorm();
         case DEEP_LOG -> deepLog();
         case CUT_LINK -> cutLink();
         case LATENT_DAMAGE -> latentDamage();
@@ -418,6 +420,12 @@ public final class Run {
     warmUp();
     world.runFor(Duration.ofSeconds(2));
     return new Slowdowns(cluster, clients, operator, verdicts);
+  }
+
+  private void readStorm() {
+    promises.add(new WritesPauseBriefly(Duration.ofSeconds(1)));
+    warmUp();
+    new ReadStorm(cluster).run();
   }
 
   private void voterChurn() {

@@ -48,6 +48,11 @@ public enum Scenario {
   SLOW_STORAGE_MACHINE,
   /** All nodes, a gateway or one link are slow, or a node pauses or is busy: none is set aside. */
   NOBODY_IS_SLOW,
+  /**
+   * Ten times the reads that nodes can serve: writes and rules wait 1 s at most, and none moves.
+   */
+  READ_STORM,
+
   /** A region kills whichever node loads it: it is held after a few deaths. */
   POISONED_REGION,
 
@@ -114,6 +119,7 @@ public enum Scenario {
           LATE_FRAMES,
           SLOW_LOG_LEADER,
           NOBODY_IS_SLOW,
+          READ_STORM,
           RESTART_BESIDE_DEAD_LOG_NODE,
           TWO_LOG_NODES_LOST ->
           false;

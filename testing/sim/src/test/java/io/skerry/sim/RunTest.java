@@ -34,6 +34,14 @@ final class RunTest {
   }
 
   @Test
+  void aStormOfReadsStopsNoWriteAndNoRule() {
+    Tally tally = run(Scenario.READ_STORM, 4);
+
+    assertThat(tally.acknowledged()).isPositive();
+    assertThat(tally.refused() + tally.inDoubt()).isZero();
+  }
+
+  @Test
   void aFrozenLeaderIsFencedAndWritesPauseTwoSecondsAtMost() {
     assertThat(run(Scenario.FROZEN_LEADER, 30).fenced()).isPositive();
   }

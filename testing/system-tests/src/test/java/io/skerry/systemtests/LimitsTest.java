@@ -128,6 +128,29 @@ class LimitsTest {
   }
 
   @Test
+  void aTokensReadsAreRankedAndBounded() throws Exception {
+    assertThat(limits("north", "--priority=low", "--concurrent-queries=1"))
+        .containsPattern("north +low +1\n")
+        .containsPattern("root +normal +-\n");
+    HttpRequest query =
+        HttpRequest.newBuilder(cluster.url().resolve("/api/v1/query?query=count(up)"))
+            .header("Authorization", "Bearer " + secret("north"))
+            .build();
+    var answers =
+        Stream.generate(() -> HTTP.sendAsync(query, HttpResponse.BodyHandlers.ofString()))
+            .limit(60)
+            .toList();
+    assertThat(answers).allMatch(answer -> answer.join().statusCode() == 200);
+
+    for (String wrong :
+        List.of("north&priority=urgent", "north&concurrent_queries=0", "meters&priority=high")) {
+      assertThat(send(0, "root", "/admin/limits?name=" + wrong, "").statusCode()).isEqualTo(400);
+    }
+    assertThat(limits("north", "--priority=normal", "--concurrent-queries=none"))
+        .containsPattern("north +normal +-\n");
+  }
+
+  @Test
   void newSeriesAreLimitedAcrossGatewaysWhileKnownOnesGoOn() throws Exception {
     assertThat(write(0, "meters", meters("kept", 0, 200)).statusCode()).isEqualTo(204);
     admin.post("/admin/flush");

@@ -1,5 +1,6 @@
 package io.skerry.api.admin;
 
+import io.skerry.api.read.ReadLimits;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.env.Loop;
 import io.skerry.control.GatewayLink;
@@ -16,8 +17,10 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Caller;
+import io.skerry.runtime.security.Tokens;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -25,15 +28,18 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** {@code /admin/limits}: what each token writes, and the limits on it. */
+/** {@code /admin/limits}: what each token writes, and the limits on its writes and reads. */
 public final class LimitsApi {
   private static final String PATH = "/admin/limits";
   private static final String NONE = "none";
+  private static final String CONCURRENT_QUERIES = "concurrent_queries";
   private static final int METRICS_SHOWN = 5;
   private static final Pattern COUNT = Pattern.compile("(\\d{1,12}(?:\\.\\d{1,6})?)([kKmM]?)");
 
-  /** The tokens with the most new series first. A limit that is not set is null. */
-  record View(@Nullable Long maxFutureMs, List<TokenView> tokens) {}
+  /** The tokens that write come with the most new series first. A limit that is not set is null. */
+  record View(@Nullable Long maxFutureMs, List<TokenView> tokens, List<ReaderView> readers) {}
+
+  record ReaderView(String name, String priority, @Nullable Long concurrentQueries) {}
 
   record TokenView(
       String name,
@@ -49,12 +55,14 @@ public final class LimitsApi {
   private final GatewayLink link;
   private final Limiter limiter;
   private final List<Caller> writers;
+  private final List<Caller> readers;
 
-  public LimitsApi(Loop loop, GatewayLink link, Limiter limiter, List<Caller> writers) {
+  public LimitsApi(Loop loop, GatewayLink link, Limiter limiter, Tokens tokens) {
     this.loop = loop;
     this.link = link;
     this.limiter = limiter;
-    this.writers = writers;
+    writers = tokens.writers();
+    readers = tokens.readers();
   }
 
   public List<Route> routes() {
@@ -74,9 +82,12 @@ public final class LimitsApi {
     for (Limit limit : Limit.values()) {
       String text = exchange.parameter(limit.label());
       if (text != null) {
-        changes.add(AdminRequest.Configure.of(limit.of(token(exchange)), count(limit, text)));
+        changes.add(
+            AdminRequest.Configure.of(
+                limit.of(token(exchange, writers, "write")), count(limit.label(), text)));
       }
     }
+    addReadLimits(exchange, changes);
     String future = exchange.parameter("max_future");
     if (future != null && exchange.parameter("name") != null) {
       throw new HttpException(400, "max_future holds for all tokens, so set it without a name");
@@ -84,23 +95,49 @@ public final class LimitsApi {
       changes.add(AdminRequest.Configure.of(Limit.MAX_FUTURE, millis(future)));
     } else if (changes.isEmpty()) {
       throw new HttpException(
-          400, "give max_future, or a token's name and points_per_second or new_series_per_hour");
+          400,
+          "give max_future, or a token's name and points_per_second, new_series_per_hour, priority"
+              + " or concurrent_queries");
     }
     return changes;
   }
 
+  private void addReadLimits(HttpExchange exchange, List<AdminRequest> changes) {
+    String priority = exchange.parameter("priority");
+    if (priority != null) {
+      var setting = ReadLimits.priorityOf(token(exchange, readers, "read"));
+      changes.add(AdminRequest.Configure.of(setting, priority(priority)));
+    }
+    String concurrent = exchange.parameter(CONCURRENT_QUERIES);
+    if (concurrent != null) {
+      var setting = ReadLimits.concurrentQueriesOf(token(exchange, readers, "read"));
+      long count = count(CONCURRENT_QUERIES, concurrent);
+      if (count == 0) {
+        throw new HttpException(400, CONCURRENT_QUERIES + " must be at least 1, or none");
+      }
+      changes.add(AdminRequest.Configure.of(setting, count));
+    }
+  }
+
+  private static ReadLimits.Priority priority(String text) {
+    return Arrays.stream(ReadLimits.Priority.values())
+        .filter(priority -> priority.name().equalsIgnoreCase(text))
+        .findAny()
+        .orElseThrow(() -> new HttpException(400, "priority must be high, normal or low"));
+  }
+
   /** The error does not repeat the name, which may be a token given by mistake. */
-  private String token(HttpExchange exchange) {
-    List<String> names = writers.stream().map(Caller::name).toList();
+  private static String token(HttpExchange exchange, List<Caller> callers, String verb) {
+    List<String> names = callers.stream().map(Caller::name).distinct().toList();
     String name = exchange.parameter("name");
     if (name == null || !names.contains(name)) {
       throw new HttpException(
-          400, "name must be that of a token that may write: " + String.join(", ", names));
+          400, "name must be that of a token that may " + verb + ": " + String.join(", ", names));
     }
     return name;
   }
 
-  private static long count(Limit limit, String text) {
+  private static long count(String name, String text) {
     Matcher number = COUNT.matcher(text);
     if (text.equalsIgnoreCase(NONE)) {
       return Limit.NONE;
@@ -112,7 +149,7 @@ public final class LimitsApi {
       }
     }
     throw new HttpException(
-        400, limit.label() + " must be a whole number such as 2500, 50k or 1.5M, or none");
+        400, name + " must be a whole number such as 2500, 50k or 1.5M, or none");
   }
 
   private static long millis(String text) {
@@ -153,7 +190,11 @@ public final class LimitsApi {
                     .thenComparingLong(TokenView::pointsLastMinute)
                     .reversed())
             .toList();
-    View view = new View(valueOf(Limit.MAX_FUTURE), tokens);
+    View view =
+        new View(
+            valueOf(Limit.MAX_FUTURE),
+            tokens,
+            readers.stream().map(Caller::name).distinct().map(this::readerView).toList());
     loop.offload(
         Loop.Pool.IO,
         () -> {
@@ -175,6 +216,13 @@ public final class LimitsApi {
         valueOf(Limit.NEW_SERIES_PER_HOUR.of(caller.name())),
         usage.refusedWritesLastHour(),
         usage.growing().stream().limit(METRICS_SHOWN).toList());
+  }
+
+  private ReaderView readerView(String name) {
+    return new ReaderView(
+        name,
+        link.settings().get(ReadLimits.priorityOf(name)).name().toLowerCase(Locale.ROOT),
+        valueOf(ReadLimits.concurrentQueriesOf(name)));
   }
 
   private @Nullable Long valueOf(Setting<Long> setting) {

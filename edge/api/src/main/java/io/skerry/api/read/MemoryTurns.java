@@ -19,6 +19,9 @@ final class MemoryTurns {
     T run() throws IOException;
   }
 
+  /** Each holds one of the gateway's threads. */
+  private static final int QUEUED_MAX = 256;
+
   private static final long POLL_MILLIS = 50;
 
   private final QueryMemory memory;
@@ -59,6 +62,11 @@ final class MemoryTurns {
   private synchronized void awaitTurn(Request request, long roomBytes) throws IOException {
     QueryBudget budget = request.budget();
     if (!queue.contains(budget)) {
+      if (queue.size() >= QUEUED_MAX) {
+        throw new QueryException(
+            QueryException.Kind.UNAVAILABLE,
+            "the gateway is overloaded: " + QUEUED_MAX + " large queries wait for its memory");
+      }
       queue.addLast(budget);
       memory.favour(queue.getFirst());
     }

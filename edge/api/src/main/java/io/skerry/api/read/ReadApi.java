@@ -1,6 +1,7 @@
 package io.skerry.api.read;
 
 import io.skerry.api.write.InfluxHandshake;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.GatewayLink;
@@ -19,10 +20,8 @@ import io.skerry.series.retention.RetentionGaps;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +31,11 @@ import org.slf4j.LoggerFactory;
  * the storage nodes, evaluates and writes. The gateway's loop only moves pages.
  */
 public final class ReadApi {
-  static final int QUERIES_MAX = 1536;
+  private static final int QUERIES_MAX = 2048;
+
+  /** The last places are not for dashboards, or a storm of them would shut rules out. */
+  private static final int KEPT_FOR_RULES = 512;
+
   static final int EXPORTS_MAX = 32;
 
   private static final Logger LOG = LoggerFactory.getLogger(ReadApi.class);
@@ -65,25 +68,20 @@ public final class ReadApi {
   private final Metrics.Durations inspections;
   private volatile long lookbackMillis;
   private volatile RetentionGaps gaps;
+  private volatile ClusterSettings clusterSettings;
   private final Semaphore queries = new Semaphore(QUERIES_MAX);
   private final Semaphore exports = new Semaphore(EXPORTS_MAX);
   private final Executor threads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("read-", 1).factory());
+      new ReadThreads(Thread.ofPlatform().daemon().name("read-", 1).factory());
 
   /** An export keeps a core busy for as long as its client reads, so it gives way to writes. */
   private final Executor exportThreads =
-      Executors.newCachedThreadPool(
+      new ReadThreads(
           task -> Thread.ofPlatform().daemon().name("export").unstarted(LowPriority.of(task)));
 
   private final ScheduledThreadPoolExecutor deadlines =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().daemon().name("read-deadlines").factory());
-
-  private final StormPacer pacer =
-      new StormPacer(
-          task -> {
-            var _ = deadlines.schedule(task, StormPacer.PACE.toNanos(), TimeUnit.NANOSECONDS);
-          });
 
   /** Call it on the gateway's loop. */
   public ReadApi(NodeContext context, GatewayLink link, ReadSettings settings) {
@@ -96,6 +94,8 @@ public final class ReadApi {
     link.watchSettings(changed -> lookbackMillis = changed.get(Lookback.SETTING));
     gaps = RetentionGaps.of(link.settings());
     link.watchSettings(changed -> gaps = RetentionGaps.of(changed));
+    clusterSettings = link.settings();
+    link.watchSettings(changed -> clusterSettings = changed);
     memory = new QueryMemory(settings.memoryBytes());
     queryEndpoints = new QueryEndpoints(new MemoryTurns(memory));
     exportEndpoint = new ExportEndpoint(settings.memoryBytes());
@@ -182,47 +182,37 @@ public final class ReadApi {
 
   private void start(HttpExchange exchange, boolean export, Metrics.Durations durations, Job job) {
     Semaphore permits = export ? exports : queries;
-    if (!permits.tryAcquire()) {
-      String running = export ? EXPORTS_MAX + " exports" : QUERIES_MAX + " queries";
+    var limits = ReadLimits.of(exchange, clusterSettings);
+    int kept = export || limits.isUrgent() ? 0 : KEPT_FOR_RULES;
+    if (permits.availablePermits() <= kept || !permits.tryAcquire()) {
+      String running = export ? EXPORTS_MAX + " exports" : (QUERIES_MAX - kept) + " queries";
       fail(
           exchange,
           new QueryException(
-              QueryException.Kind.UNAVAILABLE, "the gateway is already running " + running));
+              QueryException.Kind.UNAVAILABLE,
+              "the gateway is overloaded: it is already running " + running));
       return;
     }
     long startNanos = context.loop().nowNanos();
     Executor pool = export ? exportThreads : threads;
-    int shape = shapeOf(exchange);
-    Runnable read =
+    pool.execute(
         () -> {
           try {
-            serve(exchange, job, export);
+            serve(exchange, limits, job, export);
           } finally {
             permits.release();
             durations.recordNanos(context.loop().nowNanos() - startNanos);
-            pacer.end(shape);
           }
-        };
-    pacer.add(shape, () -> pool.execute(read));
-    if (QUERIES_MAX - queries.availablePermits() > RunningQueries.QUEUED_MAX) {
-      pacer.startAll();
-    }
+        });
   }
 
-  private static int shapeOf(HttpExchange exchange) {
-    return Stream.of(
-            List.of(exchange.path()), exchange.parameters("query"), exchange.parameters("match[]"))
-        .filter(texts -> !texts.isEmpty())
-        .mapToInt(texts -> StormPacer.shapeOf(texts.getFirst()))
-        .sum();
-  }
-
-  private void serve(HttpExchange exchange, Job job, boolean export) {
+  private void serve(HttpExchange exchange, ReadLimits limits, Job job, boolean export) {
     if (!new LeaseWait(link.lease()).until(System.nanoTime() + SettingsLease.TERM.toNanos())) {
       fail(exchange, new QueryException(QueryException.Kind.UNAVAILABLE, SettingsLease.NOT_HELD));
       return;
     }
-    var request = new Request(exchange, context, reader, memory.newBudget(), lookbackMillis, gaps);
+    var request =
+        new Request(exchange, context, reader, limits, memory.newBudget(), lookbackMillis, gaps);
     try (request;
         var _ = running.add(exchange, request, export)) {
       request.parameters().refuseUnsupported();

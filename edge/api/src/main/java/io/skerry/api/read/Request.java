@@ -46,6 +46,7 @@ final class Request implements AutoCloseable {
   private final Parameters parameters;
   private final NodeContext context;
   private final ClusterReader reader;
+  private final ReadLimits limits;
   private final QueryBudget budget;
 
   /** Bounded by the budget, and by the read's flow control. */
@@ -55,7 +56,6 @@ final class Request implements AutoCloseable {
   private final QueryProgress progress = new QueryProgress();
   private final long defaultLookbackMillis;
   private final RetentionGaps gaps;
-  private volatile Runnable onQueued = () -> {};
   private volatile @Nullable Future<?> deadline;
   private boolean reading;
 
@@ -66,6 +66,7 @@ final class Request implements AutoCloseable {
       HttpExchange exchange,
       NodeContext context,
       ClusterReader reader,
+      ReadLimits limits,
       QueryBudget budget,
       long defaultLookbackMillis,
       RetentionGaps gaps) {
@@ -74,6 +75,7 @@ final class Request implements AutoCloseable {
     parameters = new Parameters(exchange);
     this.context = context;
     this.reader = reader;
+    this.limits = limits;
     this.budget = budget;
     exchange.onClientLeft(() -> stop(QueryException.Kind.CANCELLED, "the client left"));
   }
@@ -99,15 +101,9 @@ final class Request implements AutoCloseable {
     return gaps;
   }
 
-  /** Has the loop run this each time that a node says the read is queued. */
-  void whenQueued(Runnable action) {
-    onQueued = action;
-  }
-
   /** Notes that the read waits for its turn at this gateway. */
   void noteQueued() {
     progress.onWorking(true, 0, nowNanos());
-    onQueued.run();
   }
 
   long nowNanos() {
@@ -143,7 +139,7 @@ final class Request implements AutoCloseable {
               + allowed
               + " ms"
               + (progress.isQueued(nowNanos())
-                  ? ", and was still queued behind other long queries"
+                  ? ", and was still queued behind other queries"
                   : ""));
     } else if (!budget.isStopped()) {
       deadline =
@@ -171,7 +167,8 @@ final class Request implements AutoCloseable {
    * stopped one task, no other may follow.
    */
   void stream(ReadTask task, ChunkHandler handler) throws IOException {
-    ReadRequest request = ReadRequest.of(task, context.cluster(), parameters.fromFollowers());
+    ReadRequest request =
+        limits.applyTo(ReadRequest.of(task, context.cluster(), parameters.fromFollowers()));
     budget.reserve(request.task().length());
     reading = true;
     context.loop().post(() -> read = reader.start(request, budget, listener()));
@@ -240,9 +237,6 @@ final class Request implements AutoCloseable {
       @Override
       public void onWorking(boolean queued, long scanNanos) {
         progress.onWorking(queued, scanNanos, nowNanos());
-        if (queued) {
-          onQueued.run();
-        }
       }
 
       @Override

@@ -13,8 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -25,9 +23,6 @@ final class RunningQueries {
   private static final Logger LOG = LoggerFactory.getLogger(RunningQueries.class);
   private static final Duration SLOW = Duration.ofSeconds(5);
   private static final int TEXT_CHARS_MAX = 2000;
-
-  /** Queued queries may not take the gateway's last places, which short ones need. */
-  static final int QUEUED_MAX = ReadApi.QUERIES_MAX / 3 * 2;
 
   /** One read, until it is closed. */
   final class Entry implements AutoCloseable {
@@ -83,7 +78,6 @@ final class RunningQueries {
     @Override
     public void close() {
       running.remove(number);
-      queued.remove(this);
       if (!export && elapsedNanos() >= SLOW.toNanos()) {
         slow.increment();
         var json = new JsonWriter();
@@ -102,9 +96,6 @@ final class RunningQueries {
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, Entry> running = new ConcurrentSkipListMap<>();
 
-  /** Those that have been queued at some time. */
-  private final Set<Entry> queued = ConcurrentHashMap.newKeySet();
-
   /** Call it on the loop. */
   RunningQueries(NodeContext context) {
     this.context = context;
@@ -118,18 +109,7 @@ final class RunningQueries {
   Entry add(HttpExchange exchange, Request request, boolean export) {
     var entry = new Entry(exchange, request, export);
     running.put(entry.number, entry);
-    request.whenQueued(() -> onQueued(entry));
     return entry;
-  }
-
-  private void onQueued(Entry entry) {
-    if (queued.size() >= QUEUED_MAX && !queued.contains(entry)) {
-      entry.request.stop(
-          QueryException.Kind.UNAVAILABLE,
-          "the gateway already has " + QUEUED_MAX + " long queries waiting");
-    } else if (queued.add(entry) && !running.containsKey(entry.number)) {
-      queued.remove(entry);
-    }
   }
 
   List<Route> routes() {

@@ -13,7 +13,9 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** {@code skerry limits}. */
-@Command(name = "limits", description = "Show what each token writes and what grows; set limits.")
+@Command(
+    name = "limits",
+    description = "Show what each token writes and what grows; limit its writes and reads.")
 public final class LimitsCommand extends AdminCommand {
   @Parameters(paramLabel = "NAME", arity = "0..1", description = "The name of the token to limit.")
   @Nullable String name;
@@ -23,6 +25,18 @@ public final class LimitsCommand extends AdminCommand {
 
   @Option(names = "--new-series-per-hour", paramLabel = "N", description = "As in 10k, or none.")
   @Nullable String newSeries;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "high|normal|low",
+      description = "Whose reads go first. At normal, rules go before dashboards.")
+  @Nullable String priority;
+
+  @Option(
+      names = "--concurrent-queries",
+      paramLabel = "N",
+      description = "How many of its reads each gateway runs at once, or none. The rest wait.")
+  @Nullable String concurrentQueries;
 
   @Option(
       names = "--max-future",
@@ -36,6 +50,8 @@ public final class LimitsCommand extends AdminCommand {
     ClusterClient.addParameter(query, "name", name);
     ClusterClient.addParameter(query, "points_per_second", points);
     ClusterClient.addParameter(query, "new_series_per_hour", newSeries);
+    ClusterClient.addParameter(query, "priority", priority);
+    ClusterClient.addParameter(query, "concurrent_queries", concurrentQueries);
     ClusterClient.addParameter(query, "max_future", maxFuture);
     String url = admin + "/limits";
     JsonNode limits = query.length() == 0 ? client.get(url) : client.post(url + "?" + query);
@@ -48,6 +64,7 @@ public final class LimitsCommand extends AdminCommand {
                 "name db points_last_minute points_per_second new_series_last_hour"
                     + " new_series_per_hour refused_writes_last_hour")
             + growth(limits.path("tokens"))
+            + Table.of("reader", limits.path("readers"), "name priority concurrent_queries")
             + "timestamps may be "
             + (future.isNumber() ? new TimeSpan(Duration.ofMillis(future.asLong())) : "any time")
             + " ahead");

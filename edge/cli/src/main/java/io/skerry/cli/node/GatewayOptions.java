@@ -104,8 +104,7 @@ public final class GatewayOptions implements RoleOptions {
     Limiter limiter =
         new Limiter(context, gateway, tokens.writers().stream().map(Caller::name).toList());
     routes.addAll(new WriteApi(context, gateway, limiter).routes());
-    routes.addAll(
-        new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens.writers()).routes());
+    routes.addAll(new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens).routes());
     routes.addAll(new StoreApi(context.store(), storeLocation).routes());
     ReadSettings reads =
         ReadSettings.defaults()

@@ -52,10 +52,19 @@ public final class Tokens {
 
   /** Everyone who may write. */
   public List<Caller> writers() {
+    return callers(Access.WRITE);
+  }
+
+  /** Everyone who may read. */
+  public List<Caller> readers() {
+    return callers(Access.READ);
+  }
+
+  private List<Caller> callers(Access access) {
     return required()
         ? listed.stream()
             .map(Listed::grant)
-            .filter(grant -> grant.isOfKind(Access.WRITE))
+            .filter(grant -> grant.isOfKind(access))
             .map(Grant::caller)
             .distinct()
             .toList()

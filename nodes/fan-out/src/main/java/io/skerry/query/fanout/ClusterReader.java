@@ -31,6 +31,7 @@ public final class ClusterReader {
   final ReadSettings settings;
   final Metrics.Counter retries;
   final Runnable onSilence;
+  final Admission admission;
   private final Network.Channel<ReadMessage> channel;
   private final Map<Long, NodeScan> scans = new LinkedHashMap<>();
   private boolean ticking;
@@ -43,6 +44,7 @@ public final class ClusterReader {
       NodeContext context, RouteTable routes, ReadSettings settings, Runnable onSilence) {
     this.onSilence = onSilence;
     loop = context.loop();
+    admission = new Admission(context);
     this.routes = routes;
     this.settings = settings;
     retries =
@@ -72,8 +74,9 @@ public final class ClusterReader {
   }
 
   /**
-   * Starts a read. It fails by itself only if a region stays unreadable; the caller cancels it at
-   * its own deadline. The listener may be called before this returns.
+   * Starts a read in its turn. It fails by itself only if it is refused for overload, or a region
+   * stays unreadable; the caller cancels it at its own deadline. The listener may be called before
+   * this returns.
    *
    * @param budget pays for the chunks that the read holds or hands over; the caller closes it
    */

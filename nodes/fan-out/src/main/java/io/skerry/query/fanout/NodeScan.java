@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read's request to one node. Unless the read streams, nothing is passed on until the last page
@@ -67,14 +68,25 @@ final class NodeScan {
   /** How much longer the node may be silent, until it is first heard from. */
   private int sendingTicks;
 
-  NodeScan(Read read, Address node, List<Integer> regions) {
+  /** The turn in which it was sent, until the node has answered or found the scan lengthy. */
+  private Admission.@Nullable Turn turn;
+
+  NodeScan(Read read, Address node, List<Integer> regions, Admission.@Nullable Turn turn) {
+    this.turn = turn;
+    if (turn != null) {
+      turn.onScanSent();
+    }
     this.read = read;
     this.node = node;
     regions.forEach(owed::set);
     long id = read.reader.loop.random().nextLong();
     open =
         new ReadMessage.Open(
-            id, owed.stream().toArray(), read.request.fromFollowers(), read.request.task());
+            id,
+            owed.stream().toArray(),
+            read.request.fromFollowers(),
+            read.request.task(),
+            Optional.of(read.request.client()));
     sendingTicks = open.task().length() / TASK_BYTES_PER_TICK;
     read.reader.register(id, this);
     read.reader.send(node, open);
@@ -86,8 +98,12 @@ final class NodeScan {
     restTicks =
         message instanceof ReadMessage.Working working && working.queued() ? QUEUED_REST_TICKS : 0;
     switch (message) {
-      case ReadMessage.Page page when page.number() == received && isOurs(page.run()) ->
-          onPage(page);
+      case ReadMessage.Page page when page.number() == received && isOurs(page.run()) -> {
+        onPage(page);
+        if (page.last() || page.refused().isEmpty()) {
+          endTurn(page.delayMicros());
+        }
+      }
       case ReadMessage.Failed failed when isOurs(failed.run()) -> {
         if (failed.kind() == QueryException.Kind.UNAVAILABLE) {
           // Other reads have timeouts, and may rightly compute for long before their first page.
@@ -100,6 +116,14 @@ final class NodeScan {
         read.listener.onWorking(working.queued(), Math.max(0, working.scanNanos() - scanNanos));
         scanNanos = working.scanNanos();
         fruitlessTicks = working.queued() ? 0 : fruitlessTicks;
+        if (working.queued() || working.lengthy()) {
+          endTurn(working.delayMicros());
+        } else if (turn != null) {
+          turn.onScanPending(working.delayMicros());
+        }
+        if (working.queued()) {
+          read.places.onQueuedByNode();
+        }
       }
       default -> {}
     }
@@ -153,6 +177,14 @@ final class NodeScan {
   void close() {
     read.reader.forget(open.scan());
     read.reader.send(node, new ReadMessage.Close(open.scan()));
+  }
+
+  private void endTurn(long delayMicros) {
+    Admission.Turn ended = turn;
+    turn = null;
+    if (ended != null) {
+      ended.onScanAnswered(delayMicros);
+    }
   }
 
   private ReadMessage.Open reminder() {
@@ -263,6 +295,7 @@ final class NodeScan {
     read.turns.drop(this);
     read.budget.release(chargedBytes);
     read.retry(owed.stream().boxed().toList(), cause, ClusterReader.TICK.multipliedBy(wastedTicks));
+    endTurn(0);
     read.onScanEnd(this);
   }
 }

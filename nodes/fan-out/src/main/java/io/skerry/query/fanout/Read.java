@@ -24,9 +24,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One read in progress. At any moment each of its regions is in exactly one place: ready to be
- * asked for, resting before a retry, in one {@link NodeScan}, or answered. That is what makes a
- * region count once however it moves.
+ * One read in progress. At any moment each of its regions is in exactly one place: waiting for a
+ * turn, ready to be asked for, resting before a retry, in one {@link NodeScan}, or answered. That
+ * is what makes a region count once however it moves.
  */
 public final class Read {
   /** A streaming read keeps few snapshots pinned, and each of them briefly. */
@@ -41,6 +41,7 @@ public final class Read {
   /** One for the consumer to work on, and one to follow it. */
   private static final int OUTSTANDING_PAGES_MIN = 2;
 
+  private static final int FEW_REGIONS = 8;
   private static final long REST_MILLIS_MAX = 200;
   private static final int REST_DOUBLINGS = 4;
 
@@ -58,12 +59,17 @@ public final class Read {
   final QueryBudget budget;
   final Turns<NodeScan> turns = new Turns<>();
   final ReadListener listener;
+  final Places places;
 
   /** By the node that is to be asked. Nodes take turns. */
   private final SequencedMap<Address, Deque<Integer>> ready = new LinkedHashMap<>();
 
   private final List<NodeScan> scans = new ArrayList<>();
   private final Map<Integer, Trouble> troubles = new HashMap<>();
+
+  /** Those that have rested, and wait together for a turn to be asked for again. */
+  private final List<Integer> rested = new ArrayList<>();
+
   private int nodesSeen = 1;
   private int resting;
   private long outstandingBytes;
@@ -74,12 +80,25 @@ public final class Read {
     this.request = request;
     this.budget = budget;
     this.listener = listener;
+    places = new Places(reader, request, () -> listener.onWorking(true, 0), this::fail);
   }
 
   void start() {
     reader.streams += request.streaming() ? 1 : 0;
-    makeReady(Arrays.stream(request.regions()).boxed().toList());
-    dispatch();
+    int[] regions = request.regions();
+    places.awaitFirstTurn(
+        () -> windowOf(regions),
+        turn -> {
+          makeReady(regions);
+          dispatch(turn);
+        });
+  }
+
+  /** The node whose window a read of these regions takes, or null if they are many. */
+  private @Nullable Address windowOf(int[] regions) {
+    int few = Math.min(FEW_REGIONS, reader.routes.regions() / 2);
+    int[] leaves = regions.length <= few ? afterSplits(regions) : regions;
+    return leaves.length > 0 && leaves.length <= few ? choose(leaves[0]) : null;
   }
 
   /** Says that a chunk for which the listener returned false has been dealt with. */
@@ -88,7 +107,7 @@ public final class Read {
     budget.release(chunk.length());
     if (hasRoom()) {
       scans.forEach(NodeScan::pull);
-      dispatch();
+      dispatch(null);
     }
   }
 
@@ -103,6 +122,7 @@ public final class Read {
   private void end() {
     reader.streams -= request.streaming() && !over ? 1 : 0;
     over = true;
+    places.leave();
   }
 
   /**
@@ -124,7 +144,7 @@ public final class Read {
                 * reader.settings.pageBytes();
   }
 
-  private void makeReady(List<Integer> regions) {
+  private void makeReady(int[] regions) {
     List<Integer> unrouted = new ArrayList<>();
     for (int region : afterSplits(regions)) {
       Address node = choose(region);
@@ -134,11 +154,11 @@ public final class Read {
   }
 
   /** Replaces each region that has been split with those of its descendants that the read needs. */
-  private int[] afterSplits(List<Integer> regions) {
+  private int[] afterSplits(int[] regions) {
     RegionTree tree = reader.routes.tree();
-    IntStream ids = regions.stream().mapToInt(Integer::intValue);
-    if (regions.stream().noneMatch(tree::isSplit)) {
-      return ids.toArray();
+    IntStream ids = Arrays.stream(regions);
+    if (Arrays.stream(regions).noneMatch(tree::isSplit)) {
+      return regions;
     }
     BitSet owners = new BitSet();
     Arrays.stream(request.partitions()).map(tree::regionOf).forEach(owners::set);
@@ -151,7 +171,7 @@ public final class Read {
   }
 
   /** Asks for the regions that are ready, with one scan for each node. */
-  private void dispatch() {
+  private void dispatch(Admission.@Nullable Turn turn) {
     int regionsMax = request.streaming() ? STREAMING_SCAN_REGIONS_MAX : Integer.MAX_VALUE;
     nodesSeen = Math.max(nodesSeen, ready.size());
     int scansMax =
@@ -171,11 +191,11 @@ public final class Read {
         ready.put(next.getKey(), queued);
       }
       if (!asked.isEmpty()) {
-        scans.add(new NodeScan(this, next.getKey(), asked));
+        scans.add(new NodeScan(this, next.getKey(), asked, turn));
       }
-      makeReady(moved);
+      makeReady(toArray(moved));
     }
-    if (!over && scans.isEmpty() && ready.isEmpty() && resting == 0) {
+    if (!over && scans.isEmpty() && ready.isEmpty() && resting == 0 && rested.isEmpty()) {
       end();
       listener.onComplete();
     }
@@ -194,7 +214,7 @@ public final class Read {
 
   void onScanEnd(NodeScan scan) {
     scans.remove(scan);
-    dispatch();
+    dispatch(null);
   }
 
   /**
@@ -240,9 +260,33 @@ public final class Read {
         Duration.ofMillis(restMillis),
         () -> {
           resting--;
-          makeReady(refusals.stream().map(ReadMessage.Refusal::region).toList());
-          dispatch();
+          onRested(refusals.stream().map(ReadMessage.Refusal::region).toList());
         });
+  }
+
+  /** A stream has few scans by itself, and must not be refused once it has begun. */
+  private void onRested(List<Integer> regions) {
+    boolean awaitsTurn = !rested.isEmpty();
+    rested.addAll(regions);
+    if (over || awaitsTurn) {
+      return;
+    }
+    if (request.streaming()) {
+      askAgain(null);
+    } else {
+      places.awaitRetryTurn(windowOf(toArray(rested)), this::askAgain);
+    }
+  }
+
+  private void askAgain(Admission.@Nullable Turn turn) {
+    int[] regions = toArray(rested);
+    rested.clear();
+    makeReady(regions);
+    dispatch(turn);
+  }
+
+  private static int[] toArray(List<Integer> regions) {
+    return regions.stream().mapToInt(Integer::intValue).toArray();
   }
 
   void fail(QueryException failure) {

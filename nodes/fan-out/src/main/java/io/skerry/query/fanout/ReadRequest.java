@@ -2,6 +2,7 @@ package io.skerry.query.fanout;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.Whereabouts;
 
@@ -13,6 +14,7 @@ import io.skerry.query.protocol.Whereabouts;
  * @param streaming whether chunks are passed on as they come. Then only a few nodes are asked at a
  *     time, and losing one in the middle of a region fails the read.
  * @param splitsSeries whether the chunks are a {@link io.skerry.query.protocol.SeriesStream}
+ * @param concurrentMax how many reads of the client's token may run at once; 0 for any number
  */
 public record ReadRequest(
     Slice task,
@@ -20,7 +22,13 @@ public record ReadRequest(
     int[] partitions,
     boolean streaming,
     boolean splitsSeries,
-    boolean fromFollowers) {
+    boolean fromFollowers,
+    ReadClient client,
+    int concurrentMax) {
+
+  /** The gateway's own reads are few, and something waits for each. */
+  public static final ReadClient GATEWAY = new ReadClient(ReadClient.Rank.RULE, "", 0);
+
   public static ReadRequest of(ReadTask task, ClusterSpec cluster, boolean fromFollowers) {
     byte[] coded = ReadTask.CODEC.encode(task);
     ReadTask.checkSize(coded.length);
@@ -34,6 +42,14 @@ public record ReadRequest(
         where.partitions(),
         streaming,
         splitsSeries,
-        fromFollowers);
+        fromFollowers,
+        GATEWAY,
+        0);
+  }
+
+  /** The same read, for a client. */
+  public ReadRequest by(ReadClient who, int readsMax) {
+    return new ReadRequest(
+        task, regions, partitions, streaming, splitsSeries, fromFollowers, who, readsMax);
   }
 }

@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /** Cuts a run's chunks into pages, and keeps each until the gateway confirms it. */
 final class PageSender {
   private final long scan;
   private final long run;
   private final int pageBytes;
+  private final LongSupplier delayMicros;
   private final LongConsumer release;
   private final Consumer<ReadMessage> send;
   private final Deque<Page> unconfirmed = new ArrayDeque<>();
@@ -24,10 +26,17 @@ final class PageSender {
   private int sent;
   private int limit = ReadMessage.WINDOW_PAGES;
 
-  PageSender(long scan, long run, int pageBytes, LongConsumer release, Consumer<ReadMessage> send) {
+  PageSender(
+      long scan,
+      long run,
+      int pageBytes,
+      LongSupplier delayMicros,
+      LongConsumer release,
+      Consumer<ReadMessage> send) {
     this.scan = scan;
     this.run = run;
     this.pageBytes = pageBytes;
+    this.delayMicros = delayMicros;
     this.release = release;
     this.send = send;
   }
@@ -47,7 +56,7 @@ final class PageSender {
   }
 
   void refuse(List<Refusal> refused, boolean last) {
-    unconfirmed.add(new Page(scan, run, created++, refused, Slice.EMPTY, Optional.empty(), last));
+    create(refused, Slice.EMPTY, Optional.empty(), last);
     flush();
   }
 
@@ -57,12 +66,15 @@ final class PageSender {
       int length = Math.min(pageBytes, chunk.length() - from);
       boolean end = from + length == chunk.length();
       Optional<Progress> chunkEnd = end ? Optional.of(progress) : Optional.empty();
-      unconfirmed.add(
-          new Page(
-              scan, run, created++, List.of(), chunk.slice(from, length), chunkEnd, last && end));
+      create(List.of(), chunk.slice(from, length), chunkEnd, last && end);
       from += length;
     } while (from < chunk.length());
     flush();
+  }
+
+  private void create(List<Refusal> refused, Slice bytes, Optional<Progress> end, boolean last) {
+    unconfirmed.add(
+        new Page(scan, run, created++, refused, bytes, end, last, delayMicros.getAsLong()));
   }
 
   /** Returns whether it sent a page. */

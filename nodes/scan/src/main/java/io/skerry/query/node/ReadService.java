@@ -2,6 +2,7 @@ package io.skerry.query.node;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.promql.model.QueryException;
@@ -28,6 +29,8 @@ public final class ReadService {
 
   private static final String STOPS = "the storage node is stopping";
 
+  private static final Duration PROBE = Duration.ofMillis(20);
+
   static final int SILENT_SECONDS_MAX = 10;
   static final int STALLED_SECONDS_MAX = 300;
 
@@ -38,6 +41,7 @@ public final class ReadService {
   private final Metrics.Gauge active;
   private long openBytes;
   private boolean ticking;
+  private Loop.@Nullable Timer probe;
   private @Nullable Runnable onStopped;
   private boolean stopped;
 
@@ -106,6 +110,7 @@ public final class ReadService {
     started.increment();
     active.set(runs.size());
     keepTicking();
+    keepProbing();
     run.begin();
   }
 
@@ -117,7 +122,27 @@ public final class ReadService {
     runs.remove(open.scan());
     openBytes -= SCAN_BYTES + open.task().length();
     active.set(runs.size());
+    if (runs.isEmpty() && probe != null) {
+      probe.cancel();
+      probe = null;
+    }
     stopIfNothingIsHalfSent();
+  }
+
+  /** A swamped loop finishes no slice, so slices alone would not show its delay. */
+  private void keepProbing() {
+    if (probe == null && !runs.isEmpty()) {
+      long dueNanos = shared.loop().nowNanos() + PROBE.toNanos();
+      probe = shared.loop().after(PROBE, () -> onProbe(shared.loop().nowNanos() - dueNanos));
+    }
+  }
+
+  private void onProbe(long lateNanos) {
+    probe = null;
+    if (lateNanos > PROBE.toNanos()) {
+      shared.delay().recordLateTimer(lateNanos, PROBE);
+    }
+    keepProbing();
   }
 
   private void keepTicking() {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The work on one set of snapshots for a {@link ScanRun}. Used on the loop. */
@@ -23,6 +24,9 @@ final class ScanAttempt {
 
     /** Whether the workers should pause until {@link #resume}. */
     boolean isFull();
+
+    /** The scan has proved long, or waits for the object store. May come again. */
+    void onLengthy();
 
     void onFailure(Exception failure);
   }
@@ -55,7 +59,7 @@ final class ScanAttempt {
   void start() {
     services
         .scheduler()
-        .submit(slice(newWorker(), SliceScheduler.FIRST_SLICE_NANOS), size(), false);
+        .submit(job.client, slice(newWorker(), SliceScheduler.FIRST_SLICE_NANOS), size(), false);
   }
 
   /** How long its slices have taken. */
@@ -134,12 +138,13 @@ final class ScanAttempt {
     if (listener.isFull()) {
       paused.add(worker);
     } else {
-      services.scheduler().submit(slice, size(), true);
+      services.scheduler().submit(job.client, slice, size(), true);
     }
   }
 
   private SliceScheduler.Job slice(ScanWorker worker, long sliceNanos) {
     Loop loop = services.loop();
+    long submittedNanos = loop.nowNanos();
     return place -> {
       if (ended) {
         place.end();
@@ -147,26 +152,50 @@ final class ScanAttempt {
       }
       runningJobs++;
       long startNanos = loop.nowNanos();
+      boolean heavy = job.heavy;
+      long[] ranNanos = {0};
+      Consumer<Runnable> after =
+          outcome -> {
+            if (!heavy) {
+              services.delay().record(loop.nowNanos() - submittedNanos - ranNanos[0]);
+            }
+            afterSlice(place, startNanos, outcome);
+          };
       loop.offload(
-          job.heavy ? Loop.Pool.LONG_QUERY : Loop.Pool.QUERY,
-          () ->
-              worker.step(
-                  sliceNanos,
-                  () -> {
-                    place.beginFetching(!job.sent);
-                    loop.post(() -> onWaitForStore(place));
-                  },
-                  () -> loop.post(place::onOutgrown)),
-          step -> afterSlice(place, startNanos, () -> onStep(worker, step)),
-          failure -> afterSlice(place, startNanos, () -> listener.onFailure(failure)));
+          heavy ? Loop.Pool.LONG_QUERY : Loop.Pool.QUERY,
+          () -> {
+            long beganNanos = loop.nowNanos();
+            try {
+              return step(worker, sliceNanos, place);
+            } finally {
+              ranNanos[0] = loop.nowNanos() - beganNanos;
+            }
+          },
+          step -> after.accept(() -> onStep(worker, step)),
+          failure -> after.accept(() -> listener.onFailure(failure)));
     };
+  }
+
+  /** Called on a query thread. */
+  private ScanWorker.Step step(ScanWorker worker, long sliceNanos, SliceScheduler.Place place) {
+    Loop loop = services.loop();
+    return worker.step(
+        sliceNanos,
+        () -> {
+          place.beginFetching(!job.sent);
+          loop.post(() -> onWaitForStore(place));
+        },
+        () -> loop.post(place::onOutgrown));
   }
 
   private void onWaitForStore(SliceScheduler.Place place) {
     place.giveUp();
     job.leaveEarlyPlace();
-    if (!ended && !job.prefetched) {
-      prefetch(() -> {});
+    if (!ended) {
+      listener.onLengthy();
+      if (!job.prefetched) {
+        prefetch(() -> {});
+      }
     }
   }
 
@@ -188,6 +217,9 @@ final class ScanAttempt {
       job.leaveEarlyPlace();
     }
     if (step.chunk() == null) {
+      if (job.heavy) {
+        listener.onLengthy();
+      }
       proceed(worker, step);
     } else {
       job.sent = true;
@@ -235,7 +267,7 @@ final class ScanAttempt {
     }
     if (job.admitted && !placeTakenBack) {
       job.admitted = false;
-      services.longScans().leave();
+      services.longScans().leave(job.client);
     }
   }
 

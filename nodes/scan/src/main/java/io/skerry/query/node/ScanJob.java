@@ -7,6 +7,7 @@ import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
+import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Holdings;
 import io.skerry.series.Selection;
@@ -27,6 +28,7 @@ final class ScanJob {
   record Decoded(ReadTask task, List<Selection> selections) {}
 
   final Queue<Pinned> unscanned = new ConcurrentLinkedQueue<>();
+  final ReadClient client;
   final QueryBudget budget;
   final ReadSettings settings;
 
@@ -61,8 +63,10 @@ final class ScanJob {
   volatile boolean prefetched;
 
   /** Takes over the place in which a queue has admitted the scan, if one has. */
-  ScanJob(Slice codedTask, ScanServices services, @Nullable ScanQueue admittedBy) {
+  ScanJob(
+      Slice codedTask, ReadClient client, ScanServices services, @Nullable ScanQueue admittedBy) {
     this.codedTask = codedTask;
+    this.client = client;
     this.services = services;
     budget = services.memory().newBudget();
     budget.whenShort(this::shrinkHoldings);
@@ -95,8 +99,8 @@ final class ScanJob {
   private void becomeLong() {
     if (!streamsPoints()) {
       if (sent) {
-        services.longScans().admitAnyway();
-      } else if (!services.longScans().tryAdmit()) {
+        services.longScans().admitAnyway(client);
+      } else if (!services.longScans().tryAdmit(client)) {
         throw new ScanPutOff(services.longScans());
       }
       admitted = true;
@@ -108,9 +112,9 @@ final class ScanJob {
   private void passGlance(boolean promisesLong) {
     if (!sent && !streamsPoints()) {
       ScanQueue queue = promisesLong ? services.trials() : services.shortScans();
-      if (promisesLong && services.longScans().tryAdmit()) {
+      if (promisesLong && services.longScans().tryAdmit(client)) {
         admitted = true;
-      } else if (queue.tryAdmit()) {
+      } else if (queue.tryAdmit(client)) {
         earlyPlace.set(queue);
       } else {
         throw new ScanPutOff(queue);
@@ -124,7 +128,7 @@ final class ScanJob {
   void leaveEarlyPlace() {
     ScanQueue queue = earlyPlace.getAndSet(null);
     if (queue != null) {
-      queue.leave();
+      queue.leave(client);
     }
   }
 

@@ -2,19 +2,25 @@ package io.skerry.query.node;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.env.Metrics;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import io.skerry.query.protocol.FairQueue;
+import io.skerry.query.protocol.ReadClient;
+import io.skerry.query.protocol.ReadClient.Rank;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Admits a node's scans of one size, a few at a time and in order of arrival. If all took turns,
- * all would hold memory and all would be late together.
+ * Admits a node's scans of one size, a few at a time, from a {@link FairQueue}. If all ran at once,
+ * all would hold memory and all would be late together. A scan that outranks all those admitted is
+ * admitted beyond the limit, since they may run for minutes.
  *
  * <p>Only {@link #tryAdmit} and {@link #admitAnyway} may be called off the loop.
  */
 final class ScanQueue {
   /** A scan that waits. */
   interface Waiter {
+    ReadClient client();
+
     /** Called on the loop. The scan must {@link #leave} in the end. */
     void onAdmitted(ScanQueue queue);
   }
@@ -22,7 +28,8 @@ final class ScanQueue {
   private final int limit;
   private final BooleanSupplier hasMemory;
   private final Metrics.Gauge queuedGauge;
-  private final SequencedSet<Waiter> queue = new LinkedHashSet<>();
+  private final FairQueue<Waiter> queue = new FairQueue<>();
+  private final int[] admittedByRank = new int[Rank.values().length];
   private int admitted;
 
   ScanQueue(int limit, BooleanSupplier hasMemory, Metrics.Gauge queuedGauge) {
@@ -31,16 +38,32 @@ final class ScanQueue {
     this.queuedGauge = queuedGauge;
   }
 
-  /** Admits a scan that has just reached this size, if no other is waiting. */
-  synchronized boolean tryAdmit() {
-    boolean admit = queue.isEmpty() && hasRoom();
-    admitted += admit ? 1 : 0;
+  /**
+   * Admits a scan that has just reached this size, if that passes over none that should go first.
+   */
+  synchronized boolean tryAdmit(ReadClient client) {
+    boolean admit =
+        (queue.isEmpty() && hasRoom())
+            || (queue.size(client.rank()) == 0 && outranksAdmitted(client.rank()));
+    if (admit) {
+      count(client, 1);
+    }
     return admit;
   }
 
   /** Admits a scan that cannot wait, since it has sent part of its answer. */
-  synchronized void admitAnyway() {
-    admitted++;
+  synchronized void admitAnyway(ReadClient client) {
+    count(client, 1);
+  }
+
+  private void count(ReadClient client, int change) {
+    admitted += change;
+    admittedByRank[client.rank().ordinal()] += change;
+    Invariant.check(admittedByRank[client.rank().ordinal()] >= 0, "only an admitted scan leaves");
+  }
+
+  private boolean outranksAdmitted(Rank rank) {
+    return admitted > 0 && Arrays.stream(admittedByRank, 0, rank.ordinal() + 1).sum() == 0;
   }
 
   private boolean hasRoom() {
@@ -48,7 +71,7 @@ final class ScanQueue {
   }
 
   synchronized void enqueue(Waiter waiter) {
-    queue.addLast(waiter);
+    queue.addLast(waiter.client(), waiter);
     admitNext();
   }
 
@@ -60,30 +83,38 @@ final class ScanQueue {
     if (admitted <= 1) {
       return false;
     }
-    admitted--;
-    queue.addFirst(waiter);
+    count(waiter.client(), -1);
+    queue.addFirst(waiter.client(), waiter);
     queuedGauge.set(queue.size());
     return true;
   }
 
   synchronized void cancel(Waiter waiter) {
-    queue.remove(waiter);
+    queue.remove(waiter.client(), waiter);
     queuedGauge.set(queue.size());
   }
 
-  synchronized void leave() {
-    Invariant.check(admitted > 0, "only an admitted scan leaves");
-    admitted--;
+  synchronized void leave(ReadClient client) {
+    count(client, -1);
     admitNext();
   }
 
   /** Also called once a second, by which the number that run at once rises again. */
   synchronized void admitNext() {
-    Waiter next = !queue.isEmpty() && hasRoom() ? queue.removeFirst() : null;
+    Waiter next = takeNext();
     queuedGauge.set(queue.size());
     if (next != null) {
-      admitted++;
+      count(next.client(), 1);
       next.onAdmitted(this);
     }
+  }
+
+  private @Nullable Waiter takeNext() {
+    for (Rank rank : Rank.values()) {
+      if (queue.size(rank) > 0 && outranksAdmitted(rank)) {
+        return queue.removeNext(rank);
+      }
+    }
+    return !queue.isEmpty() && hasRoom() ? queue.removeNext() : null;
   }
 }

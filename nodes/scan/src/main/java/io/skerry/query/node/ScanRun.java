@@ -5,6 +5,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
+import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
 
   private final ScanServices services;
   private final ReadMessage.Open request;
+  private final ReadClient client;
   private final long token;
   private final Consumer<ReadMessage> send;
   private final BooleanSupplier crowded;
@@ -39,6 +41,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   private @Nullable ScanAttempt attempt;
   private @Nullable ScanQueue waitingIn;
   private boolean prefetched;
+  private boolean lengthy;
   private int silentSeconds;
   private int stalledSeconds;
   private boolean ended;
@@ -56,10 +59,17 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     this.send = send;
     this.crowded = crowded;
     this.onEnd = onEnd;
+    client = request.client().orElse(ReadClient.UNKNOWN);
     regions = request.regions();
     token = services.loop().random().nextLong();
     pages =
-        new PageSender(request.scan(), token, services.settings().pageBytes(), this::release, send);
+        new PageSender(
+            request.scan(),
+            token,
+            services.settings().pageBytes(),
+            services.delay()::micros,
+            this::release,
+            send);
   }
 
   long token() {
@@ -68,6 +78,11 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
 
   void begin() {
     begin(null);
+  }
+
+  @Override
+  public ReadClient client() {
+    return client;
   }
 
   @Override
@@ -94,7 +109,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
       }
     }
     regions = pinned.stream().mapToInt(Pinned::region).toArray();
-    var job = new ScanJob(request.task(), services, admittedBy);
+    var job = new ScanJob(request.task(), client, services, admittedBy);
     job.prefetched = prefetched;
     attempt = new ScanAttempt(services, job, pinned, this);
     if (ended) {
@@ -150,7 +165,18 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
 
   private void sayWorking() {
     long scanNanos = attempt == null ? 0 : attempt.scanNanos();
-    send.accept(new ReadMessage.Working(request.scan(), isQueued(), scanNanos));
+    send.accept(
+        new ReadMessage.Working(
+            request.scan(), isQueued(), scanNanos, lengthy, services.delay().micros()));
+  }
+
+  /** The gateway is told at once, so that it lets its next read begin. */
+  @Override
+  public void onLengthy() {
+    if (!lengthy) {
+      lengthy = true;
+      sayWorking();
+    }
   }
 
   private void release(long pageBytes) {
@@ -224,6 +250,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
           !failed.job.sent && !failed.job.admitted,
           "only a short scan that sent nothing is put off");
       if (putOff.queue == null) {
+        onLengthy();
         failed.abandonAndPrefetch(() -> onPrefetched(failed));
       } else {
         waitForTurn(failed, putOff.queue);
@@ -246,7 +273,8 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     waitingIn = queue;
     queue.enqueue(this);
     if (isQueued()) {
-      // At once, since the gateway keeps its last places free of queued queries.
+      // At once, since the gateway bounds the number of queued reads.
+      lengthy = true;
       sayWorking();
     }
   }

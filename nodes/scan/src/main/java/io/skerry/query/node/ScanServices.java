@@ -5,10 +5,12 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.ReadSettings;
+import io.skerry.query.protocol.QueueDelay;
 
 /**
  * What the scans of one node share.
  *
+ * @param delay how long slices outside the long lane wait for a thread, and then for the loop
  * @param shortScans those that are more than a glance, and promise to stay short
  * @param trials those that promise to be long, but have yet to prove it
  * @param helpers the workers that long scans may have beyond one each. Each holds memory, so there
@@ -21,6 +23,7 @@ record ScanServices(
     ReadSettings settings,
     QueryMemory memory,
     SliceScheduler scheduler,
+    QueueDelay delay,
     ScanQueue shortScans,
     ScanQueue trials,
     ScanQueue longScans,
@@ -36,6 +39,7 @@ record ScanServices(
         settings,
         memory,
         new SliceScheduler(settings.parallelism()),
+        new QueueDelay(),
         new ScanQueue(places, () -> true, queued(context, "short")),
         new ScanQueue(1, () -> true, queued(context, "trial")),
         new ScanQueue(

@@ -2,14 +2,16 @@ package io.skerry.query.node;
 
 import io.skerry.base.Invariant;
 import io.skerry.promql.model.QueryException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.skerry.query.protocol.FairQueue;
+import io.skerry.query.protocol.ReadClient;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Shares the query threads. Long scans take turns in one lane. The other is for short scans, of
  * which each is finished before others begin, and for glances, which go ahead of those. So a scan
  * waits for a larger one for one slice at most, and both lanes together leave cores for writes.
+ *
+ * <p>In each lane the clients take turns by their ranks.
  *
  * <p>A slice gives up its place if it proves long before it can end. One that waits for the object
  * store never keeps its place, so that scans of buffers and cached files go on while the store
@@ -21,6 +23,9 @@ final class SliceScheduler {
 
   /** So that one slice whose thread is kept from its core does not stop all short scans. */
   private static final int SHORT_LANE_WIDTH_MIN = 2;
+
+  /** So that a storm of glances does not stop short scans. */
+  private static final int GLANCES_IN_A_ROW = 4;
 
   /** Each slice outside the lanes has a thread, and only these limits bound their number. */
   private static final int OUTGROWN_SLICES_MAX = 32;
@@ -98,8 +103,9 @@ final class SliceScheduler {
   }
 
   private final class Lane {
-    private final Deque<Job> urgent = new ArrayDeque<>();
-    private final Deque<Job> waiting = new ArrayDeque<>();
+    private final FairQueue<Job> urgent = new FairQueue<>();
+    private final FairQueue<Job> waiting = new FairQueue<>();
+    private int urgentInARow;
     private int free;
     private boolean starting;
 
@@ -119,7 +125,10 @@ final class SliceScheduler {
       starting = true;
       while (free > 0 && !(urgent.isEmpty() && waiting.isEmpty())) {
         free--;
-        (urgent.isEmpty() ? waiting : urgent).remove().start(new Place(this));
+        boolean glance =
+            !urgent.isEmpty() && (waiting.isEmpty() || urgentInARow < GLANCES_IN_A_ROW);
+        urgentInARow = glance && !waiting.isEmpty() ? urgentInARow + 1 : 0;
+        (glance ? urgent : waiting).removeNext().start(new Place(this));
       }
       starting = false;
     }
@@ -136,13 +145,13 @@ final class SliceScheduler {
   }
 
   /** In the short lane a scan that has begun goes first, so that few hold memory at once. */
-  void submit(Job job, Size size, boolean begun) {
+  void submit(ReadClient client, Job job, Size size, boolean begun) {
     Lane lane = size == Size.LONG ? longLane : shortLane;
-    Deque<Job> queue = size == Size.GLANCE ? lane.urgent : lane.waiting;
+    FairQueue<Job> queue = size == Size.GLANCE ? lane.urgent : lane.waiting;
     if (begun && size != Size.LONG) {
-      queue.addFirst(job);
+      queue.addFirst(client, job);
     } else {
-      queue.addLast(job);
+      queue.addLast(client, job);
     }
     lane.startWaiting();
   }

@@ -30,9 +30,11 @@ public sealed interface ReadMessage {
    * repeat may leave it empty, and then fails if the node does not have the scan.
    */
   @Tag(1)
-  record Open(long scan, int[] regions, boolean followerWillDo, Slice task) implements ReadMessage {
+  record Open(
+      long scan, int[] regions, boolean followerWillDo, Slice task, Optional<ReadClient> client)
+      implements ReadMessage {
     public Open withoutTask() {
-      return new Open(scan, regions, followerWillDo, Slice.of(new byte[0]));
+      return new Open(scan, regions, followerWillDo, Slice.of(new byte[0]), client);
     }
   }
 
@@ -53,15 +55,19 @@ public sealed interface ReadMessage {
    *
    * @param queued whether it waits behind other long scans
    * @param scanNanos how long the node's threads have worked on it
+   * @param lengthy whether it has proved long, or waits for the object store
+   * @param delayMicros the node's {@link QueueDelay}
    */
   @Tag(4)
-  record Working(long scan, boolean queued, long scanNanos) implements ReadMessage {}
+  record Working(long scan, boolean queued, long scanNanos, boolean lengthy, long delayMicros)
+      implements ReadMessage {}
 
   /**
    * The next bytes of the answer.
    *
    * @param refused regions that this run leaves out
    * @param chunkEnd present if these bytes complete a chunk, which can be decoded on its own
+   * @param delayMicros the node's {@link QueueDelay}
    */
   @Tag(5)
   record Page(
@@ -71,7 +77,8 @@ public sealed interface ReadMessage {
       List<Refusal> refused,
       Slice bytes,
       Optional<Progress> chunkEnd,
-      boolean last)
+      boolean last,
+      long delayMicros)
       implements ReadMessage {}
 
   @Tag(6)

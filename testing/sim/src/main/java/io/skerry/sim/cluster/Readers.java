@@ -50,7 +50,15 @@ final class Readers {
     int[] formatted = Arrays.stream(regions).map(cluster.shape()::regionOf).distinct().toArray();
     int[] partitions = Arrays.stream(regions).map(fleet::partitionIn).toArray();
     ReadRequest request =
-        new ReadRequest(export, formatted, partitions, world.chance(0.5), true, !fromLeaders);
+        new ReadRequest(
+            export,
+            formatted,
+            partitions,
+            world.chance(0.5),
+            true,
+            !fromLeaders,
+            ReadRequest.GATEWAY,
+            0);
     QueryBudget budget = new QueryMemory(64 << 20).newBudget();
     cluster
         .anyGateway()

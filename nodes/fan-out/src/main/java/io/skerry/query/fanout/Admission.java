@@ -1,0 +1,218 @@
+package io.skerry.query.fanout;
+
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Metrics;
+import io.skerry.query.protocol.QueueDelay;
+import io.skerry.query.protocol.ReadClient;
+import io.skerry.query.protocol.ReadClient.Rank;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a gateway's reads begin, and which are refused. A read passes up to three {@link
+ * Lane lanes}:
+ *
+ * <ol>
+ *   <li>its token's, if the token is limited to a number of reads at once;
+ *   <li>a {@link AdmissionWindow}, until each node has answered or found the read long. Each
+ *       storage node has one for the reads of a few regions, and the costlier reads of many share
+ *       another;
+ *   <li>the long reads', if a node has queued it. The nodes give the turns, so this lane only
+ *       refuses.
+ * </ol>
+ */
+final class Admission {
+  /** In all lanes together. Each holds one of the gateway's threads. */
+  static final int WAITING_MAX = 1200;
+
+  private static final Duration TICK = Duration.ofMillis(20);
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  /** A read's stay in a window, for the scans that it starts together. */
+  final class Turn {
+    private final AdmissionWindow window;
+    private final Lane.Place place;
+    private final Consumer<Turn> begin;
+    private long beganNanos;
+    private int unanswered;
+    private long delayMicros;
+
+    private Turn(
+        AdmissionWindow window,
+        ReadClient client,
+        long sinceNanos,
+        Lane.Listener listener,
+        Consumer<Turn> begin) {
+      this.window = window;
+      this.begin = begin;
+      place = window.lane.new Place(client, sinceNanos, listener, this::onTurn);
+    }
+
+    void join() {
+      Admission.this.join(place);
+    }
+
+    private void onTurn() {
+      beganNanos = loop.nowNanos();
+      begun.add(this);
+      begin.accept(this);
+      if (unanswered == 0) {
+        leave();
+      }
+    }
+
+    void onScanSent() {
+      unanswered++;
+    }
+
+    void onScanPending(long nodeDelayMicros) {
+      delayMicros = Math.max(delayMicros, nodeDelayMicros);
+      window.onPending(nodeDelayMicros);
+    }
+
+    /** Called once for each scan, with what its node said of its delay, or 0. */
+    void onScanAnswered(long nodeDelayMicros) {
+      delayMicros = Math.max(delayMicros, nodeDelayMicros);
+      if (--unanswered == 0) {
+        window.onAnswered(foundMicros());
+        leave();
+      }
+    }
+
+    boolean hasLeft() {
+      return place.hasLeft();
+    }
+
+    void leave() {
+      begun.remove(this);
+      place.leave();
+    }
+
+    private long foundMicros() {
+      return Math.max(delayMicros, ownDelay.micros());
+    }
+
+    private void leaveIfOverdue(long nowNanos) {
+      if (begun.contains(this) && nowNanos - beganNanos > window.patienceNanos()) {
+        window.onOverdue(foundMicros());
+        leave();
+      }
+    }
+  }
+
+  private final Loop loop;
+  private final Metrics.Gauge waitingGauge;
+  private final Map<String, Lane> byToken = new LinkedHashMap<>();
+  private final Map<Address, AdmissionWindow> byNode = new LinkedHashMap<>();
+  private final AdmissionWindow wide = new AdmissionWindow();
+  private final Lane longReads =
+      new Lane(
+          0,
+          () -> true,
+          "the cluster is overloaded: long reads arrive faster than it can serve them");
+  private final Set<Turn> begun = new LinkedHashSet<>();
+
+  /** How late this loop's timer is, since the gateway may itself be what is short of CPU. */
+  private final QueueDelay ownDelay = new QueueDelay();
+
+  private boolean ticking;
+  private long secondBeganNanos;
+
+  Admission(NodeContext context) {
+    loop = context.loop();
+    secondBeganNanos = loop.nowNanos();
+    waitingGauge =
+        context.metrics().gauge("skerry_gateway_reads_waiting", "Reads that wait for their turn");
+  }
+
+  Lane laneOf(String token, int concurrentMax) {
+    String refusal = "the token is overloaded: reads arrive faster than its limit lets them run";
+    Lane lane = byToken.computeIfAbsent(token, _ -> new Lane(concurrentMax, () -> true, refusal));
+    lane.setWidth(concurrentMax);
+    return lane;
+  }
+
+  Lane longReads() {
+    return longReads;
+  }
+
+  /** In the window of one node, or with null in that of the reads of many regions. */
+  Turn newTurn(
+      @Nullable Address node,
+      ReadClient client,
+      long sinceNanos,
+      Lane.Listener listener,
+      Consumer<Turn> begin) {
+    AdmissionWindow window =
+        node == null ? wide : byNode.computeIfAbsent(node, _ -> new AdmissionWindow());
+    return new Turn(window, client, sinceNanos, listener, begin);
+  }
+
+  void join(Lane.Place place) {
+    keepTicking();
+    place.join();
+    if (place.isWaiting() && waiting() > WAITING_MAX) {
+      refuseFromLongestQueue();
+    }
+  }
+
+  private void refuseFromLongestQueue() {
+    Lane longest = longReads;
+    Rank ofRank = Rank.LOW;
+    for (Lane lane : lanes()) {
+      for (Rank rank : Rank.values()) {
+        if (lane.waiting(rank) > longest.waiting(ofRank)) {
+          longest = lane;
+          ofRank = rank;
+        }
+      }
+    }
+    longest.refuseOne(ofRank);
+  }
+
+  private int waiting() {
+    return lanes().stream().mapToInt(Lane::waiting).sum();
+  }
+
+  private List<Lane> lanes() {
+    List<Lane> lanes = new ArrayList<>(byToken.values());
+    byNode.values().forEach(window -> lanes.add(window.lane));
+    lanes.add(wide.lane);
+    lanes.add(longReads);
+    return lanes;
+  }
+
+  private void keepTicking() {
+    if (!ticking) {
+      ticking = true;
+      long dueNanos = loop.nowNanos() + TICK.toNanos();
+      loop.after(TICK, () -> tick(dueNanos));
+    }
+  }
+
+  private void tick(long dueNanos) {
+    long nowNanos = loop.nowNanos();
+    ticking = false;
+    ownDelay.recordLateTimer(nowNanos - dueNanos, TICK);
+    List.copyOf(begun).forEach(turn -> turn.leaveIfOverdue(nowNanos));
+    if (nowNanos - secondBeganNanos >= SECOND_NANOS) {
+      secondBeganNanos = nowNanos;
+      lanes().forEach(Lane::everySecond);
+      byNode.values().removeIf(window -> window.lane.isIdle());
+    }
+    int waiting = waiting();
+    waitingGauge.set(waiting);
+    if (waiting > 0 || !begun.isEmpty()) {
+      keepTicking();
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.skerry.query.fanout;
+
+import io.skerry.base.env.Address;
+import io.skerry.promql.model.QueryException;
+import io.skerry.query.protocol.ReadClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One read's places in the lanes of {@link Admission}. */
+final class Places implements Lane.Listener {
+  /**
+   * All retries count as one token's reads. That is their budget: in a full window they get no more
+   * turns than any token, and are refused as its reads would be.
+   */
+  private static final String RETRIES = " retries";
+
+  private final ClusterReader reader;
+  private final ReadRequest request;
+  private final Runnable onWaiting;
+  private final Consumer<QueryException> onRefused;
+  private final long arrivedNanos;
+  private final List<Admission.Turn> turns = new ArrayList<>();
+  private Lane.@Nullable Place ofToken;
+  private Lane.@Nullable Place amongLongReads;
+  private boolean left;
+
+  Places(
+      ClusterReader reader,
+      ReadRequest request,
+      Runnable onWaiting,
+      Consumer<QueryException> onRefused) {
+    this.reader = reader;
+    this.request = request;
+    this.onWaiting = onWaiting;
+    this.onRefused = onRefused;
+    arrivedNanos = reader.loop.nowNanos();
+  }
+
+  /** {@code window} names the node whose window it is to take, or null for the shared one. */
+  void awaitFirstTurn(Supplier<@Nullable Address> window, Consumer<Admission.Turn> begin) {
+    ReadClient client = request.client();
+    Runnable joinWindow = () -> await(window.get(), client, arrivedNanos, begin);
+    if (request.concurrentMax() == 0) {
+      joinWindow.run();
+    } else {
+      Lane lane = reader.admission.laneOf(client.token(), request.concurrentMax());
+      ofToken = lane.new Place(client, arrivedNanos, this, joinWindow);
+      reader.admission.join(ofToken);
+    }
+  }
+
+  void awaitRetryTurn(@Nullable Address window, Consumer<Admission.Turn> begin) {
+    var retries = new ReadClient(request.client().rank(), RETRIES, 0);
+    await(window, retries, reader.loop.nowNanos(), begin);
+  }
+
+  private void await(
+      @Nullable Address window,
+      ReadClient client,
+      long sinceNanos,
+      Consumer<Admission.Turn> begin) {
+    Admission.Turn turn = reader.admission.newTurn(window, client, sinceNanos, this, begin);
+    turns.removeIf(Admission.Turn::hasLeft);
+    turns.add(turn);
+    turn.join();
+  }
+
+  void onQueuedByNode() {
+    if (amongLongReads == null && !left && !request.streaming()) {
+      Lane lane = reader.admission.longReads();
+      amongLongReads = lane.new Place(request.client(), arrivedNanos, this, () -> {});
+      reader.admission.join(amongLongReads);
+    }
+  }
+
+  /** The read is over. A turn that has not come goes first, or leaving another would grant it. */
+  void leave() {
+    left = true;
+    List.copyOf(turns).reversed().forEach(Admission.Turn::leave);
+    if (amongLongReads != null) {
+      amongLongReads.leave();
+    }
+    if (ofToken != null) {
+      ofToken.leave();
+    }
+  }
+
+  @Override
+  public void onWaiting() {
+    // Of a long read the nodes say for how long it waits.
+    if (amongLongReads == null) {
+      onWaiting.run();
+    }
+  }
+
+  @Override
+  public void onRefused(String reason) {
+    onRefused.accept(new QueryException(QueryException.Kind.UNAVAILABLE, reason));
+  }
+}

@@ -1,0 +1,152 @@
+package io.skerry.query;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.promql.Query;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.query.ReadWorld.Outcome;
+import io.skerry.query.protocol.ReadClient;
+import io.skerry.query.protocol.ReadClient.Rank;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Labels;
+import io.skerry.testkit.SimHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Which reads a gateway lets begin, and which it refuses. */
+class AdmissionTest {
+  private static final ReadTask FLEET = task("sum(m)");
+  private static final ReadTask ABSENT = task("sum(absent_metric)");
+  private static final ReadTask ONE = task("sum(m{site=\"s40\",id=\"40\"})");
+
+  private static final ReadClient BOARDS = new ReadClient(Rank.DASHBOARD, "grafana", 1);
+  private static final ReadClient OTHER_BOARDS = new ReadClient(Rank.DASHBOARD, "grafana", 2);
+  private static final ReadClient RULES = new ReadClient(Rank.RULE, "alerts", 1);
+
+  private final ReadWorld test = new ReadWorld(1);
+
+  private static ReadTask task(String text) {
+    var budget = new QueryMemory(64 << 20).newBudget();
+    return ReadTask.Evaluate.of(
+        Query.plan(text, QueryTimes.instant(50_000), 300_000, budget).fragments());
+  }
+
+  private List<Outcome> burst(ReadTask task, ReadClient client, int concurrentMax, int count) {
+    return Stream.generate(() -> test.read(task, client, concurrentMax)).limit(count).toList();
+  }
+
+  private List<Outcome> steadily(ReadTask task, ReadClient client, Duration gap, Duration length) {
+    List<Outcome> outcomes = new ArrayList<>();
+    for (Duration at = Duration.ZERO; at.compareTo(length) < 0; at = at.plus(gap)) {
+      test.world.after(at, () -> outcomes.add(test.read(task, client, 0)));
+    }
+    return outcomes;
+  }
+
+  private void assertAllAnswered(List<Outcome> outcomes) {
+    outcomes.forEach(test::await);
+    assertThat(outcomes).isNotEmpty().allMatch(outcome -> outcome.complete);
+  }
+
+  private static long over(List<Outcome> outcomes) {
+    return outcomes.stream().filter(Outcome::over).count();
+  }
+
+  @Test
+  void burstsThatTakeLongToServeAreAnsweredWhole() {
+    test.world.setSlowJobChance(0.02);
+    for (int round = 0; round < 2; round++) {
+      List<Outcome> burst = burst(FLEET, BOARDS, 0, 300);
+      test.world.runFor(ofSeconds(4));
+      assertThat(over(burst)).isLessThan(200);
+
+      assertAllAnswered(burst(FLEET, BOARDS, 0, 20));
+      assertAllAnswered(burst);
+    }
+  }
+
+  @Test
+  void aLastingExcessOfLongReadsIsRefusedAtItsSendersExpense() {
+    test.world.setSlowJobChance(0.005);
+    List<Outcome> storm = steadily(FLEET, BOARDS, ofMillis(5), ofSeconds(8));
+    List<Outcome> others = steadily(FLEET, OTHER_BOARDS, ofMillis(500), ofSeconds(8));
+    List<Outcome> rules = steadily(FLEET, RULES, ofMillis(500), ofSeconds(8));
+    test.world.runFor(ofSeconds(8));
+
+    assertThat(storm.size() - over(storm)).isLessThan(120);
+    assertThat(storm)
+        .filteredOn(outcome -> outcome.failure != null)
+        .hasSizeGreaterThan(500)
+        .allMatch(outcome -> outcome.failure.kind() == QueryException.Kind.UNAVAILABLE)
+        .allMatch(outcome -> outcome.failure.getMessage().contains("overloaded"));
+    assertAllAnswered(others);
+    assertAllAnswered(rules);
+  }
+
+  @Test
+  void aLongRulePassesTheDashboardsThatNodesHaveQueued() {
+    List<Outcome> boards = burst(FLEET, BOARDS, 0, 400);
+    test.world.await("the first 20", ofSeconds(10), () -> over(boards) >= 20);
+
+    long before = over(boards);
+    assertAllAnswered(burst(FLEET, RULES, 0, 1));
+    assertThat(over(boards) - before).isLessThan(5);
+  }
+
+  @Test
+  void aLimitedTokenRunsNoMoreAtOnceAndOthersPassIt() {
+    List<Outcome> limited = burst(FLEET, BOARDS, 1, 30);
+    int[] mostOpen = {0};
+    test.onOpen = (_, _) -> mostOpen[0] = Math.max(mostOpen[0], test.openSnapshots());
+    test.world.await("the first 10", ofSeconds(10), () -> over(limited) >= 10);
+    assertThat(mostOpen[0]).isLessThanOrEqualTo(ReadWorld.REGIONS);
+
+    assertAllAnswered(burst(FLEET, new ReadClient(Rank.LOW, "reports", 1), 0, 1));
+    assertThat(over(limited)).isLessThan(30);
+    limited.getLast().read.cancel();
+    assertAllAnswered(limited.subList(0, 29));
+  }
+
+  @Test
+  void aSilentNodeGetsNoReadRefusedAndHoldsUpNoneOfOtherNodes() {
+    SimHost home = test.leader(test.regionOf(Labels.of("site", "s40")));
+    SimHost silent =
+        test.nodes.stream().filter(node -> !node.equals(home)).findFirst().orElseThrow();
+    silent.pause();
+    List<Outcome> wide = steadily(ABSENT, RULES, ofMillis(10), ofSeconds(5));
+    test.world.runFor(ofSeconds(4));
+
+    Outcome narrow = test.read(ONE, BOARDS, 0);
+    test.world.await("a read of another node", ofMillis(20), () -> narrow.complete);
+    test.world.runFor(ofSeconds(1));
+    silent.resume();
+    assertAllAnswered(wide);
+  }
+
+  @Test
+  void retriesTakeTurnsAsNewReadsDo() {
+    test.world.setSlowJobChance(0.3);
+    int region = test.regionOf(Labels.of("site", "s40"));
+    test.unreadable.add(region);
+    List<Outcome> doomed = burst(ONE, BOARDS, 0, 500);
+    int[] mostOpen = {0};
+    test.world.runUntil(
+        ofSeconds(5),
+        () -> {
+          mostOpen[0] = Math.max(mostOpen[0], test.openSnapshots());
+          return false;
+        });
+
+    assertThat(test.gateway().metrics().sum("skerry_gateway_read_retries_total")).isGreaterThan(50);
+    assertThat(mostOpen[0]).as("scans at once, of 500 reads").isLessThan(100);
+    test.unreadable.clear();
+    doomed.forEach(test::await);
+  }
+}

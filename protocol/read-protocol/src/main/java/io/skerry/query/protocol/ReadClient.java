@@ -1,0 +1,20 @@
+package io.skerry.query.protocol;
+
+/**
+ * Whose read it is, for sharing the cluster fairly.
+ *
+ * @param token the token's name, which is no secret
+ * @param sender the same for one program on one host
+ */
+public record ReadClient(Rank rank, String token, int sender) {
+  /** Stands for every client of a gateway that does not name them. */
+  public static final ReadClient UNKNOWN = new ReadClient(Rank.DASHBOARD, "", 0);
+
+  /** The most urgent first. */
+  public enum Rank {
+    HIGH,
+    RULE,
+    DASHBOARD,
+    LOW
+  }
+}
