@@ -92,6 +92,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Compaction merges only neighbours](compaction.md)
 - [A merge writes a file for each range of keys](merge-by-key-range.md)
 - [An S3 client whose deadlines work](s3-client.md)
+- [What an answer from S3 proves](s3-answers.md)
 - [Cold reads behind a slow store](cold-reads.md)
 
 ## Reads
@@ -117,6 +118,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Backup and restore](backup.md)
 - [Damage in a backup, and holds](backup-damage-and-holds.md)
 - [Restoring points, and applying erasures](restore-and-erasures.md)
+- [Whose backups these are](backup-tokens.md)
+- [What a restore asks, prints and never does](restore-asks.md)
 - [Matching many selectors](selector-index.md)
 
 ## The controller

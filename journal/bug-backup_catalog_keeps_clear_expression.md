@@ -1,6 +1,8 @@
+Superseded by [backup tokens](backup-tokens.md).
+
 # Backups from before the finalize keep a delete's expression in clear
 
-Open. **Found by** reading, as what [the masking at the finalize](bug-delete_before_finalize_audited_in_clear.md) left. An independent test showed it on real processes.
+**Found by** reading, as what [the masking at the finalize](bug-delete_before_finalize_audited_in_clear.md) left. An independent test showed it on real processes.
 
 **How it shows.** A delete by regular expression ends before the finalize, and a backup follows. Its catalog, or the target's page of the audit, has the expression until the older backups are pruned.
 

@@ -1,3 +1,5 @@
+Superseded by [backup tokens](backup-tokens.md).
+
 # A copied cluster passed for the original, and pruned its backups
 
 **Found by.** An independent test of the operator's tools, on real processes. 0.5.0 has it too.

@@ -1,3 +1,5 @@
+Superseded by [backup tokens](backup-tokens.md).
+
 # A copy passed for the original while that pruned
 
 **Found by.** An independent test of 5fd804b9.

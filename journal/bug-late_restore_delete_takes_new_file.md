@@ -1,3 +1,5 @@
+Superseded by [what a restore asks](restore-asks.md).
+
 # A restore's late DELETE took a file of the new cluster
 
 **Found by.** An independent test of the object store, on real processes.

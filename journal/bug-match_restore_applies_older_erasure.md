@@ -1,3 +1,5 @@
+Superseded in part by [what a restore asks](restore-asks.md).
+
 # `restore --match` applied the receiver's erasures from before the backup
 
 **Found by.** An independent test of the operator's tools, on real processes at 835166c9.

@@ -1,3 +1,5 @@
+Superseded by [what a restore asks](restore-asks.md).
+
 # `restore --match` brought erased points back into a moved cluster
 
 **Found by.** An independent test of 5fd804b9, which caused it.

@@ -1,3 +1,5 @@
+Superseded by [backup tokens](backup-tokens.md).
+
 # The first backup after the finalize spoilt the older ones for 0.5.0
 
 **Found by.** An independent test of [3275dace](bug-delete_before_finalize_audited_in_clear.md), which caused it.

@@ -1,3 +1,5 @@
+Superseded in part by [what a restore asks](restore-asks.md).
+
 # A restore beside `backup --keep 1` skipped the cluster's erasures
 
 **Found by.** An independent test of d31b9c08, which had missed this reader. 0.5.0 has it.

@@ -1,3 +1,5 @@
+Superseded by [what a restore asks](restore-asks.md).
+
 # A restore could not take over from one of another cluster
 
 **Found by.** An independent test of 2aee8096, on real processes at ed22081c.

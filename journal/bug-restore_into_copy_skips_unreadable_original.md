@@ -1,4 +1,6 @@
-# A restore into a copy skips the erasures of an original that it cannot read (open)
+Superseded by [backup tokens](backup-tokens.md).
+
+# A restore into a copy skips the erasures of an original that it cannot read
 
 **Found by.** An independent test of backup and restore. The script of this name shows it on real processes, and its control holds. 0.5.0 has it too.
 

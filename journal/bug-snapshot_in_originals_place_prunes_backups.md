@@ -1,4 +1,6 @@
-# A copy in the original's place prunes its backups (open)
+Superseded by [backup tokens](backup-tokens.md).
+
+# A copy in the original's place prunes its backups
 
 **Found by.** The work on [snapshots](bug-snapshot_prunes_originals_backups.md), as what its fix leaves. The script of this name shows it on real processes.
 

@@ -1,3 +1,5 @@
+Superseded by [backup tokens](backup-tokens.md).
+
 # A snapshot older than the latest backup pruned the original's backups
 
 **Found by.** An independent test of [the first fix for copies](bug-copied_cluster_prunes_originals_backups.md), on real processes.

@@ -1,3 +1,5 @@
+Superseded in part by [what a restore asks](restore-asks.md).
+
 # A restore that woke after its repeat overwrote the running cluster
 
 **Found by.** An independent test of the operator's tools, on real processes at 835166c9.

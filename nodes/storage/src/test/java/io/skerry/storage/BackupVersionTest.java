@@ -1,12 +1,17 @@
 package io.skerry.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
+import io.skerry.series.Condition;
+import io.skerry.series.Matcher;
+import io.skerry.series.retention.AuditLine;
+import io.skerry.series.retention.AuditLog;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
@@ -15,49 +20,75 @@ import io.skerry.storage.backup.Workforce;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** 0.5.0 looks at no backup's format level, so the version of the catalog must stop it. */
+/** Catalogs that pass between releases. */
 class BackupVersionTest {
-  private final Rig rig = new Rig(1, 2);
+  private static final String NAME = "alicewonder";
 
-  @Test
-  void theLastReleaseCanReadABackupOnlyUntilTheUpgradeIsFinalized() throws Exception {
-    var ofLastRelease = StoredFormat.of("skerry-backup", 1, Catalog.class);
-    SimStore source = rig.world.store();
-    SimStore backups = emptyStore();
-    rig.world.cluster().format(source);
-    new LevelStore(source).format(new Levels(1, 2));
-    new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0);
-    assertThat(ofLastRelease.decode(backups.get("backup/catalogs/1").orElseThrow()).formatLevel())
-        .isEqualTo(2);
-
-    new LevelStore(source).raise(3);
-    new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0);
-    assertThatThrownBy(() -> ofLastRelease.decode(backups.get("backup/catalogs/2").orElseThrow()))
-        .hasMessageContaining("version 2 where this release reads");
-    assertThat(new Backups(backups).catalog(2).orElseThrow().formatLevel()).isEqualTo(3);
-  }
-
-  private final SimStore backups = emptyStore();
+  private final SimWorld world = new SimWorld(0, SimWorld.spec(1, 1, 3));
+  private final SimStore source = world.store();
+  private final SimStore backups = new SimWorld(0, world.cluster()).store();
 
   @BeforeEach
-  void backUpTwice() throws IOException {
-    SimStore source = rig.world.store();
-    rig.world.cluster().format(source);
-    for (byte round = 1; round <= 2; round++) {
-      byte[] value = {round};
-      for (int region = 0; region < 2; region++) {
-        rig.write(region, 2, 0);
-        rig.flush(region);
-      }
-      SettingsStore.update(source, settings -> settings.withCoded("any", value));
-      new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0);
-    }
+  void formatAtLevel3() throws IOException {
+    world.cluster().format(source);
+    new LevelStore(source).format(new Levels(3, 3));
   }
 
-  private SimStore emptyStore() {
-    return new SimWorld(0, rig.world.cluster()).store();
+  /** The {@code restore --match} of 0.6.0 looks at no level, so the version must stop it. */
+  @Test
+  void theLastReleaseCanReadABackupOnlyUntilTheUpgradeIsFinalized() throws Exception {
+    var ofLastRelease = StoredFormat.of("skerry-backup", 2, Catalog.class);
+    backUp();
+    assertThat(ofLastRelease.isNamedBy(stored(1))).isTrue();
+
+    new LevelStore(source).raise(4);
+    backUp();
+    assertThat(ofLastRelease.isNamedBy(stored(2))).isFalse();
+    assertThat(new Backups(backups).catalog(2).orElseThrow().formatLevel()).isEqualTo(4);
+  }
+
+  @Test
+  void aBackupMasksTheExpressionsThatEarlierOnesHaveInClear() throws IOException {
+    var condition =
+        new AuditLine.MaskedCondition(
+            new Condition(Matcher.Type.REGEX, "customer", NAME + ".*"), List.of());
+    var selectors = List.of(new AuditLine.MaskedSelector(List.of(condition)));
+    var clear =
+        new AuditLog.Page(
+            List.of(
+                new AuditLine(
+                    1, 1, "", Optional.of(new AuditLine.Masked("salt", selectors, 0, 1)))));
+    var settings = SettingsStore.update(source, old -> old.with(AuditLog.RECENT, clear));
+    backUp();
+    Catalog old = new Catalog(1, 0, world.cluster(), settings, List.of(), 2);
+    backups.put(
+        "backup/catalogs/1", StoredFormat.of("skerry-backup", 1, Catalog.class).encode(old));
+    AuditLog.store(backups, clear);
+    assertThat(keysThatHoldTheName()).hasSize(2);
+
+    backUp();
+    assertThat(keysThatHoldTheName()).isEmpty();
+    Catalog masked = new Backups(backups).catalog(1).orElseThrow();
+    assertThat(masked.settings().get(AuditLog.RECENT)).isEqualTo(clear.withPatternsMasked());
+    assertThat(masked.formatLevel()).isEqualTo(2);
+  }
+
+  private List<String> keysThatHoldTheName() {
+    return backups.list("").stream()
+        .filter(key -> new String(backups.get(key).orElseThrow(), ISO_8859_1).contains(NAME))
+        .toList();
+  }
+
+  private Slice stored(long number) {
+    return Slice.of(backups.get("backup/catalogs/" + number).orElseThrow());
+  }
+
+  private void backUp() throws IOException {
+    new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0);
   }
 }

@@ -126,10 +126,8 @@ class CopyBesideOthersTest {
         });
   }
 
-  /** The restore that deletes the first run's file may itself be interrupted after that. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theNewClusterUsesNoNameThatARestoreDeleted(boolean interrupted) throws IOException {
+  @Test
+  void aRestoreLeavesAnEarlierRunsFileToTheNewCluster() throws IOException {
     backUp(source, backups);
     rig.move(0, "s2");
     flushMore();
@@ -137,16 +135,36 @@ class CopyBesideOthersTest {
     ObjectStore cutOffAfterTheFile =
         new WatchedStore(restored, _ -> failIf(restored.get(newer).isPresent()));
     assertThatIOException().isThrownBy(() -> restore(source, cutOffAfterTheFile, false));
-    if (interrupted) {
-      ObjectStore cutOffAfterTheDeletion =
-          new WatchedStore(restored, _ -> failIf(restored.get(newer).isEmpty()));
-      assertThatIOException().isThrownBy(() -> restore(backups, cutOffAfterTheDeletion, false));
-    }
     restore(backups, restored, false);
 
-    assertThat(restored.get(newer)).isEmpty();
+    assertThat(restored.get(newer)).isPresent();
+    assertThat(restoredManifest().files()).extracting(FileInfo::name).doesNotContain(newer);
     assertThat(Baseline.load(restored, 0).epoch())
         .isGreaterThanOrEqualTo(ObjectKeys.epochOf(newer).orElseThrow());
+  }
+
+  @Test
+  void aRestoreThatAcceptsLossCanBeRepeatedAtItsLastStep() throws IOException {
+    flushMore();
+    backUp(source, backups);
+    backups.delete(rig.manifest(0).files().getFirst().name());
+    ObjectStore cutOff =
+        new WatchedStore(restored, _ -> failIf(!restored.list("manifests/").isEmpty()));
+    assertThatIOException().isThrownBy(() -> restore(backups, cutOff, true));
+    restore(backups, restored, true);
+    assertThat(restoredManifest().files()).hasSize(1);
+  }
+
+  /** No region would sweep it away, and a later split could reuse its name. */
+  @Test
+  void anEarlierRunsFileOfAnUnknownRegionIsRefused() throws IOException {
+    ObjectStore cutOff =
+        new WatchedStore(restored, _ -> failIf(!restored.list("regions/").isEmpty()));
+    assertThatIOException().isThrownBy(() -> restore(source, cutOff, false));
+    restored.put("regions/7/1-1.data", Slice.EMPTY);
+    assertThatIOException()
+        .isThrownBy(() -> restore(source, restored, false))
+        .withMessageContainingAll("regions/7/1-1.data", "empty store");
   }
 
   @ParameterizedTest

@@ -25,6 +25,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore also reads the audit of a cluster that was not backed up, whose ids are its own. */
 class OtherClustersErasuresTest {
@@ -44,11 +46,44 @@ class OtherClustersErasuresTest {
     rig.flush(0);
   }
 
-  @Test
-  void itsErasureFromBeforeTheBackupIsNotApplied() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsErasureThatOnlyTheClocksPutBeforeTheBackupIsLeftToTheOperator(boolean ignored)
+      throws IOException {
     erase(other, 500, 500, 1);
     erase(other, 1_500, 1_500, 2);
-    assertThat(markersAppliedBy(backUp())).containsExactly(2L);
+    Restore restore = backUp();
+    restore.erasures().learnFrom(other);
+    assertThat(restore.erasures().older()).extracting(AuditLine::id).containsExactly(500L);
+    if (ignored) {
+      restore.erasures().ignoreOlder();
+    }
+    assertThat(markersAfterRunning(restore)).isEqualTo(ignored ? List.of(2L) : List.of(1L, 2L));
+  }
+
+  @Test
+  void thePurgeOfAnIgnoredErasureIsNotHandedOn() throws IOException {
+    erase(other, 500, 500, 1);
+    Restore restore = backUp();
+    restore.erasures().learnFrom(other);
+    restore.erasures().ignoreOlder();
+    assertThat(markersAfterRunning(restore)).isEmpty();
+    assertThat(AuditLog.load(restored, 0)).isEmpty();
+  }
+
+  @Test
+  void theDeletesThatARestoreUndoesAreNamed() throws IOException {
+    AuditLog.store(original, new AuditLog.Page(List.of(lineOf(original, 700, 700, 0))));
+    finishElsewhere(700);
+    Restore restore = backUp();
+    erase(original, 1_100, 1_100, 1);
+    AuditLog.store(original, new AuditLog.Page(List.of(lineOf(original, 1_200, 1_200, 2))));
+    AuditLog.store(other, new AuditLog.Page(List.of(lineOf(other, 1_300, 1_300, 3))));
+    restore.erasures().learnFrom(original);
+    assertThat(markersAppliedBy(restore)).containsExactly(1L);
+    assertThat(restore.erasures().plainDeletes())
+        .extracting(AuditLine::id)
+        .containsExactly(1_200L, 1_300L);
   }
 
   @Test
@@ -125,6 +160,10 @@ class OtherClustersErasuresTest {
 
   private List<Long> markersAppliedBy(Restore restore) throws IOException {
     restore.erasures().learnFrom(other);
+    return markersAfterRunning(restore);
+  }
+
+  private List<Long> markersAfterRunning(Restore restore) throws IOException {
     restore.run("new", rig.world.cluster().founders());
     ManifestKey key = Baseline.load(restored, 0).manifests().getFirst();
     return Manifest.load(restored, 0, key.checkpoint()).tombstones().list().stream()

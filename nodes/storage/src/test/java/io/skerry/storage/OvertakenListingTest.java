@@ -10,14 +10,17 @@ import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
+import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
+import io.skerry.testkit.WatchedStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
@@ -72,6 +75,27 @@ class OvertakenListingTest {
     duringListings.add(() -> backUp(backups).prune(1));
     assertThat(new Backups(overtaken(backups, "backup/catalogs/")).latest().map(Catalog::number))
         .contains(2L);
+  }
+
+  @Test
+  void aRestoreKnowsWhomToAskForErasuresThoughEveryListingIsOvertaken() throws IOException {
+    SimStore backups = new SimWorld(0, rig.world.cluster()).store();
+    rig.world.cluster().format(source);
+    backUp(backups);
+    Callable<?> replace = () -> backUp(backups).prune(1);
+    ObjectStore racing =
+        new WatchedStore(
+            overtaken(backups, "backup/catalogs/"),
+            key -> {
+              if (key.equals("backup/catalogs/1") && duringListings.isEmpty()) {
+                duringListings.addAll(List.of(replace, replace));
+              }
+            });
+    Copier copier =
+        new Copier(racing, new SimWorld(0, rig.world.cluster()).store(), Workforce.SERIAL);
+    assertThat(new Restore(copier, OptionalLong.empty(), false).erasures().latestBackup())
+        .isPresent();
+    assertThat(new Backups(backups).numbers()).containsExactly(3L);
   }
 
   private ClusterSettings grow() throws IOException {

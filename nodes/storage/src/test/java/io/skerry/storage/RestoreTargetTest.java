@@ -7,6 +7,8 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Levels;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.Restore;
@@ -34,6 +36,7 @@ class RestoreTargetTest {
   void backUpTwice() throws IOException {
     SimStore source = rig.world.store();
     rig.world.cluster().format(source);
+    new LevelStore(source).format(new Levels(3, 3));
     for (byte round = 1; round <= 2; round++) {
       byte[] value = {round};
       for (int region = 0; region < 2; region++) {
@@ -81,7 +84,7 @@ class RestoreTargetTest {
           .hasSizeLessThan(2)
           .allMatch(
               key ->
-                  key.endsWith(".data") || key.equals(SettingsStore.PREFIX + "0".repeat(15) + 1));
+                  key.endsWith(".data") || key.equals(SettingsStore.PREFIX + "0".repeat(15) + 2));
     }
     assertThat(overtaken).isPositive();
   }
@@ -104,7 +107,13 @@ class RestoreTargetTest {
       }
       if (succeeds(target, second, "second")) {
         finished++;
-        assertThat(contentOf(target)).as("call %d", call).isEqualTo(cleanRestore(second, "second"));
+        Map<String, String> clean = cleanRestore(second, "second");
+        Map<String, String> content = contentOf(target);
+        // The first run's files are left for the new cluster to sweep away.
+        content
+            .keySet()
+            .removeIf(key -> key.endsWith(".data") && !clean.containsKey(key) && second == 1);
+        assertThat(content).as("call %d", call).isEqualTo(clean);
       } else {
         assertThat(second).as("a plain repeat is never refused").isEqualTo(1);
         restore(target, 2, "third");
@@ -114,53 +123,33 @@ class RestoreTargetTest {
     assertThat(finished).isPositive();
   }
 
-  /**
-   * A run of this cluster's backup has stopped. One of another cluster's, whose files have the same
-   * names, takes over and stands still at each of its calls in turn, while the first is repeated.
-   */
+  /** Either request could stall, and land once a cluster runs in the target. */
   @Test
-  void aRunFromAnotherClusterTakesOverAndSpoilsNothingIfItIsOvertaken() throws IOException {
+  void aRunNeitherDeletesNorReplacesWhatAnEarlierOneStored() throws IOException {
     Rig other = new Rig(2, 2);
     other.world.cluster().format(other.world.store());
     for (int region = 0; region < 2; region++) {
       other.write(region, 5, 0);
       other.flush(region);
     }
-    SimStore clean = emptyStore();
-    restoreOther(other, clean);
-    assertThat(backups.list("regions/")).containsAnyElementsOf(clean.list("regions/"));
+    SimStore target = emptyStore();
+    ObjectStore failing =
+        new WatchedStore(
+            target,
+            _ -> {
+              if (target.list("regions/").equals(backups.list("regions/"))) {
+                throw new IOException("cut off");
+              }
+            });
+    assertThat(succeeds(failing, 2, "first")).isFalse();
+    Map<String, String> left = contentOf(target);
 
-    boolean[] stalled = {true};
-    for (int call = 1; stalled[0]; call++) {
-      SimStore target = emptyStore();
-      ObjectStore failing =
-          new WatchedStore(
-              target,
-              _ -> {
-                if (target.list("regions/").equals(backups.list("regions/"))) {
-                  throw new IOException("cut off");
-                }
-              });
-      assertThat(succeeds(failing, 2, "first")).isFalse();
-      stalled[0] = false;
-      boolean[] overtaken = {false};
-      ObjectStore stalling =
-          atCall(
-              call,
-              target,
-              _ -> {
-                stalled[0] = true;
-                overtaken[0] = succeeds(target, 2, "third");
-              });
-      try {
-        restoreOther(other, stalling);
-      } catch (IOException stopped) {
-        assertThat(overtaken[0]).as("call %d: %s", call, stopped).isTrue();
-      }
-      assertThat(contentOf(target))
-          .as("call %d", call)
-          .isEqualTo(overtaken[0] ? cleanRestore(2, "third") : contentOf(clean));
-    }
+    assertThatIOException()
+        .isThrownBy(() -> restoreOther(other, target))
+        .withMessageContaining("empty store");
+    assertThat(contentOf(target)).isEqualTo(left);
+    restore(target, 1, "third");
+    assertThat(contentOf(target)).containsAllEntriesOf(left);
   }
 
   private static void restoreOther(Rig other, ObjectStore target) throws IOException {

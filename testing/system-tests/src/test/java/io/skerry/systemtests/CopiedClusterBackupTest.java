@@ -39,20 +39,17 @@ class CopiedClusterBackupTest {
   }
 
   @Test
-  void theCopyIsRefusedOnceTheOriginalHasRunAgain() throws Exception {
+  void aCopyIsRefusedBesideTheOriginalAndInItsPlace() throws Exception {
     try (var first = start(original);
         var second = start(copy)) {
-      assertRefused(second);
-      // As backups of 0.5.0 are.
-      Files.deleteIfExists(backups.resolve("backup/starts"));
-      assertRefused(second);
+      assertRefused(second, "--moved-since 1");
       assertThat(backUp(first)).contains("backup 2 is in");
     }
     // The copy takes the original's very path, as it may on another machine.
     Files.move(original, dir.resolve("away"));
     Files.move(copy, original);
     try (var second = start(original)) {
-      assertRefused(second);
+      assertRefused(second, "lacks cluster/backups/2-");
     }
     assertThatIOException()
         .isThrownBy(() -> skerry("restore", "--from=" + backups, "--store=" + dir.resolve("new")))
@@ -60,50 +57,22 @@ class CopiedClusterBackupTest {
   }
 
   @Test
-  void aCopyIsRefusedThoughItHasEveryStartOfTheOriginal() throws Exception {
-    try (var second = start(copy)) {
-      assertRefused(second);
-    }
-    try (var first = start(original)) {
-      assertThat(backUp(first)).contains("backup 2 is in");
-    }
-  }
-
-  @Test
-  void aClusterThatHasMovedGoesOnOnceItsOldStoreIsSetAside() throws Exception {
-    try (var moved = start(copy)) {
-      Path old = original.resolve("cluster/store");
-      assertThatIOException()
-          .isThrownBy(() -> backUp(moved))
-          .withMessageContaining("rename " + old + " or its cluster/spec");
-      Files.move(old.resolve("cluster/spec"), old.resolve("cluster/spec.moved"));
-      assertThat(backUp(moved)).contains("backup 2 is in");
-    }
-    Files.move(copy, dir.resolve("third"));
-    Files.writeString(backups.resolve("backup/starts"), "damaged");
-    try (var moved = start(dir.resolve("third"))) {
-      assertThat(backUp(moved)).contains("backup 3 is in");
-    }
-    Path link = Files.createSymbolicLink(dir.resolve("link"), dir.resolve("third"));
-    try (var renamed = start(link)) {
-      assertThat(backUp(renamed)).contains("backup 4 is in");
-    }
-  }
-
-  @Test
-  void aRestoreIntoTheCopyLeavesOutTheErasuresOfBoth() throws Exception {
+  void aRestoreIntoTheCopyLeavesOutTheErasuresOfBothOrStops() throws Exception {
     try (var first = start(original)) {
       skerry("delete", url(first), "--yes", "--purge", "--match={customer=\"a\"}");
     }
     try (var second = start(copy)) {
       skerry("delete", url(second), "--yes", "--purge", "--match={customer=\"b\"}");
-      assertThat(skerry("restore", "--from=" + backups, url(second), "--match=meter_kwh"))
-          .contains("restored 1 points of 1 series");
+      assertThat(restoreInto(second)).contains("restored 1 points of 1 series");
+      Files.move(original, dir.resolve("away"));
+      assertThatIOException()
+          .isThrownBy(() -> restoreInto(second))
+          .withMessageContaining("--erasures-from");
     }
   }
 
   @Test
-  void aRestoreIntoAMovedClusterLeavesOutItsErasuresWhateverTheClocksSay() throws Exception {
+  void aClusterThatHasMovedGoesOnOnceTheOperatorSaysSoWhateverTheClocksSay() throws Exception {
     Installed.require("faketime");
     Path other = dir.resolve("other");
     try (var first = start(original)) {
@@ -121,15 +90,33 @@ class CopiedClusterBackupTest {
     Programs.run("cp", "-a", original.toString(), other.toString());
     try (var moved = start(other)) {
       skerry("delete", url(moved), "--yes", "--purge", "--match={customer=\"b\"}");
-      assertThat(skerry("restore", "--from=" + backups, url(moved), "--match=meter_kwh"))
-          .contains("restored 2 points of 2 series");
+      skerry("delete", url(moved), "--yes", "--match={customer=\"c\"}");
+      assertThatIOException()
+          .isThrownBy(() -> restoreInto(moved))
+          .withMessageContaining("--older-erasures");
+      assertThat(restoreInto(moved, "--older-erasures=apply")).contains("restored 2 points");
+      assertThat(restoreInto(moved, "--erasures-from=" + moved.url()))
+          .contains("restored 2 points of 2 series", "never purged", "{customer=sha256(");
+
+      assertRefused(moved, "--moved-since 2");
+      skerry("backup", url(moved), "--to=" + backups, "--moved-since=2");
+      assertThat(backUp(moved)).contains("backup 4 is in");
     }
   }
 
-  private void assertRefused(LocalCluster cluster) {
+  private String restoreInto(LocalCluster cluster, String... options)
+      throws IOException, InterruptedException {
+    return skerry(
+        Stream.concat(
+                Stream.of("restore", "--from=" + backups, url(cluster), "--match=meter_kwh"),
+                Stream.of(options))
+            .toArray(String[]::new));
+  }
+
+  private void assertRefused(LocalCluster cluster, String reason) {
     assertThatIOException()
         .isThrownBy(() -> backUp(cluster))
-        .withMessageContaining("backups of another copy");
+        .withMessageContainingAll("may be a copy", reason);
   }
 
   private String backUp(LocalCluster cluster) throws IOException, InterruptedException {

@@ -77,8 +77,18 @@ class SavedDirectoryTest {
   void theStoreOfTheLastReleaseAloneRestoresWhatWasFlushed(@TempDir Path dir) throws Exception {
     Programs.run("tar", "-xzf", archives().getLast().toString(), "-C", dir.toString());
     String store = dir.resolve("restored").toString();
-    Programs.run(
-        Programs.skerry(), "restore", "--from=" + dir.resolve("cluster/store"), "--store=" + store);
+    String from = "--from=" + dir.resolve("cluster/store");
+    assertThatThrownBy(() -> Programs.run(Programs.skerry(), "restore", from, "--store=" + store))
+        .hasMessageContaining("--accept-data-loss");
+    assertThat(
+            Programs.run(
+                Programs.skerry(),
+                "restore",
+                from,
+                "--store=" + store,
+                "--accept-data-loss",
+                "--json"))
+        .contains("\"positions\":[{\"region\":", "\"newest_point\":\"2");
     try (var cluster = LocalCluster.start(dir.resolve("new"), "--small --store " + store)) {
       for (String line : Files.readAllLines(Path.of("src/test/resources/saved/lines-logged.txt"))) {
         assertThat(cluster.write(line).statusCode()).isEqualTo(204);

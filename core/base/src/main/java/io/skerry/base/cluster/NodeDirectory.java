@@ -84,12 +84,6 @@ public final class NodeDirectory {
     return newestUnder(store, prefix(node.role(), node.id()), List.of()).stream().findFirst();
   }
 
-  /** Whether a node's newest start is of 0.5.0 or earlier, which leave no lasting mark. */
-  public static boolean isOfEarlierRelease(ObjectStore store, Incarnation newest)
-      throws IOException {
-    return store.get(pastKeyOf(newest)).isEmpty();
-  }
-
   /** Whether this store has no record of having given an incarnation out. */
   public static boolean rulesOut(ObjectStore store, Incarnation start) throws IOException {
     return load(store, keyOf(start)).filter(stored -> stored.token() == start.token()).isEmpty()

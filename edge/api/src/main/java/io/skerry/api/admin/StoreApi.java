@@ -32,7 +32,10 @@ public final class StoreApi {
   /** Never the whole of the store's files, which could be millions. */
   private static final Pattern PREFIX = Pattern.compile(KEY.pattern() + "/");
 
-  /** The only objects that can be written or deleted from here, which are empty. */
+  /** What a backup leaves in its cluster's store. It is empty, and cannot be deleted from here. */
+  public static final Pattern TOKEN = Pattern.compile("cluster/backups/[0-9]{1,18}-[0-9a-f-]{36}");
+
+  /** The only other objects that can be written from here, which are empty too. */
   private static final Pattern HOLD =
       Pattern.compile("cluster/holds/[0-9]{1,9}(?:-[0-9]{1,18}){2}");
 
@@ -58,16 +61,20 @@ public final class StoreApi {
             Access.BACKUP,
             exchange -> exchange.respond(200, "text/plain", location)),
         Route.get("/admin/store/object", Access.BACKUP, this::get),
-        Route.postForm("/admin/store/hold", Access.BACKUP, exchange -> hold(exchange, true)),
-        Route.postForm("/admin/store/release", Access.BACKUP, exchange -> hold(exchange, false)));
+        Route.postForm(
+            "/admin/store/hold", Access.BACKUP, exchange -> change(exchange, HOLD, true)),
+        Route.postForm(
+            "/admin/store/token", Access.BACKUP, exchange -> change(exchange, TOKEN, true)),
+        Route.postForm(
+            "/admin/store/release", Access.BACKUP, exchange -> change(exchange, HOLD, false)));
   }
 
-  private void hold(HttpExchange exchange, boolean taken) {
-    String key = required(exchange, "key", HOLD);
+  private void change(HttpExchange exchange, Pattern keys, boolean stored) {
+    String key = required(exchange, "key", keys);
     serve(
         exchange,
         () -> {
-          if (taken) {
+          if (stored) {
             store.put(key, Slice.EMPTY);
           } else {
             store.delete(key);

@@ -1,9 +1,8 @@
 package io.skerry.cli.admin;
 
-import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelStore;
 import io.skerry.cli.options.S3Options;
 import io.skerry.runtime.StartupException;
-import io.skerry.storage.backup.BackedUpStarts;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,6 +43,13 @@ public final class BackupCommand extends AdminCommand {
       paramLabel = "N",
       description = "Afterwards, delete all but the latest N backups there (default: keep all).")
   @Nullable Integer keep;
+
+  @Option(
+      names = "--moved-since",
+      paramLabel = "N",
+      description =
+          "This is the cluster of backup N, the latest, and no copy: its store has moved.")
+  long movedSince;
 
   @Option(names = "--list", description = "Only list the backups there. It needs no cluster.")
   boolean list;
@@ -103,8 +110,7 @@ public final class BackupCommand extends AdminCommand {
           .put("cluster", catalog.cluster().id())
           .put("regions", regions);
       text.add(
-          "backup %d of %s: cluster %s, %d regions"
-              .formatted(each, catalog.started(), catalog.cluster().id(), regions));
+          "%s: cluster %s, %d regions".formatted(catalog.title(), catalog.cluster().id(), regions));
     }
     return new Result(JsonMapper.shared().createObjectNode().set("backups", rows), text.toString());
   }
@@ -152,22 +158,18 @@ public final class BackupCommand extends AdminCommand {
     }
     long startedMillis = System.currentTimeMillis();
     GatewayStore source = GatewayStore.connect(client, admin);
-    ObjectStore target = s3.create(to);
-    Copier copier = new Copier(source, target, new CopyThreads());
+    var _ = new LevelStore(source).writableLevel();
+    Copier copier = new Copier(source, s3.create(to), new CopyThreads());
     Backup backup = new Backup(copier);
-    new CopyCheck(target, s3).requireOriginal(source);
-    boolean servesStarts = source.servesStarts();
+    backup.movedSince(movedSince);
     JsonNode flushed =
         postWithProgress(
             client, admin + "/flush?manifests=true", () -> "waiting for every region to flush");
     backup.expect(flushed.path("manifests").valueStream().map(JsonNode::asString).toList());
     Catalog catalog =
         withProgress(
-            () -> backup.run(startedMillis, source.location()),
+            () -> backup.run(startedMillis, source.location(), UUID.randomUUID()),
             () -> CopyThreads.describe(copier.progress().counts()));
-    if (servesStarts) {
-      BackedUpStarts.note(source, target);
-    }
     int deleted = keep == null ? 0 : backup.prune(keep);
     Progress.Counts counts = copier.progress().counts();
     return new Result(

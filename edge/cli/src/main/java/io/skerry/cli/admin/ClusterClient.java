@@ -98,11 +98,6 @@ public final class ClusterClient {
     return Optional.of(answer.body());
   }
 
-  /** Whether the request gets 400, as one does that is too new for the node. */
-  boolean isBadRequest(String url) throws IOException {
-    return call("GET", url, GET_TIME).status() == 400;
-  }
-
   /** Asks for a change, and waits until it is done. */
   public JsonNode post(String url) throws IOException {
     return json(url, call("POST", url, POST_TIME));

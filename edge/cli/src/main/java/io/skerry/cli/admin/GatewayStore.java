@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** A cluster's object store, read through one of its gateways. Only holds can be changed. */
+/** A cluster's object store, read through one of its gateways. It takes only holds and tokens. */
 final class GatewayStore implements ObjectStore {
   /** Long enough for a gateway to restart. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -40,14 +40,9 @@ final class GatewayStore implements ObjectStore {
     return store;
   }
 
-  /** Where the store itself is; empty if the gateway is too old to say. */
+  /** Where the store itself is. */
   String location() throws IOException {
-    return new String(fetch("location").orElse(new byte[0]), StandardCharsets.UTF_8);
-  }
-
-  /** Whether the nodes' starts can be read, which a gateway of 0.5.0 does not allow. */
-  boolean servesStarts() throws IOException {
-    return patiently(() -> !client.isBadRequest(url + "keys?prefix=incarnations/log/"));
+    return text("location");
   }
 
   @Override
@@ -76,10 +71,13 @@ final class GatewayStore implements ObjectStore {
 
   @Override
   public List<String> list(String prefix) throws IOException {
-    byte[] keys =
-        fetch("keys?prefix=" + ClusterClient.escape(prefix))
-            .orElseThrow(() -> new IOException(url + " is not served by this gateway"));
-    return new String(keys, StandardCharsets.UTF_8).lines().toList();
+    return text("keys?prefix=" + ClusterClient.escape(prefix)).lines().toList();
+  }
+
+  private String text(String request) throws IOException {
+    return new String(
+        fetch(request).orElseThrow(() -> new IOException(url + " is not served by this gateway")),
+        StandardCharsets.UTF_8);
   }
 
   private Optional<byte[]> fetch(String request) throws IOException {
@@ -107,13 +105,17 @@ final class GatewayStore implements ObjectStore {
 
   @Override
   public void put(String key, Slice content) throws IOException {
-    Invariant.check(content.length() == 0, "a hold is empty");
-    client.post(url + "hold?key=" + ClusterClient.escape(key));
+    Invariant.check(content.length() == 0, "holds and tokens are empty");
+    if (StoreApi.TOKEN.matcher(key).matches()) {
+      var _ = patiently(() -> client.post(url + "token?key=" + ClusterClient.escape(key)));
+    } else {
+      client.post(url + "hold?key=" + ClusterClient.escape(key));
+    }
   }
 
   @Override
   public boolean putIfAbsent(String key, Slice content) throws IOException {
-    throw new IOException(url + " takes only holds");
+    throw new IOException(url + " takes only holds and tokens");
   }
 
   @Override

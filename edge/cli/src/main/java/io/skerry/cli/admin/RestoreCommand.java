@@ -12,21 +12,16 @@ import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.StoreCheck;
 import io.skerry.series.Selection;
 import io.skerry.storage.backup.BackupScan;
-import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.DataLossException;
-import io.skerry.storage.backup.LaterErasures;
-import io.skerry.storage.backup.LaterErasures.Kinship;
 import io.skerry.storage.backup.Progress;
 import io.skerry.storage.backup.Restore;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -77,26 +72,7 @@ public final class RestoreCommand extends AdminCommand {
       description = "Go on without files that the source has lost, and name them.")
   boolean acceptLoss;
 
-  @Option(
-      names = "--erasures-from",
-      paramLabel = "STORE",
-      description =
-          "The store, or a gateway's URL, of the cluster whose erasures since the backup are to be"
-              + " applied (default: the store that was backed up).")
-  @Nullable String erasuresFrom;
-
-  @Option(
-      names = "--accept-unknown-erasures",
-      description =
-          "Go on if the record of erasures cannot be read, though erased points may come back.")
-  boolean acceptUnknownErasures;
-
-  @Option(
-      names = "--undo-erasure",
-      split = ",",
-      paramLabel = "ID",
-      description = "Bring back the points of a purged delete that was a mistake.")
-  List<Long> undone = List.of();
+  @Mixin ErasureOptions erasures = new ErasureOptions();
 
   @Mixin S3Options s3 = new S3Options();
 
@@ -141,16 +117,7 @@ public final class RestoreCommand extends AdminCommand {
       BackupScan scan = restore.open(source, chosen);
       Importer importer =
           new Importer(client, gateway() + "/api/v1/import?precision=ns", List.of());
-      GatewayStore running = GatewayStore.connect(client, admin);
-      CopyCheck copies = new CopyCheck(source, s3);
-      boolean hasSameId = CopyCheck.holds(running, scan.backup().cluster());
-      Kinship kinship = hasSameId ? copies.kinshipOf(running) : Kinship.SAME;
-      scan.erasures().learnFrom(running, kinship);
-      learnErasures(
-          scan.erasures(),
-          client,
-          copies,
-          hasSameId && kinship == Kinship.SAME ? Optional.empty() : new Backups(source).latest());
+      erasures.learn(scan.erasures(), client, s3, GatewayStore.connect(client, admin));
       long series;
       try {
         series =
@@ -163,12 +130,12 @@ public final class RestoreCommand extends AdminCommand {
       }
       String text =
           "restored %,d points of %,d series from %s"
-              .formatted(importer.stored(), series, name(scan.backup()));
+              .formatted(importer.stored(), series, scan.backup().title());
       if (importer.rejected() > 0) {
         throw new IOException(
             text + ", and the cluster refused %,d".formatted(importer.rejected()));
       }
-      return result(
+      return ErasureOptions.result(
           JsonNodeFactory.instance
               .objectNode()
               .put("series", series)
@@ -184,9 +151,15 @@ public final class RestoreCommand extends AdminCommand {
     ObjectStore target = s3.create(location);
     Copier copier = new Copier(source, target, new CopyThreads());
     Restore restore = new Restore(copier, chosen, acceptLoss);
+    if (restore.lacksCheckpointNotes() && !acceptLoss) {
+      throw new StartupException(
+          from
+              + " is from before a finalized 0.6.0, so nothing shows whether it has lost a region's"
+              + " newest manifest; --accept-data-loss restores it, and prints how far each region"
+              + " got");
+    }
     List<List<String>> founders = founders(restore.original());
-    learnErasures(
-        restore.erasures(), client, new CopyCheck(source, s3), new Backups(source).latest());
+    erasures.learn(restore.erasures(), client, s3, null);
     StoreCheck.run(target);
     ClusterSpec cluster;
     try {
@@ -199,91 +172,37 @@ public final class RestoreCommand extends AdminCommand {
           loss.getMessage() + "; --accept-data-loss restores the rest", loss);
     }
     Progress.Counts counts = copier.progress().counts();
-    return result(
+    ObjectNode summary =
         JsonNodeFactory.instance
             .objectNode()
             .put("cluster", cluster.id())
-            .put("regions", counts.regions()),
+            .put("regions", counts.regions());
+    for (Restore.Position position : restore.positions()) {
+      String newest =
+          position.newestNanos().isEmpty()
+              ? "none"
+              : Instant.EPOCH.plusNanos(position.newestNanos().getAsLong()).toString();
+      summary
+          .withArray("positions")
+          .addObject()
+          .put("region", position.region())
+          .put("sequence", position.sequence())
+          .put("newest_point", newest);
+      System.err.printf(
+          "region %d is restored up to sequence %d; its newest point: %s%n",
+          position.region(), position.sequence(), newest);
+    }
+    return ErasureOptions.result(
+        summary,
         "restored %s as cluster %s: %s%nstart it on empty directories, with the log nodes %s"
                 .formatted(
-                    restore.backup().map(RestoreCommand::name).orElse("all that was flushed"),
+                    restore.backup().map(Catalog::title).orElse("all that was flushed"),
                     cluster.id(),
                     CopyThreads.describe(counts),
                     String.join(
                         ", ", founders.stream().flatMap(List::stream).distinct().sorted().toList()))
             + Reviews.describe(Reviews.since(new LevelStore(target).firstLevel())),
         restore.erasures());
-  }
-
-  /** Adds the erasures that came after the latest backup, which only their cluster knows of. */
-  private void learnErasures(
-      LaterErasures erasures, ClusterClient client, CopyCheck copies, Optional<Catalog> latest)
-      throws IOException {
-    if (erasuresFrom != null) {
-      ObjectStore named =
-          erasuresFrom.matches("https?://.+")
-              ? GatewayStore.connect(client, erasuresFrom.replaceAll("/+$", "") + "/admin")
-              : s3.open(erasuresFrom);
-      if (ClusterSpec.load(named).isEmpty()) {
-        throw new StartupException(erasuresFrom + " holds no cluster");
-      }
-      erasures.learnFrom(named, copies.isEarlierCopy(named) ? Kinship.EARLIER_COPY : Kinship.SAME);
-    } else if (latest.isPresent()) {
-      try {
-        erasures.learnFrom(originOf(latest.get(), copies));
-      } catch (IOException | MalformedException lost) {
-        goOnWithout(
-            "the erasures after %s are unknown, since the cluster's own store cannot be read (%s)"
-                .formatted(
-                    name(latest.get()),
-                    lost instanceof NoSuchFileException gone
-                        ? gone.getFile() + " does not exist"
-                        : lost.getMessage()),
-            "If that store has moved or has a successor, give it as --erasures-from");
-      }
-    }
-    if (!erasures.unreadPages().isEmpty()) {
-      goOnWithout(
-          "the erasures in %s are unknown, since no sound copy was found"
-              .formatted(String.join(", ", erasures.unreadPages())),
-          "If a cluster's store has one, give that as --erasures-from");
-    }
-    erasures.undo(Set.copyOf(undone));
-  }
-
-  private void goOnWithout(String unknown, String remedy) {
-    if (!acceptUnknownErasures) {
-      throw new StartupException(
-          "%s. %s. Otherwise --accept-unknown-erasures restores without them, and their points come back"
-              .formatted(unknown, remedy));
-    }
-    System.err.println(unknown + ". Repeat any such erasure");
-  }
-
-  private ObjectStore originOf(Catalog backup, CopyCheck copies) throws IOException {
-    if (backup.source().store().isEmpty()) {
-      throw new IOException("the backup does not say where it is");
-    }
-    ObjectStore origin = s3.open(backup.source().store());
-    if (!CopyCheck.holds(origin, backup.cluster())) {
-      throw new IOException(backup.source().store() + " no longer holds it");
-    } else if (copies.isEarlierCopy(origin)) {
-      throw new IOException(
-          backup.source().store() + " holds a copy that is older than the backup");
-    }
-    return origin;
-  }
-
-  private static String name(Catalog backup) {
-    return "backup %d of %s".formatted(backup.number(), backup.started());
-  }
-
-  private static Result result(ObjectNode summary, String text, LaterErasures erasures) {
-    List<Long> ids = erasures.ids();
-    ids.forEach(summary.putArray("erasures")::add);
-    return new Result(
-        summary,
-        ids.isEmpty() ? text : text + "\nleft out what was erased since, by the deletes " + ids);
   }
 
   private List<List<String>> founders(ClusterSpec original) {

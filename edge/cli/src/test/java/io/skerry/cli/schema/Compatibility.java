@@ -16,12 +16,13 @@ final class Compatibility {
    * What the last release can do without. Its gateways relayed only on request, and resent directly
    * whatever a relay lost. Its appends need not get the receipts that they ask for. Its gateways
    * store both replicas of an HA pair when their proposals go unanswered, and only they read their
-   * horizon. Its gateways ask for no fills.
+   * horizon. Its gateways ask for no fills. Only its backup command reads the starts that it noted.
    */
   private static final Set<String> RETIRED =
       Set.of(
           "messages: 'protocol 14'",
           "messages: 'protocol 22'",
+          "stored formats: 'skerry-backup-starts 1'",
           "stored formats: 'skerry-replica-horizon 1'",
           "logclient.LogMessage.Append: '4 receipts'",
           "control.admin.AdminRequest: 'tag 35'",

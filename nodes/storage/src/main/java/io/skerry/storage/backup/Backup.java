@@ -10,7 +10,6 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
-import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.storage.manifest.Holds;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class Backup {
   private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
   private static final int MAX_NAMED_REGIONS = 20;
+  private static final String TOKENS = "cluster/backups/";
 
   private final Copier copier;
   private final ObjectStore target;
@@ -53,6 +54,7 @@ public final class Backup {
   private List<String> superseded = List.of();
 
   private List<ManifestKey> committed = List.of();
+  private long movedSince;
 
   /**
    * Takes the target for this cluster, or says why it cannot be used. The cluster is to be flushed
@@ -73,18 +75,33 @@ public final class Backup {
     committed = ManifestKey.among(manifests);
   }
 
-  /** Adds a backup. If another one finishes first, it takes in what that has and comes after it. */
-  public Catalog run(long startedMillis) throws IOException {
-    return run(startedMillis, "");
+  /**
+   * Takes the operator's word that this is the cluster of that backup, wherever its store is now.
+   */
+  public void movedSince(long number) {
+    movedSince = number;
   }
 
-  /** The same, and notes where the cluster's store is, for a restore to learn of later erasures. */
-  public Catalog run(long startedMillis, String origin) throws IOException {
+  /** The same as below, for a cluster that has no copies. */
+  public Catalog run(long startedMillis) throws IOException {
+    return run(startedMillis, "", new UUID(0, 0));
+  }
+
+  /**
+   * Adds a backup. If another one finishes first, it takes in what that has and comes after it.
+   *
+   * @param location of the cluster's store, where a restore looks for later erasures
+   * @param random no other run may have the same
+   */
+  public Catalog run(long startedMillis, String location, UUID random) throws IOException {
     while (true) {
       List<Long> numbers = Catalog.numbers(target);
-      long last = numbers.isEmpty() ? 0 : numbers.getLast();
-      List<ManifestKey> previous =
-          new Backups(target).latest().map(Catalog::manifests).orElse(List.of());
+      long number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
+      Optional<Catalog> latest = new Backups(target).latest();
+      if (latest.isPresent() && latest.get().number() != movedSince) {
+        requireSameCluster(latest.get(), location);
+      }
+      List<ManifestKey> previous = latest.map(Catalog::manifests).orElse(List.of());
       Map<Integer, ManifestKey> before = new HashMap<>();
       previous.forEach(key -> before.put(key.region(), key));
       List<String> found = copiesInTarget();
@@ -103,20 +120,61 @@ public final class Backup {
       accountForRegions(RegionLayout.of(cluster, settings), manifests, previous);
       List<String> pages = copyAuditLog();
       int level = new LevelStore(copier.source()).readableLevel();
-      // The pages are shared, and 0.5.0 must be able to restore the backups of its level.
-      int oldestLevel = new Backups(target).oldest().map(Catalog::formatLevel).orElse(level);
-      if (oldestLevel >= AuditLine.PATTERNS_MASKED_LEVEL) {
-        AuditLog.maskPatterns(target);
-      }
+      maskPatterns(latest);
+      String token = level < Catalog.TOKEN_LEVEL ? "" : leaveToken(number, random);
       ClusterSettings noted =
           settings
-              .with(Catalog.SOURCE, new Catalog.Source(deletedThrough, origin))
+              .with(Catalog.SOURCE, new Catalog.Source(deletedThrough, location, token))
               .with(Catalog.AUDIT, new Catalog.Audit(cluster.id(), pages));
-      Catalog catalog = new Catalog(last + 1, startedMillis, cluster, noted, manifests, level);
+      if (noted.has(AuditLog.RECENT)) {
+        noted = noted.with(AuditLog.RECENT, noted.get(AuditLog.RECENT).withPatternsMasked());
+      }
+      Catalog catalog = new Catalog(number, startedMillis, cluster, noted, manifests, level);
       if (Catalog.numbers(target).equals(numbers) && catalog.store(target)) {
         superseded = found;
         copier.progress().finish(catalog.layout());
         return catalog;
+      }
+    }
+  }
+
+  /** A copy of a cluster has its id, and must not add to its backups or prune them. */
+  private void requireSameCluster(Catalog latest, String location) throws IOException {
+    String doubt;
+    if (!latest.isTakenFrom(copier.source())) {
+      doubt =
+          "its store lacks %s, which that backup left there, so it seems to be older"
+              .formatted(latest.source().token());
+    } else if (!latest.source().store().isEmpty() && !latest.isTakenAt(location)) {
+      doubt = "its store is %s, not %s".formatted(location, latest.source().store());
+    } else {
+      return;
+    }
+    throw new IOException(
+        ("this may be a copy of the cluster of backup %1$d: %2$s. Back a copy up to another place."
+                + " If it is the same cluster, and has only moved, give --moved-since %1$d once")
+            .formatted(latest.number(), doubt));
+  }
+
+  /**
+   * It follows the copying, so a store that has it has all that the backup took. It precedes the
+   * catalog and is never deleted, so no interrupted or overlapping run leaves the cluster without.
+   */
+  private String leaveToken(long number, UUID random) throws IOException {
+    String token = TOKENS + number + "-" + random;
+    copier.source().put(token, Slice.EMPTY);
+    return token;
+  }
+
+  /** Earlier releases left deletes' expressions in clear. None can follow a backup with a token. */
+  private void maskPatterns(Optional<Catalog> latest) throws IOException {
+    AuditLog.maskPatterns(target);
+    if (latest.filter(last -> last.formatLevel() < Catalog.TOKEN_LEVEL).isPresent()) {
+      for (long number : Catalog.numbers(target)) {
+        Optional<Catalog> earlier = Catalog.loadIfSound(target, number);
+        if (earlier.isPresent()) {
+          earlier.get().maskPatterns(target);
+        }
       }
     }
   }
@@ -246,13 +304,26 @@ public final class Backup {
     for (long number : dropped) {
       Catalog.delete(target, number);
     }
-    copier.deleteFromTarget(List.copyOf(garbage));
+    copier
+        .workforce()
+        .map(
+            List.copyOf(garbage),
+            key -> {
+              target.delete(key);
+              return key;
+            });
     return garbage.size();
   }
 
   private Set<String> filesAndManifestsOf(long number) throws IOException {
     List<ManifestKey> manifests = Catalog.load(target, number).manifests();
-    Set<String> keys = new HashSet<>(copier.filesListedBy(target, manifests));
+    Set<String> keys = new HashSet<>();
+    copier
+        .workforce()
+        .map(
+            manifests,
+            key -> StoredManifest.load(target, key).files().stream().map(FileInfo::name).toList())
+        .forEach(keys::addAll);
     manifests.forEach(manifest -> keys.add(manifest.key()));
     return keys;
   }

@@ -1,6 +1,7 @@
 package io.skerry.storage.backup;
 
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.Erasures;
 import io.skerry.lsm.FileStore;
@@ -68,6 +69,7 @@ public final class BackupScan {
     this.store = store;
     this.files = files;
     catalog = Catalog.load(store, new Backups(store).choose(number));
+    var _ = LevelStore.requireReadable(catalog.formatLevel());
     erasures = LaterErasures.since(catalog, store);
     lineage = new Lineage(catalog.cluster());
     lineage.update(catalog.settings());

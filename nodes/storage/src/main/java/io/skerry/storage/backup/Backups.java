@@ -60,10 +60,6 @@ public final class Backups {
     }
   }
 
-  Optional<Catalog> oldest() throws IOException {
-    return firstSound(numbers());
-  }
-
   private Optional<Catalog> firstSound(List<Long> numbers) throws IOException {
     for (long number : numbers) {
       Optional<Catalog> catalog = catalog(number);

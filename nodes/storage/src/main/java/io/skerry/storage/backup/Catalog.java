@@ -10,6 +10,7 @@ import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.Since;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.series.retention.AuditLog;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
@@ -37,16 +38,18 @@ public record Catalog(
     List<ManifestKey> manifests,
     int formatLevel) {
   /**
-   * What a backup notes of its cluster. It travels as a setting, which 0.4.0 passes over, so that
-   * the catalog stays one that 0.4.0 can restore.
+   * What a backup notes of its cluster. It is stored as a setting.
    *
    * @param deletedThrough the deletes up to this id had finished before any region was copied
-   * @param store where the cluster's own store is; empty if that is not known
+   * @param store where the cluster's own store is; empty in a backup of 0.4.0
+   * @param token the key of an object with a random name, which the backup left in that store
    */
-  public record Source(long deletedThrough, String store) {}
+  public record Source(long deletedThrough, String store, @Since(TOKEN_LEVEL) String token) {}
+
+  static final int TOKEN_LEVEL = 4;
 
   static final Setting<Source> SOURCE =
-      Setting.of("backup-source", Source.class, new Source(0, ""));
+      Setting.of("backup-source", Source.class, new Source(0, "", ""));
 
   /**
    * The audit pages that the store of backups had when a backup finished.
@@ -63,18 +66,20 @@ public record Catalog(
   static final String FOLDER = "backup/";
 
   private static final String PREFIX = FOLDER + "catalogs/";
-  private static final StoredFormat<Catalog> FORMAT =
-      StoredFormat.of("skerry-backup", 1, Catalog.class);
 
-  /** From this format level on files may hold HA pairs' copies, and 0.5.0 looks at no level. */
-  private static final int VERSION_2_LEVEL = 3;
-
-  /** It differs only in that an earlier release refuses it. */
-  @Since(VERSION_2_LEVEL)
+  /** The versions differ only in which earlier releases refuse them. */
+  @Since(3)
   record Version2(Catalog catalog) {}
 
+  @Since(TOKEN_LEVEL)
+  record Version3(Catalog catalog) {}
+
+  private static final StoredFormat<Catalog> FORMAT_1 =
+      StoredFormat.of("skerry-backup", 1, Catalog.class);
   private static final StoredFormat<Version2> FORMAT_2 =
       StoredFormat.of("skerry-backup", 2, Version2.class);
+  private static final StoredFormat<Version3> FORMAT_3 =
+      StoredFormat.of("skerry-backup", 3, Version3.class);
 
   /** The numbers of a store's backups, ascending. */
   static List<Long> numbers(ObjectStore store) throws IOException {
@@ -89,7 +94,12 @@ public record Catalog(
   static Catalog load(ObjectStore store, long number) throws IOException {
     String key = PREFIX + number;
     Slice bytes = Slice.of(store.get(key).orElseThrow(() -> new NoSuchFileException(key)));
-    return FORMAT.isNamedBy(bytes) ? FORMAT.decode(bytes) : FORMAT_2.decode(bytes).catalog();
+    if (FORMAT_1.isNamedBy(bytes)) {
+      return FORMAT_1.decode(bytes);
+    }
+    return FORMAT_2.isNamedBy(bytes)
+        ? FORMAT_2.decode(bytes).catalog()
+        : FORMAT_3.decode(bytes).catalog();
   }
 
   /** Empty if it is damaged or has just been pruned. */
@@ -103,6 +113,18 @@ public record Catalog(
 
   public Source source() {
     return settings.get(SOURCE);
+  }
+
+  /** Whether a store holds the cluster with all that this backup took, and no older copy of it. */
+  public boolean isTakenFrom(ObjectStore store) throws IOException {
+    String token = source().token();
+    return ClusterSpec.load(store).filter(found -> found.id().equals(cluster.id())).isPresent()
+        && (token.isEmpty() || store.get(token).isPresent());
+  }
+
+  /** Whether that is where the cluster's store was. */
+  public boolean isTakenAt(String location) {
+    return source().store().replaceAll("/+$", "").equals(location.replaceAll("/+$", ""));
   }
 
   /** None if an earlier release made the backup. */
@@ -122,6 +144,11 @@ public record Catalog(
   /** To the second. */
   public Instant started() {
     return Instant.ofEpochSecond(startedMillis / 1000);
+  }
+
+  /** How messages name it. */
+  public String title() {
+    return "backup %d of %s".formatted(number, started());
   }
 
   public RegionLayout layout() {
@@ -150,8 +177,23 @@ public record Catalog(
 
   /** Returns false if the number is taken. */
   boolean store(ObjectStore store) throws IOException {
-    return store.putIfAbsent(
-        PREFIX + number,
-        formatLevel < VERSION_2_LEVEL ? FORMAT.encode(this) : FORMAT_2.encode(new Version2(this)));
+    return store.putIfAbsent(PREFIX + number, encoded());
+  }
+
+  /** Replaces the stored catalog if its audit lines have a delete's expression in clear. */
+  void maskPatterns(ObjectStore store) throws IOException {
+    AuditLog.Page lines = settings.get(AuditLog.RECENT);
+    if (!lines.withPatternsMasked().equals(lines)) {
+      ClusterSettings masked = settings.with(AuditLog.RECENT, lines.withPatternsMasked());
+      store.put(
+          PREFIX + number,
+          new Catalog(number, startedMillis, cluster, masked, manifests, formatLevel).encoded());
+    }
+  }
+
+  private Slice encoded() {
+    return formatLevel < TOKEN_LEVEL
+        ? FORMAT_2.encode(new Version2(this))
+        : FORMAT_3.encode(new Version3(this));
   }
 }

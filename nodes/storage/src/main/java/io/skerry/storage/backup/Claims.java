@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
  * stored none, so the objects count too. Other programs' files do not. Calls block.
  */
 public final class Claims {
-  /** Earlier releases know a store of backups by this alone. */
+  /** Marks a store of backups, also one from before claims. */
   private static final String BACKED_UP = Catalog.FOLDER + "cluster-id";
 
   private static final Predicate<String> OF_NODES =
@@ -143,9 +143,7 @@ public final class Claims {
       throws IOException {
     if (held.purpose() == Purpose.RESTORING) {
       if (!held.owner().equals(digest)) {
-        throw new IOException(
-            "the target holds most of an earlier restore, of another backup or with other options"
-                + " or erasures; repeat that one, or restore to an empty store");
+        throw leftByAnotherRestore("most of a cluster");
       }
       return held;
     }
@@ -154,6 +152,12 @@ public final class Claims {
       throw ClaimedStore.takenOver();
     }
     return claim;
+  }
+
+  static IOException leftByAnotherRestore(String what) {
+    return new IOException(
+        "the target holds %s, from an earlier restore of another backup or with other options or erasures; repeat that one, or restore to an empty store"
+            .formatted(what));
   }
 
   private static boolean isRestore(Optional<Claim> claim) {

@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,13 +44,6 @@ public final class Copier {
 
   /** The files that this run has written or checked. Regions share some, and attempts repeat. */
   private final Set<FileInfo> sound = ConcurrentHashMap.newKeySet();
-
-  /**
-   * By name, the files that a restore stores only once the target is bound to its own draft. Any
-   * sooner, one that takes another's place, or goes to a target that is bound already, could land
-   * in a cluster that another run has made.
-   */
-  private final Map<String, FileInfo> postponed = new ConcurrentHashMap<>();
 
   public Copier(ObjectStore source, ObjectStore target, Workforce workforce) {
     this.source = source;
@@ -80,25 +72,6 @@ public final class Copier {
     return target.list("regions/").stream()
         .filter(key -> ObjectKeys.isData(key) && ObjectKeys.epochOf(key).isPresent())
         .toList();
-  }
-
-  Set<String> filesListedBy(ObjectStore store, List<ManifestKey> manifests) throws IOException {
-    Set<String> keys = new HashSet<>();
-    workforce
-        .map(
-            manifests,
-            key -> StoredManifest.load(store, key).files().stream().map(FileInfo::name).toList())
-        .forEach(keys::addAll);
-    return keys;
-  }
-
-  void deleteFromTarget(List<String> keys) throws IOException {
-    workforce.map(
-        keys,
-        key -> {
-          target.delete(key);
-          return key;
-        });
   }
 
   /** Runs a job for each region, and counts them. */
@@ -176,7 +149,8 @@ public final class Copier {
   }
 
   /**
-   * Copies the files that the target lacks or has damaged. It reads every copy that it keeps.
+   * Copies the files that the target lacks, or as a store of backups has damaged. It reads every
+   * copy that it keeps.
    *
    * @param listed the files that the target ought to have already
    * @param onLoss what to do about a file that the source lacks or has damaged
@@ -195,10 +169,16 @@ public final class Copier {
       if (rightSize && sound.contains(file)) {
         continue;
       }
-      if (rightSize && memory.isSound(target, file)) {
+      if (exists && target.isForRestore()) {
+        // A stalled upload that replaced it could land in the running cluster.
+        if (!rightSize || memory.damageIn(target, file).isPresent()) {
+          throw Claims.leftByAnotherRestore("another or a damaged " + file.name());
+        }
+        keep(file);
+      } else if (rightSize && memory.isSound(target, file)) {
         keep(file);
       } else {
-        if (exists && !listed.contains(file) && !target.isForRestore()) {
+        if (exists && !listed.contains(file)) {
           checkNotAnother(file);
         }
         copy(manifest, file, exists, exists || listed.contains(file), onLoss);
@@ -207,33 +187,12 @@ public final class Copier {
     }
   }
 
-  /** Where a file that {@link #copyFiles} has taken can be read. */
-  ObjectStore holderOf(String name) {
-    return postponed.containsKey(name) ? source : target;
-  }
-
-  /** For a restore that has bound the target to its draft. */
-  void copyPostponed(Set<String> wanted) throws IOException {
-    workforce.map(
-        postponed.values().stream().filter(file -> wanted.contains(file.name())).toList(),
-        file ->
-            memory.with(
-                file,
-                _ -> {
-                  target.put(file.name(), FileCheck.readVerified(source, file));
-                  return file;
-                }));
-  }
-
   /** Two clusters give different files the same name, and a backup may list the one it has. */
   private void checkNotAnother(FileInfo file) throws IOException {
     if (memory.with(
         file, _ -> FileCheck.isAnother(target.get(file.name()).orElse(new byte[0]), file))) {
-      if (!target.isForRestore()) {
-        throw new IOException(
-            "the target holds another file under the name " + file.name() + "; use an empty store");
-      }
-      postponed.put(file.name(), file);
+      throw new IOException(
+          "the target holds another file under the name " + file.name() + "; use an empty store");
     }
   }
 
@@ -254,9 +213,9 @@ public final class Copier {
               file,
               _ -> {
                 Slice content = FileCheck.readVerified(source, file);
-                if (target.isBound() || (replaces && target.isForRestore())) {
-                  postponed.put(file.name(), file);
-                  return true;
+                if (target.isBound()) {
+                  // It may be another run's cluster by the time that the upload lands.
+                  throw Claims.leftByAnotherRestore("most of a cluster that lacks " + file.name());
                 } else if (replaces) {
                   target.put(file.name(), content);
                 }
@@ -279,7 +238,7 @@ public final class Copier {
     if (sound.add(file)) {
       progress.filesCopied.incrementAndGet();
       progress.bytesCopied.addAndGet(file.bytes());
-      if (mends && !target.isForRestore()) {
+      if (mends) {
         progress.filesMended.incrementAndGet();
         LOG.warn("the copy of {} was missing or damaged, and is made again", file.name());
       }

@@ -15,16 +15,14 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * A restored cluster's manifests, settings and baselines, in memory until they are final. So each
- * is stored once, and never replaces anything. Data files are read from the copier's stores.
+ * is stored once, and never replaces anything. Data files are read from the target.
  */
 final class Draft implements ObjectStore {
   private final ObjectStore target;
-  private final Copier copier;
   private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
 
-  Draft(Copier copier) {
-    this.copier = copier;
-    target = copier.target();
+  Draft(ObjectStore target) {
+    this.target = target;
   }
 
   String digest() {
@@ -49,8 +47,7 @@ final class Draft implements ObjectStore {
           String key = object.getKey();
           if (!target.putIfAbsent(key, Slice.of(object.getValue()))
               && !Arrays.equals(object.getValue(), target.get(key).orElse(null))) {
-            throw new IOException(
-                "the target holds another " + key + "; restore to an empty store");
+            throw Claims.leftByAnotherRestore("another " + key);
           }
           return key;
         });
@@ -73,7 +70,7 @@ final class Draft implements ObjectStore {
 
   @Override
   public byte[] getRange(String key, long offset, int length) throws IOException {
-    return copier.holderOf(key).getRange(key, offset, length);
+    return target.getRange(key, offset, length);
   }
 
   @Override

@@ -12,68 +12,76 @@ import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.series.retention.Deletion;
 import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a restore must not bring back. An <i>erasure</i> is a delete after which an operator asked
  * for a purge. Any other delete may have been a mistake, and a restore undoes it.
  */
 public final class LaterErasures {
-  /** What a cluster with the backup's id is to the one that was backed up. */
-  public enum Kinship {
-    SAME,
-    /** It was copied before the latest backup, so only clocks tell which erasures are later. */
-    EARLIER_COPY,
-    /** It may be either the same, moved, or a copy. */
-    MOVED_OR_COPY
-  }
-
   private final String clusterId;
   private final long afterId;
+
+  /** The latest backup in the source, or null if that is a cluster's own store. */
+  private final @Nullable Catalog latest;
+
   private final long sinceMillis;
+
+  /** The deletes up to this id are in what is restored. */
+  private final long copiedThrough;
 
   /** The audit of the cluster that was copied. Only among these does an id tell the order. */
   private final Set<AuditLine> own = new LinkedHashSet<>();
 
-  /** The erasures that other clusters made since, and the purges that made erasures of them. */
+  /** The erasures of other clusters, and the purges that made erasures of them. */
   private final Set<AuditLine> foreign = new LinkedHashSet<>();
 
-  /** By its masked form, each line as it was first read. A backup may still have it in clear. */
-  private final Map<AuditLine, AuditLine> spellings = new HashMap<>();
+  /** Those of them that only the clocks put before the backup. */
+  private final Set<AuditLine> older = new LinkedHashSet<>();
+
+  private final Set<AuditLine> foreignPlainDeletes = new LinkedHashSet<>();
 
   private final Set<String> soundPages = new HashSet<>();
   private final Set<String> knownPages = new TreeSet<>();
   private Set<Long> undone = Set.of();
 
   /** The deletes up to {@code afterId} had finished when the copy began, so none is later. */
-  private LaterErasures(String clusterId, long afterId, long sinceMillis) {
+  private LaterErasures(
+      String clusterId,
+      long afterId,
+      @Nullable Catalog latest,
+      long sinceMillis,
+      long copiedThrough) {
     this.clusterId = clusterId;
     this.afterId = afterId;
+    this.latest = latest;
     this.sinceMillis = sinceMillis;
+    this.copiedThrough = copiedThrough;
   }
 
   /** Those that a store of backups knows of. */
   static LaterErasures since(Catalog backup, ObjectStore backups) throws IOException {
+    Catalog latest = new Backups(backups).latest().orElse(backup);
     LaterErasures erasures =
         new LaterErasures(
-            backup.cluster().id(), backup.source().deletedThrough(), backup.startedMillis());
+            backup.cluster().id(),
+            backup.source().deletedThrough(),
+            latest,
+            backup.startedMillis(),
+            backup.settings().get(Deletes.SETTING).lastId());
     erasures.own.addAll(erasures.read(backups));
-    Catalog latest = new Backups(backups).latest().orElse(backup);
     // The newest lines are in the settings, which a store of backups has in its catalogs.
-    latest.settings().get(AuditLog.RECENT).lines().stream()
-        .map(erasures::asFirstRead)
-        .forEach(erasures.own::add);
+    erasures.own.addAll(latest.settings().get(AuditLog.RECENT).withPatternsMasked().lines());
     erasures.knownPages.addAll(latest.auditPages());
     return erasures;
   }
@@ -81,45 +89,81 @@ public final class LaterErasures {
   /** Those that a cluster's own store has not finished. Every one of another cluster counts. */
   static LaterErasures ofCluster(ObjectStore store, ClusterSpec cluster) throws IOException {
     long applied = SettingsStore.load(store).get(Deletes.SETTING).appliedThrough();
-    LaterErasures erasures = new LaterErasures(cluster.id(), applied, Long.MIN_VALUE);
+    LaterErasures erasures =
+        new LaterErasures(cluster.id(), applied, null, Long.MIN_VALUE, Long.MAX_VALUE);
     erasures.learnFrom(store);
     return erasures;
   }
 
-  /** Takes in the audit log of a cluster's own store. */
-  public void learnFrom(ObjectStore cluster) throws IOException {
-    learnFrom(cluster, Kinship.SAME);
+  /** The backup up to which the source knows of erasures. Empty for a cluster's own store. */
+  public Optional<Catalog> latestBackup() {
+    return Optional.ofNullable(latest);
   }
 
-  /** The same. A copy of the cluster counts as another, since each has its own later deletes. */
-  public void learnFrom(ObjectStore cluster, Kinship kinship) throws IOException {
-    List<AuditLine> lines = read(cluster);
-    boolean hasSameId =
-        ClusterSpec.load(cluster).filter(spec -> spec.id().equals(clusterId)).isPresent();
-    if (hasSameId && kinship == Kinship.SAME) {
-      own.addAll(lines);
-      return;
+  /** Takes in the audit log of a cluster's own store, which may be the one that was copied. */
+  public void learnFrom(ObjectStore cluster) throws IOException {
+    if (latest == null ? hasSameId(cluster) : latest.isTakenFrom(cluster)) {
+      own.addAll(read(cluster));
+    } else {
+      learnFromAnother(cluster);
     }
-    List<AuditLine> later = new ArrayList<>();
+  }
+
+  /** The same for another cluster, or for a copy, which has its own later deletes. */
+  public void learnFromAnother(ObjectStore cluster) throws IOException {
+    List<AuditLine> lines = read(cluster);
+    Set<AuditLine> erasures = Set.copyOf(AuditLog.erasuresAmong(lines));
+    boolean isCopy = hasSameId(cluster);
     boolean since = false;
-    for (AuditLine line : AuditLog.erasuresAmong(lines)) {
+    for (AuditLine line : lines) {
+      if (line.isPurge()) {
+        foreign.add(line);
+        continue;
+      }
       // A cluster that was restored from this one has inherited some of its lines.
       boolean inherited =
-          own.contains(line)
-              || (!hasSameId && line.deleted().orElseThrow().salt().equals(clusterId));
+          own.contains(line) || (!isCopy && line.deleted().orElseThrow().salt().equals(clusterId));
       // Ids rise even if the clock is set back.
       since |= !inherited && line.askedAtMillis() >= sinceMillis;
-      boolean idTells = inherited || (hasSameId && kinship == Kinship.MOVED_OR_COPY);
-      if ((idTells && line.id() > afterId) || (!inherited && since)) {
-        later.add(line);
+      if (!erasures.contains(line)) {
+        if (since && !inherited) {
+          foreignPlainDeletes.add(line);
+        }
+      } else if (!inherited || line.id() > afterId) {
+        foreign.add(line);
+        if (!inherited && !since) {
+          older.add(line);
+        }
       }
     }
-    if (!later.isEmpty()) {
-      foreign.addAll(later);
-      lines.stream()
-          .filter(line -> line.isPurge() && line.id() >= later.getFirst().id())
-          .forEach(foreign::add);
-    }
+  }
+
+  private boolean hasSameId(ObjectStore cluster) throws IOException {
+    return ClusterSpec.load(cluster).filter(spec -> spec.id().equals(clusterId)).isPresent();
+  }
+
+  /**
+   * Other clusters' erasures that seem to be older than the backup. Two clusters share no order but
+   * their clocks', so these are applied unless {@linkplain #ignoreOlder ignored}.
+   */
+  public List<AuditLine> older() {
+    return List.copyOf(older);
+  }
+
+  public void ignoreOlder() {
+    foreign.removeAll(older);
+  }
+
+  /** The deletes since the backup that were never purged, and that the restore undoes. */
+  public List<AuditLine> plainDeletes() {
+    Set<AuditLine> erased = new HashSet<>(ownErasures().values());
+    erased.addAll(foreign);
+    return Stream.concat(
+            own.stream().filter(line -> !line.isPurge() && line.id() > copiedThrough),
+            foreignPlainDeletes.stream())
+        .filter(line -> !erased.contains(line))
+        .sorted(AuditLog.OLDEST_FIRST)
+        .toList();
   }
 
   /** By id. It goes on past a damaged page, of which another store may have a sound copy. */
@@ -134,11 +178,11 @@ public final class LaterErasures {
         knownPages.add(page);
       }
     }
-    return lines.stream().map(this::asFirstRead).distinct().sorted(AuditLog.OLDEST_FIRST).toList();
-  }
-
-  private AuditLine asFirstRead(AuditLine line) {
-    return spellings.computeIfAbsent(line.withPatternsMasked(), _ -> line);
+    return lines.stream()
+        .map(AuditLine::withPatternsMasked)
+        .distinct()
+        .sorted(AuditLog.OLDEST_FIRST)
+        .toList();
   }
 
   /** The audit pages of which no store had a sound copy. They may hold erasures. */
@@ -244,19 +288,23 @@ public final class LaterErasures {
    * Hands the audit log on, so that the new cluster too keeps the erased out of older backups. The
    * deletes that the restore undoes are left out, or its first purge would make erasures of them.
    *
-   * @param copiedThrough the latest delete in the settings that are restored
+   * @param lastId the latest delete in the settings that are restored
    */
-  void storeIn(ObjectStore target, long copiedThrough) throws IOException {
+  void storeIn(ObjectStore target, long lastId) throws IOException {
+    long firstForeign =
+        foreign.stream()
+            .filter(line -> !line.isPurge())
+            .mapToLong(AuditLine::id)
+            .min()
+            .orElse(Long.MAX_VALUE);
     Set<Long> erased = ownErasures().keySet();
     List<AuditLine> lines =
         Stream.concat(
                 own.stream()
                     .filter(
                         line ->
-                            line.isPurge()
-                                || line.id() <= copiedThrough
-                                || erased.contains(line.id())),
-                foreign.stream())
+                            line.isPurge() || line.id() <= lastId || erased.contains(line.id())),
+                foreign.stream().filter(line -> line.id() >= firstForeign))
             .distinct()
             .sorted(AuditLog.OLDEST_FIRST)
             .toList();

@@ -29,7 +29,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +44,24 @@ import org.slf4j.LoggerFactory;
 public final class Restore {
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
 
+  /** From this format level on every log node notes its checkpoints in the store. */
+  private static final int NOTED_LEVEL = 3;
+
+  /**
+   * The last log entry that a restored region has.
+   *
+   * @param newestNanos the time of its newest point, if it has any
+   */
+  public record Position(int region, long sequence, OptionalLong newestNanos) {
+    static Position of(ManifestKey key, StoredManifest manifest) {
+      return new Position(
+          key.region(),
+          key.sequence(),
+          manifest.files().stream().mapToLong(FileInfo::maxNanos).max());
+    }
+  }
+
+  private final List<Position> positions = new ArrayList<>();
   private final Copier copier;
   private final ObjectStore source;
   private final ClaimedStore target;
@@ -67,7 +84,7 @@ public final class Restore {
     this.acceptLoss = acceptLoss;
     source = copier.source();
     target = copier.target();
-    draft = new Draft(copier);
+    draft = new Draft(target);
     Backups backups = new Backups(source);
     if (number.isEmpty() && backups.numbers().isEmpty()) {
       backup = null;
@@ -120,6 +137,9 @@ public final class Restore {
       learnOfDeletesMeanwhile();
       level = new LevelStore(source).level();
       accountForRegions(RegionLayout.of(original, settings), manifests, census, committed);
+      for (ManifestKey key : manifests) {
+        positions.add(Position.of(key, StoredManifest.load(draft, key)));
+      }
     } else {
       manifests =
           copier.forRegions(backup.manifests(), key -> copy(key, _ -> false)).stream()
@@ -144,27 +164,30 @@ public final class Restore {
         _ -> placed.has(Splits.SETTING) ? placed.with(Splits.SETTING, layout.splits()) : placed);
     List<ManifestKey> ofLeaves = inheritWhereMissing(layout, manifests);
     ofLeaves.addAll(emptyForTheRest(layout, ofLeaves, placed.get(Deletes.SETTING).lastId()));
-    long epoch = epochPast(Stream.concat(manifests.stream(), ofLeaves.stream()));
+    long epoch = epochPast(layout, Stream.concat(manifests.stream(), ofLeaves.stream()));
     for (int topic = 0; topic < layout.topics(); topic++) {
       int id = topic;
       new Baseline(epoch, ofLeaves.stream().filter(key -> key.topic() == id).toList())
           .store(draft, topic);
     }
     target.claimFor(draft, epoch);
-    // An earlier run may have copied another backup.
-    Set<String> wanted = copier.filesListedBy(draft, manifests);
-    copier.deleteFromTarget(
-        copier.filesInTarget().stream()
-            .filter(key -> !wanted.contains(key) && epochOf(key) <= epoch)
-            .toList());
     target.clearUploads();
-    copier.copyPostponed(wanted);
     draft.publish(copier.workforce());
     if (!cluster.format(target)) {
       throw new IOException("another cluster was made in the target meanwhile");
     }
     copier.progress().finish(layout);
     return cluster;
+  }
+
+  /** How far each region has come back, after a run from a cluster's own store. */
+  public List<Position> positions() {
+    return List.copyOf(positions);
+  }
+
+  /** Whether the source is a cluster's own store that could have lost a manifest without trace. */
+  public boolean lacksCheckpointNotes() throws IOException {
+    return backup == null && new LevelStore(source).level() < NOTED_LEVEL;
   }
 
   /** To be read before the manifests, so that each region's is the noted one or a later. */
@@ -210,19 +233,25 @@ public final class Restore {
   }
 
   /**
-   * The deletion of an earlier run's file may land at any later time, so the new cluster must never
-   * use its name. Once the files may be gone, the claim remembers their epoch.
+   * A restore deletes no object, since a stalled request could land in the running cluster. That
+   * sweeps away the files of its regions that no manifest lists, if its epoch has passed theirs.
    */
-  private long epochPast(Stream<ManifestKey> manifests) throws IOException {
-    LongStream ofFiles =
-        target.isBound()
-            ? LongStream.of(target.boundEpoch())
-            : copier.filesInTarget().stream().mapToLong(Restore::epochOf);
-    return LongStream.concat(manifests.mapToLong(ManifestKey::epoch), ofFiles).max().orElse(0);
-  }
-
-  private static long epochOf(String file) {
-    return ObjectKeys.epochOf(file).orElseThrow();
+  private long epochPast(RegionLayout layout, Stream<ManifestKey> manifests) throws IOException {
+    if (target.isBound()) {
+      return target.boundEpoch();
+    }
+    long epoch = manifests.mapToLong(ManifestKey::epoch).max().orElse(0);
+    Set<String> folders =
+        IntStream.range(0, layout.idLimit())
+            .mapToObj(ObjectKeys::prefix)
+            .collect(Collectors.toSet());
+    for (String file : copier.filesInTarget()) {
+      if (!folders.contains(file.substring(0, file.lastIndexOf('/') + 1))) {
+        throw Claims.leftByAnotherRestore(file + ", of a region that this backup lacks");
+      }
+      epoch = Math.max(epoch, ObjectKeys.epochOf(file).orElseThrow());
+    }
+    return epoch;
   }
 
   /** Every split counts as finished, and added topics go on the new cluster's log nodes. */

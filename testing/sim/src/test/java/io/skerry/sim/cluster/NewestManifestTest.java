@@ -73,6 +73,17 @@ final class NewestManifestTest {
   }
 
   @Test
+  void soIsThatOfAFirstFlushWhoseFlagIsStillThere() throws IOException {
+    stop();
+    String first = manifests().getFirst().key();
+    store.delete(first);
+    store.list("regions/0/").stream()
+        .filter(ObjectKeys::isData)
+        .forEach(file -> store.put(ObjectKeys.firstFlagOf(file), Slice.EMPTY));
+    assertThatThrownBy(() -> filesRestored(false)).hasMessageContaining(first);
+  }
+
+  @Test
   void aFlushThatWasCutShortIsNoLoss() throws IOException {
     write(1, 1);
     store.failPuts(key -> key.startsWith(ManifestKey.PREFIX));

@@ -1,0 +1,167 @@
+package io.skerry.cli.admin;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.cli.options.S3Options;
+import io.skerry.runtime.StartupException;
+import io.skerry.series.retention.AuditLine;
+import io.skerry.storage.backup.Catalog;
+import io.skerry.storage.backup.LaterErasures;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What a restore is told about later erasures, and what it says of them. */
+final class ErasureOptions {
+  private static final int MAX_NAMED_DELETES = 20;
+
+  @Option(
+      names = "--erasures-from",
+      paramLabel = "STORE",
+      description =
+          "The store, or a gateway's URL, of the cluster whose erasures since the backup are to be"
+              + " applied (default: the store that was backed up).")
+  @Nullable String erasuresFrom;
+
+  @Option(
+      names = "--accept-unknown-erasures",
+      description =
+          "Go on if the record of erasures cannot be read, though erased points may come back.")
+  boolean acceptUnknownErasures;
+
+  @Option(
+      names = "--undo-erasure",
+      split = ",",
+      paramLabel = "ID",
+      description = "Bring back the points of a purged delete that was a mistake.")
+  List<Long> undone = List.of();
+
+  @Option(
+      names = "--older-erasures",
+      paramLabel = "apply|ignore",
+      description =
+          "What to do with another cluster's erasures that only the clocks put before the backup.")
+  @Nullable String olderErasures;
+
+  /**
+   * Adds the erasures that came after the latest backup, which only their cluster knows of.
+   *
+   * @param receiver the cluster that is to get the points, if it runs already
+   */
+  void learn(
+      LaterErasures erasures, ClusterClient client, S3Options s3, @Nullable GatewayStore receiver)
+      throws IOException {
+    if (olderErasures != null && !olderErasures.matches("apply|ignore")) {
+      throw new StartupException("--older-erasures is apply or ignore");
+    }
+    Catalog latest = erasures.latestBackup().orElse(null);
+    boolean intoOriginal =
+        receiver != null
+            && latest != null
+            && latest.isTakenFrom(receiver)
+            && latest.isTakenAt(receiver.location());
+    if (receiver != null && intoOriginal) {
+      erasures.learnFrom(receiver);
+    }
+    if (erasuresFrom != null) {
+      ObjectStore named =
+          erasuresFrom.matches("https?://.+")
+              ? GatewayStore.connect(client, erasuresFrom.replaceAll("/+$", "") + "/admin")
+              : s3.open(erasuresFrom);
+      if (ClusterSpec.load(named).isEmpty()) {
+        throw new StartupException(erasuresFrom + " holds no cluster");
+      }
+      erasures.learnFrom(named);
+    } else if (latest != null && !intoOriginal) {
+      try {
+        erasures.learnFrom(originOf(latest, s3));
+      } catch (IOException | MalformedException lost) {
+        goOnWithout(
+            "the erasures after %s are unknown, since the cluster's own store cannot be read (%s)"
+                .formatted(
+                    latest.title(),
+                    lost instanceof NoSuchFileException gone
+                        ? gone.getFile() + " does not exist"
+                        : lost.getMessage()),
+            "If that store has moved or has a successor, give it as --erasures-from");
+      }
+    }
+    if (receiver != null && !intoOriginal) {
+      erasures.learnFromAnother(receiver);
+    }
+    if ("ignore".equals(olderErasures)) {
+      erasures.ignoreOlder();
+    } else if (olderErasures == null && !erasures.older().isEmpty()) {
+      throw new StartupException(
+          "another cluster has made these erasures, and only the clocks say that they came before the backup:%s%nIf they did, give --older-erasures ignore. With --older-erasures apply their points are left out"
+              .formatted(describe(erasures.older())));
+    }
+    if (!erasures.unreadPages().isEmpty()) {
+      goOnWithout(
+          "the erasures in %s are unknown, since no sound copy was found"
+              .formatted(String.join(", ", erasures.unreadPages())),
+          "If a cluster's store has one, give that as --erasures-from");
+    }
+    erasures.undo(Set.copyOf(undone));
+  }
+
+  private void goOnWithout(String unknown, String remedy) {
+    if (!acceptUnknownErasures) {
+      throw new StartupException(
+          "%s. %s. Otherwise --accept-unknown-erasures restores without them, and their points come back"
+              .formatted(unknown, remedy));
+    }
+    System.err.println(unknown + ". Repeat any such erasure");
+  }
+
+  private static ObjectStore originOf(Catalog backup, S3Options s3) throws IOException {
+    if (backup.source().store().isEmpty()) {
+      throw new IOException("the backup does not say where it is");
+    }
+    ObjectStore origin = s3.open(backup.source().store());
+    if (!backup.isTakenFrom(origin)) {
+      throw new IOException(
+          backup.source().store()
+              + " no longer holds it, or holds a copy that is older than the backup");
+    }
+    return origin;
+  }
+
+  static AdminCommand.Result result(ObjectNode summary, String text, LaterErasures erasures) {
+    List<Long> ids = erasures.ids();
+    ids.forEach(summary.putArray("erasures")::add);
+    List<AuditLine> plain = erasures.plainDeletes();
+    plain.stream().map(AuditLine::id).forEach(summary.putArray("undone_deletes")::add);
+    return new AdminCommand.Result(
+        summary,
+        text
+            + (ids.isEmpty() ? "" : "\nleft out what was erased since, by the deletes " + ids)
+            + (plain.isEmpty()
+                ? ""
+                : "\n"
+                    + "did not apply these later deletes, which were never purged, so their"
+                    + " points are back:"
+                    + describe(plain)));
+  }
+
+  /** A line for each of the newest. */
+  private static String describe(List<AuditLine> deletes) {
+    int omitted = Math.max(0, deletes.size() - MAX_NAMED_DELETES);
+    StringBuilder text = new StringBuilder(omitted == 0 ? "" : "\n  " + omitted + " earlier ones");
+    for (AuditLine line : deletes.subList(omitted, deletes.size())) {
+      text.append(
+          "\n  %d, asked for at %s: %s"
+              .formatted(
+                  line.id(),
+                  Instant.ofEpochMilli(line.askedAtMillis()),
+                  line.deleted().orElseThrow().selectors()));
+    }
+    return text.toString();
+  }
+}
