@@ -110,7 +110,7 @@
   </build>
 
   <profiles>
-    <!-- On unless -Dquick is given: target/skerry-VERSION.tar.gz. -->
+    <!-- On unless -Dquick is given: the JVM's caches, and target/skerry-VERSION.tar.gz with them. -->
     <profile>
       <id>release</id>
       <activation>
@@ -120,6 +120,28 @@
       </activation>
       <build>
         <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>train</id>
+                <phase>pre-integration-test</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <executable>${project.basedir}/../../bin/skerry</executable>
+                  <arguments>
+                    <argument>train</argument>
+                  </arguments>
+                  <environmentVariables>
+                    <JAVA_HOME>${java.home}</JAVA_HOME>
+                  </environmentVariables>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
             <version>3.7.1</version>

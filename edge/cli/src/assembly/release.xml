@@ -11,6 +11,7 @@
       <includes>
         <include>skerry.jar</include>
         <include>lib/**</include>
+        <include>aot/*.aot</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -20,6 +20,7 @@ import io.skerry.cli.admin.UnflushedCommand;
 import io.skerry.cli.admin.UpgradeCommand;
 import io.skerry.cli.local.DemoCommand;
 import io.skerry.cli.local.InitCommand;
+import io.skerry.cli.local.TrainCommand;
 import io.skerry.cli.local.UpCommand;
 import io.skerry.cli.node.ControllerCommand;
 import io.skerry.cli.node.GatewayCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       DemoCommand.class,
       UpCommand.class,
+      TrainCommand.class,
       InitCommand.class,
       LogCommand.class,
       StorageCommand.class,

@@ -26,9 +26,12 @@ import io.skerry.runtime.security.OwnCertificate;
 import io.skerry.runtime.security.Tls;
 import io.skerry.runtime.store.MeteredStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -103,10 +106,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     checkId(id);
     roleOptions().validate();
     if (printJvmOptions) {
-      common
-          .jvm
-          .forNode(roleOptions(), JvmOptions.Machine.OWN)
-          .forEach(option -> System.out.println("jvm-option " + option));
+      printJvmOptions();
       return 0;
     }
     if (peerListen == null && listen.port() == HostPort.MAX_PORT) {
@@ -121,6 +121,18 @@ public abstract class NodeCommand implements Callable<Integer> {
       start(self, peers, folder).runUntilStopped();
     }
     return 0;
+  }
+
+  private void printJvmOptions() throws IOException {
+    AotCache cache = AotCache.of(AotCache.ownJar());
+    List<String> options = new ArrayList<>(cache.options(roleOptions().role()));
+    if (options.isEmpty() && Files.isDirectory(cache.directory())) {
+      System.err.println(
+          "skerry: no cache in %s fits this JDK and build, so the node will warm up slowly; run skerry train"
+              .formatted(cache.directory()));
+    }
+    options.addAll(common.jvm.forNode(roleOptions(), JvmOptions.Machine.OWN));
+    options.forEach(option -> System.out.println("jvm-option " + option));
   }
 
   private NodeProcess start(NodeInfo self, HostPort peers, NodeFolder folder)
