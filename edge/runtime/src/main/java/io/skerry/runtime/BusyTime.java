@@ -20,14 +20,22 @@ final class BusyTime {
 
   private BusyTime() {}
 
-  /** How long the calling thread has run, or waited for a core. Outside Linux, only the first. */
-  static long threadNanos() {
+  /** How long a thread has run, and waited for a core. Outside Linux the second is 0. */
+  record ThreadTime(long runNanos, long coreWaitNanos) {}
+
+  static ThreadTime ofThread() {
     try {
       String[] fields = Files.readString(SCHEDULER).split(" ", 3);
-      return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
+      return new ThreadTime(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
     } catch (IOException _) {
-      return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+      return new ThreadTime(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(), 0);
     }
+  }
+
+  /** How long the calling thread has run, or waited for a core. */
+  static long threadNanos() {
+    ThreadTime time = ofThread();
+    return time.runNanos + time.coreWaitNanos;
   }
 
   static long gcPauseMillis() {

@@ -100,6 +100,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public long coreWaitNanos() {
+    return BusyTime.ofThread().coreWaitNanos();
+  }
+
+  @Override
   public RandomGenerator random() {
     return random;
   }

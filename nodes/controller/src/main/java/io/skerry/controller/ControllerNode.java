@@ -157,6 +157,9 @@ public final class ControllerNode implements Node {
       if (message instanceof ControlMessage.Heartbeat heartbeat) {
         sawEpoch(heartbeat.session().epoch());
         around.liveness().heard(heartbeat.node());
+        if (heartbeat.starved()) {
+          around.liveness().starved(heartbeat.node());
+        }
         around.certificates().onHeartbeat(heartbeat);
         if (duty instanceof Standby standby) {
           standby.onHeartbeat(heartbeat);

@@ -25,6 +25,7 @@ final class SlowNodesTest {
 
   private final Set<String> delayed = new HashSet<>();
   private ModelCluster cluster;
+  private boolean starving;
 
   private void start(int nodes) {
     cluster = ModelCluster.running(1, 4 * nodes, nodes, ControllerSettings.defaults());
@@ -93,6 +94,47 @@ final class SlowNodesTest {
   private void workWithoutABreak(SimHost node) {
     node.work(Duration.ofMillis(99));
     cluster.world.after(Duration.ofMillis(100), () -> workWithoutABreak(node));
+  }
+
+  @Test
+  void aLackOfCpuThatAllShareMovesNoRegion() {
+    start(6);
+    starving = true;
+    cluster.world.hosts(Role.STORAGE).forEach(this::starve);
+    cluster.world.hosts(Role.GATEWAY).forEach(this::starve);
+    cluster.run(3_000);
+
+    // Its loop waits for threads that get no core, which it cannot tell from being stopped.
+    delayed.add("s1");
+    stall(cluster.world.host("s1"), 10, Duration.ofMillis(650));
+    assertThat(slow()).isEmpty();
+    stall(cluster.world.host("s2"), 1, Duration.ofSeconds(3));
+    assertThat(cluster.call(new AdminRequest.ListMoves())).asString().doesNotContain("from=s");
+
+    cluster.world.host("s3").kill();
+    cluster.await("a dead node to be empty", 3_000, () -> cluster.ledBy("s3").isEmpty());
+    starving = false;
+    stall(cluster.world.host("s1"), 20, Duration.ofMillis(650));
+    assertThat(slow()).extracting(AdminReply.NodeView::id).containsExactly("s1");
+  }
+
+  private void starve(SimHost node) {
+    if (starving) {
+      if (!node.paused()) {
+        node.starve(Duration.ofMillis(20));
+      }
+      cluster.world.after(Duration.ofMillis(50), () -> starve(node));
+    }
+  }
+
+  private void stall(SimHost node, int times, Duration length) {
+    for (int time = 0; time < times; time++) {
+      cluster.world.await("it to run", Duration.ofSeconds(1), () -> !node.paused());
+      node.pause();
+      cluster.world.runFor(length);
+      node.resume();
+      cluster.run(50);
+    }
   }
 
   @Test

@@ -55,6 +55,7 @@ public abstract class ControlLink {
   private final List<Runnable> onReleased = new ArrayList<>();
   private final List<Consumer<ClusterSettings>> settingsWatchers = new ArrayList<>();
   private final SettingsLease lease;
+  private final Starvation starvation;
   private volatile ClusterSettings settings = ClusterSettings.NONE;
   private ToLongFunction<ControlMessage.Wipe> wiper = _ -> 0;
   private Supplier<List<TopicCommit>> commits = List::of;
@@ -70,6 +71,7 @@ public abstract class ControlLink {
 
   protected ControlLink(NodeContext context) {
     this.context = context;
+    starvation = new Starvation(context.loop());
     lease = new SettingsLease(context, this);
     channel =
         context
@@ -292,6 +294,9 @@ public abstract class ControlLink {
   private void beat() {
     boolean withStatus = ++beats % BEATS_PER_STATUS == 0;
     silentBeats++;
+    if (withStatus) {
+      starvation.check();
+    }
     beforeBeat(withStatus);
     if (needsLease()) {
       lease.renew();
@@ -325,7 +330,8 @@ public abstract class ControlLink {
         true,
         context.certificateExpiryMillis(),
         context.network().refusedCertificate(),
-        connected());
+        connected(),
+        starvation.starved());
   }
 
   /** Controllers need no search: the log tells them which one is active. */

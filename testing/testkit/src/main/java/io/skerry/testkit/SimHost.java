@@ -204,6 +204,14 @@ public final class SimHost {
     }
   }
 
+  /** As {@link #work}, but the loop waits for a core. */
+  public void starve(Duration length) {
+    if (process != null) {
+      process.chargeCoreWait(length.toNanos());
+    }
+    work(length);
+  }
+
   /** Moves the wall clock either way. A jump ahead moves the monotonic clock and timers too. */
   public void jumpClock(Duration by) {
     LOG.info("CLOCK JUMP {} by {}", id(), by);

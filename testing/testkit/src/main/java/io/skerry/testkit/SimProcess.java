@@ -45,6 +45,7 @@ final class SimProcess implements Loop {
   private boolean inJob;
   private long jobNanos;
   private long busyNanos;
+  private long coreWaitNanos;
   private long ranNanos;
   private long countedNanos;
   private long jumpedNanos;
@@ -79,6 +80,15 @@ final class SimProcess implements Loop {
   @Override
   public long busyNanos() {
     return busyNanos;
+  }
+
+  @Override
+  public long coreWaitNanos() {
+    return coreWaitNanos;
+  }
+
+  void chargeCoreWait(long nanos) {
+    coreWaitNanos += nanos;
   }
 
   /** Counts a pause as one that the process's own load has caused. */

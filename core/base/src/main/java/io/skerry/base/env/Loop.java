@@ -24,6 +24,11 @@ public interface Loop {
    */
   long busyNanos();
 
+  /** The part of {@link #busyNanos} that went on waiting for a core; 0 where that is unknown. */
+  default long coreWaitNanos() {
+    return 0;
+  }
+
   RandomGenerator random();
 
   Timer after(Duration delay, Runnable task);

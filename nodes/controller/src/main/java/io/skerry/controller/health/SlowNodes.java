@@ -168,7 +168,7 @@ public final class SlowNodes {
   }
 
   private boolean excused(Member node, boolean inNetwork) {
-    return !inNetwork && recovering.test(node);
+    return !inNetwork && (recovering.test(node) || around.liveness().shortOfCpu());
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -28,6 +29,9 @@ public final class Liveness {
   /** Fewer processes than this may stall together by chance. */
   private static final int PLACE_QUORUM = 3;
 
+  /** A node's word that it is starved of CPU holds for this long. */
+  private static final int STARVED_TICKS = 5 * Ticks.PER_SECOND;
+
   private static final class Pulse {
     NodeInfo node;
     long heardAt;
@@ -36,6 +40,7 @@ public final class Liveness {
     long resumedAt;
 
     long excusedUntil;
+    long starvedUntil;
     int breaks;
     boolean alive = true;
 
@@ -53,6 +58,7 @@ public final class Liveness {
   private long stallSeenAt;
   private long storageArrivedAt;
   private boolean massSilence;
+  private boolean shortOfCpu;
 
   public Liveness(Ticks ticks, Duration timeout) {
     this.ticks = ticks;
@@ -85,6 +91,11 @@ public final class Liveness {
     pulse.excusedUntil = 0;
     pulse.breaks = 0;
     pulse.alive = true;
+  }
+
+  /** Notes that a node which has just been {@link #heard} waits long for a core. */
+  public void starved(NodeInfo node) {
+    Objects.requireNonNull(pulses.get(node.id())).starvedUntil = ticks.now() + STARVED_TICKS;
   }
 
   /**
@@ -154,23 +165,34 @@ public final class Liveness {
         : patience();
   }
 
-  /** The least that a node is owed while most are silent, and zero at other times. */
+  /** The least that a node is owed while most are silent or starved, and zero at other times. */
   public long massSilenceTicks() {
-    return massSilence ? MASS_SILENCE_FACTOR * timeoutTicks : 0;
+    return massSilence || shortOfCpu ? MASS_SILENCE_FACTOR * timeoutTicks : 0;
+  }
+
+  /**
+   * Whether most nodes say that they are starved of CPU. A node that is late is then no worse than
+   * its heirs would be, and moving its regions would only add to the load.
+   */
+  public boolean shortOfCpu() {
+    return shortOfCpu;
   }
 
   public void tick() {
     int alive = 0;
     int quiet = 0;
+    int starved = 0;
     for (Pulse pulse : pulses.values()) {
       if (pulse.alive) {
         alive++;
         quiet += ticks.since(pulse.heardAt) > timeoutTicks / 2 ? 1 : 0;
+        starved += ticks.now() < pulse.starvedUntil ? 1 : 0;
       }
     }
+    shortOfCpu = 2 * starved > alive;
     // When most nodes go quiet together, the likelier cause is this controller's own network.
     massSilence = 3 * quiet > 2 * alive;
-    long limit = patience() * (massSilence ? MASS_SILENCE_FACTOR : 1);
+    long limit = patience() * (massSilence || shortOfCpu ? MASS_SILENCE_FACTOR : 1);
     for (Pulse pulse : pulses.values()) {
       pulse.alive &= ticks.since(pulse.heardAt) <= limit || ticks.now() < pulse.excusedUntil;
     }

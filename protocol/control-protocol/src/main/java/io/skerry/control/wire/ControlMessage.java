@@ -33,6 +33,7 @@ public sealed interface ControlMessage {
    * @param certificateExpiryMillis when its TLS certificate expires; 0 without one, and from 0.5.0
    * @param refusedCertificate as {@link io.skerry.base.env.Network#refusedCertificate}
    * @param connected whether it has lately heard its session's controller; false from 0.5.0
+   * @param starved whether its loop has lately waited long for a core
    */
   @Tag(1)
   record Heartbeat(
@@ -48,7 +49,8 @@ public sealed interface ControlMessage {
       boolean knowsLeases,
       long certificateExpiryMillis,
       String refusedCertificate,
-      boolean connected)
+      boolean connected,
+      boolean starved)
       implements ToController {
     /** From a node without TLS, which vouches for no controller. */
     public Heartbeat(
@@ -75,6 +77,7 @@ public sealed interface ControlMessage {
           knowsLeases,
           0,
           "",
+          false,
           false);
     }
   }
