@@ -1,5 +1,7 @@
 # A longer retention showed leftovers as if they were whole
 
+The fix below is superseded by [lapses-as-deletes.md](lapses-as-deletes.md).
+
 Admitted in [the journal](retention.md#recovery), and shown on real processes by an independent test. **Fixed by [lapses](#the-fix). An earlier attempt lost acknowledged points, and was reverted in 041f101b, with its tests.**
 
 **How it showed.** Under a retention of 1h with a grace of 1 s, one of two files of an old hour was dropped. After `retention forever`, a

@@ -1,6 +1,8 @@
 # Dozens of masked rules still make reads of older time fail
 
-Open. **Found by** an independent test of [418518cc](bug-purge_makes_old_reads_time_out.md). 3f282725 caused it.
+Fixed since: see [lapses-as-deletes.md](lapses-as-deletes.md).
+
+**Found by** an independent test of [418518cc](bug-purge_makes_old_reads_time_out.md). 3f282725 caused it.
 
 **How it shows.** 40 or 60 rules such as `{meter=~"customer07-.*"}` are removed after their grace, and a delete is purged. A count over 400,000 series goes from 4.6 s to a 503 after 30 s. Reads of newer time are not affected.
 

@@ -3,6 +3,8 @@ package io.skerry.lsm;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.DeletedPoints;
 import io.skerry.series.retention.Erasure;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Works out the {@link Erasure} of each of a region's files. Thread-safe, and free to make. */
 public final class Erasures {
@@ -21,7 +23,7 @@ public final class Erasures {
     this(cutoffs, tombstones, ownership, LapseIndex.NONE);
   }
 
-  /** For what must see the points as reads do. Merges do not go by lapses. */
+  /** For what must see the points as reads do. Merges go only by the tombstones' lapses. */
   public Erasures(
       Cutoffs cutoffs, TombstoneIndex tombstones, Ownership ownership, LapseIndex lapses) {
     this.lapses = lapses;
@@ -45,18 +47,16 @@ public final class Erasures {
   Erasure of(FileInfo file, int position, long minNanos, long maxNanos) {
     DeletedPoints deleted = tombstones.in(file, position, minNanos, maxNanos);
     boolean ruled = rulesMatter(minNanos) && file.overlaps(minNanos, cutoffs.latestNanos() - 1);
-    return new Erasure(
-        ruled ? cutoffs : Cutoffs.NONE,
-        deleted,
-        ownership.foreignIn(file),
-        lapses.in(file, minNanos));
+    List<Cutoffs> lapsed = new ArrayList<>(lapses.in(file, minNanos));
+    lapsed.addAll(tombstones.lapsedIn(file, position, minNanos));
+    return new Erasure(ruled ? cutoffs : Cutoffs.NONE, deleted, ownership.foreignIn(file), lapsed);
   }
 
   /** No tombstone covers a buffer. */
   Erasure of(BufferSnapshot buffer, long minNanos) {
-    return rulesMatter(minNanos) && buffer.contents().overlaps(minNanos, cutoffs.latestNanos() - 1)
-        ? new Erasure(cutoffs, null, null)
-        : Erasure.NONE;
+    boolean ruled =
+        rulesMatter(minNanos) && buffer.contents().overlaps(minNanos, cutoffs.latestNanos() - 1);
+    return new Erasure(ruled ? cutoffs : Cutoffs.NONE, null, null, lapses.in(buffer, minNanos));
   }
 
   private boolean rulesMatter(long minNanos) {

@@ -3,8 +3,9 @@ package io.skerry.lsm;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Lapses;
 import java.util.List;
+import java.util.function.BiPredicate;
 
-/** A cluster's {@link Lapses}, made ready for all the reads until they change. Thread-safe. */
+/** Some {@link Lapses}, made ready for all the reads until they change. Thread-safe. */
 public final class LapseIndex {
   public static final LapseIndex NONE = new LapseIndex(Lapses.NONE);
 
@@ -22,17 +23,24 @@ public final class LapseIndex {
     return lapses;
   }
 
-  /** The cutoffs of those that came after a file's writes, and may hide points from a time on. */
+  /** The cutoffs of those that cover a file, and may hide its points from a time on. */
   List<Cutoffs> in(FileInfo file, long minNanos) {
-    if (entries.isEmpty()) {
-      return List.of();
-    }
-    int before = file.lapsesBefore();
+    return entries.isEmpty() ? List.of() : after(file.lapsesBefore(), minNanos, file::overlaps);
+  }
+
+  /** The same for a buffer, which no numbered lapse covers. */
+  List<Cutoffs> in(BufferSnapshot buffer, long minNanos) {
+    return entries.isEmpty()
+        ? List.of()
+        : after(Lapses.Lapse.UNNUMBERED - 1, minNanos, buffer.contents()::overlaps);
+  }
+
+  private List<Cutoffs> after(int stamp, long minNanos, BiPredicate<Long, Long> overlaps) {
     return entries.stream()
-        .filter(entry -> entry.number > before)
+        .filter(entry -> entry.number > stamp)
         .map(Entry::cutoffs)
         .filter(each -> minNanos < each.latestNanos())
-        .filter(each -> file.overlaps(minNanos, each.latestNanos() - 1))
+        .filter(each -> overlaps.test(minNanos, each.latestNanos() - 1))
         .toList();
   }
 }

@@ -170,12 +170,13 @@ record RegionView(
       for (BufferSnapshot buffer : buffers) {
         BufferContents stored = buffer.contents();
         if (stored.overlaps(from, to)) {
+          Erasure erasure = erasures.of(buffer, erasedFrom);
           parts.add(
               new Part(
                   stored,
-                  ErasingSource.of(stored, erasures.of(buffer, erasedFrom)),
+                  ErasingSource.of(stored, erasure),
                   nanos -> nanos > Long.MIN_VALUE && stored.overlaps(Long.MIN_VALUE, nanos - 1),
-                  List.of()));
+                  erasure.lapsed()));
         }
       }
     }

@@ -4,6 +4,7 @@ import io.skerry.lsm.Tombstones.Tombstone;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Lapses;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ public final class SharedSelectors {
 
   /** Editions share these, until a delete is purged. */
   private volatile Map<Condition, Matcher> compiled = new ConcurrentHashMap<>();
+
+  private final Map<Deletion, LapseIndex> lapses = new ConcurrentHashMap<>();
 
   private volatile @Nullable Edition current;
   private long editions;
@@ -57,8 +60,13 @@ public final class SharedSelectors {
       holders.values().removeIf(count -> count == 0);
       byId.keySet().retainAll(holders.keySet());
       compiled = new ConcurrentHashMap<>();
+      lapses.clear();
       current = null;
     }
+  }
+
+  LapseIndex lapsesOf(Deletion deletion) {
+    return lapses.computeIfAbsent(deletion, _ -> new LapseIndex(new Lapses(deletion.lapses())));
   }
 
   /** The latest edition, if no delete has been forgotten since. */

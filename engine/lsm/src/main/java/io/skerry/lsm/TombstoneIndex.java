@@ -5,11 +5,13 @@ import io.skerry.lsm.Tombstones.Tombstone;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.DeletedPoints;
 import io.skerry.series.retention.SelectorIndex;
 import io.skerry.series.retention.SparedKeys;
 import io.skerry.series.retention.TimeRanges;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +40,7 @@ public final class TombstoneIndex {
   private final SharedSelectors shared;
   private final Map<Place, InFile> byFile = new ConcurrentHashMap<>();
   private volatile @Nullable Map<Long, Tombstone> byId;
+  private volatile @Nullable List<Tombstone> ofLapses;
 
   /** Where these deletes were last found. */
   private volatile Served served = new Served(0, 0);
@@ -67,6 +70,22 @@ public final class TombstoneIndex {
     long from = Math.max(minNanos, deleted.minNanos);
     long to = Math.min(maxNanos, deleted.maxNanos);
     return from <= to && file.overlaps(from, to) ? new InScan(deleted) : null;
+  }
+
+  /** The cutoffs of the deleted lapses that may hide a file's points from a time on. */
+  List<Cutoffs> lapsedIn(FileInfo file, int position, long minNanos) {
+    List<Tombstone> known = ofLapses;
+    if (known == null) {
+      known =
+          tombstones.list().stream().filter(each -> !each.deletion().lapses().isEmpty()).toList();
+      ofLapses = known;
+    }
+    return known.isEmpty()
+        ? List.of()
+        : known.stream()
+            .filter(stone -> stone.covers(position))
+            .flatMap(stone -> shared.lapsesOf(stone.deletion()).in(file, minNanos).stream())
+            .toList();
   }
 
   private Part latestPart() {
@@ -104,8 +123,8 @@ public final class TombstoneIndex {
     }
 
     private boolean isCoveredBy(Tombstone stone) {
-      return stone.first() <= position
-          && position < stone.end()
+      return stone.covers(position)
+          && !stone.deletion().selectors().isEmpty()
           && file.overlaps(stone.deletion().minNanos(), stone.deletion().maxNanos());
     }
   }

@@ -24,6 +24,10 @@ public record Tombstones(long appliedThrough, List<Tombstone> list) {
    * @param end the files from this one on hold later writes
    */
   public record Tombstone(long id, Deletion deletion, int first, int end) {
+    boolean covers(int position) {
+      return first <= position && position < end;
+    }
+
     private Tombstone covering(int newFirst, int newEnd) {
       return new Tombstone(id, deletion, newFirst, newEnd);
     }

@@ -126,8 +126,8 @@ final class ActiveController implements ControllerNode.Duty {
     topicKeeper = new TopicKeeper(around, roster);
     identities = new Identities(around.context(), writer);
     views = new Views(around, roster, regions, waits);
-    retention = new RetentionKeeper(around, roster, settings);
     deletes = new DeleteKeeper(around, roster, regions, settings, serving);
+    retention = new RetentionKeeper(around, roster, settings, deletes);
     splitter =
         new Splitter(around, roster, regions, settings, surveys, views::topics, moves::remember);
     splitPolicy = new SplitPolicy(around, roster, regions, surveys, splitter);

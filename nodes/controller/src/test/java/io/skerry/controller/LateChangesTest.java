@@ -15,6 +15,7 @@ import io.skerry.controller.settings.SettingsClaim;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
@@ -227,7 +228,8 @@ class LateChangesTest {
   }
 
   @Test
-  void aLongerRetentionLeavesNoDeleteThatCouldTakeABackfill() throws IOException {
+  void aLongerRetentionWhoseDeleteWaitsKeepsThatTimeClosedWhoeverLengthensItAgain()
+      throws IOException {
     var week =
         new RetentionChange(
             Optional.empty(),
@@ -240,8 +242,14 @@ class LateChangesTest {
     cluster.world.host("s1").kill();
     ModelCluster.Pending longer = sendThroughSecond(retention(Policy.FOREVER), Requester.PATIENT);
     cluster.run(20_000);
-    assertThat(stored().get(Deletes.SETTING).list()).isEmpty();
-    assertThat(longer.reply).isInstanceOf(AdminReply.RetentionState.class);
+    ModelCluster.Pending again = cluster.send(retention(Policy.FOREVER));
+    cluster.activeController().kill();
+    cluster.run(20_000);
+    assertThat(stored().get(Retention.SETTING).policy().keepsAll()).isTrue();
+    assertThat(stored().get(Deletes.SETTING).list()).hasSize(1);
+    assertThat(Lapses.inForce(cluster.gateway.settings()).closed()).hasSize(1);
+    assertThat(longer.reply).isNull();
+    assertThat(again.reply).isNull();
   }
 
   @Test

@@ -42,14 +42,14 @@ class RemovalLimitsTest {
     cluster.call(new AdminRequest.ChangeRetention(change, true, false));
     cluster.await("the grace has passed", 30_000, () -> retention().replaced().isEmpty());
     cluster.run(10_000);
-    assertThat(cluster.gateway.settings().has(Lapses.SETTING)).isFalse();
+    assertThat(Lapses.inForce(cluster.gateway.settings())).isEqualTo(Lapses.NONE);
     long dropped = retention().purgeable().latestNanos();
 
     cluster.world.hosts().forEach(host -> host.jumpClock(Duration.ofHours(-2)));
     cluster.await("the cutoff falls", 30_000, () -> retention().visible().latestNanos() < dropped);
     cluster.run(10_000);
     ClusterSettings settings = cluster.gateway.settings();
-    assertThat(settings.get(Lapses.SETTING).list())
+    assertThat(Lapses.inForce(settings).list())
         .singleElement()
         .satisfies(
             lapse ->

@@ -2,7 +2,6 @@ package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.Lapses;
@@ -13,17 +12,20 @@ import org.junit.jupiter.api.Test;
 
 class LapseTest {
   @Test
-  void aLapseThatTheNodeHasNotHeardOfHidesNoLaterWrite() throws IOException {
+  void beforeTheFinalizeALapseThatTheNodeHasNotHeardOfHidesNoLaterWrite() throws IOException {
     Rig rig = new Rig(1, 1);
+    rig.host("s2").setFormatLevel(3);
+    rig.host("s2").kill();
+    rig.start("s2");
+    rig.lead("s2", 0);
     rig.write(0, 2, 0);
     rig.flush(0);
     var ofAll = new Lapses.Lapse(1, List.of(Policy.KEEP_ALL.withPeriod(1)), Long.MAX_VALUE);
-    ClusterSettings stored =
-        SettingsStore.update(
-            rig.world.store(), old -> old.with(Lapses.SETTING, new Lapses(List.of(ofAll))));
+    SettingsStore.update(
+        rig.world.store(), old -> old.with(Lapses.SETTING, new Lapses(List.of(ofAll))));
     rig.write(0, 2, 0);
     rig.flush(0);
-    assertThat(rig.node("s1").services().removals().version()).isLessThan(stored.version());
+    assertThat(rig.node("s2").services().removals().stamp()).isZero();
     assertThat(rig.manifest(0).files()).map(FileInfo::lapsesBefore).containsExactly(0, 1);
   }
 }

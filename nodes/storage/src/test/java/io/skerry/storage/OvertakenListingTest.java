@@ -39,12 +39,12 @@ class OvertakenListingTest {
   @Test
   void settingsThatAreReplacedDuringListingsAreFound() throws IOException {
     ObjectStore store = overtaken(source, SettingsStore.PREFIX);
-    long first = grow().version();
+    grow();
 
     duringListings.addAll(List.of(this::grow, this::grow, this::grow));
     assertThat(SettingsStore.load(store).get(SIZE)).isEqualTo(4);
     duringListings.add(this::grow);
-    assertThat(SettingsStore.loadAfter(store, first).map(later -> later.get(SIZE))).contains(5L);
+    assertThat(SettingsStore.load(store).get(SIZE)).isEqualTo(5);
     duringListings.add(this::grow);
     assertThat(SettingsStore.update(store, same -> same).get(SIZE)).isEqualTo(6);
   }

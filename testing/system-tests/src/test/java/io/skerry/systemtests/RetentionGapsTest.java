@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,39 @@ class RetentionGapsTest {
           .asString()
           .contains("may be missing");
       assertThat(cluster.client().get(QUERY + "m_v").has("warnings")).isFalse();
+    }
+  }
+
+  @Test
+  void timeStaysClosedWhileARegionIsDownAndItsUnflushedLeftoversNeverShow(@TempDir Path dir)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(dir, "--small --storage 1 --regions 1")) {
+      long old = System.currentTimeMillis() / 1_000 - Duration.ofHours(2).toSeconds();
+      assertThat(cluster.write(scrapes("left", old, 1)).statusCode()).isEqualTo(204);
+      cluster.client().post("/admin/retention?period=1h&grace=1s&confirm=true");
+      cluster.node("s1").kill();
+      Await.until(
+          "the grace has passed",
+          () -> cluster.client().get("/admin/retention").hasNonNull("recoverable_from"));
+
+      var longer = new FutureTask<>(() -> cluster.client().post("/admin/retention?period=30d"));
+      Thread.startVirtualThread(longer);
+      Await.until("its delete", () -> !cluster.client().get("/admin/deletes").isEmpty());
+      assertThat(cluster.client().get("/admin/deletes").at("/0/expired").asBoolean()).isTrue();
+      assertThat(cluster.write(scrapes("early", old, 1)).statusCode()).isEqualTo(400);
+
+      cluster.node("s1").start();
+      assertThat(longer.get().path("period").asString()).isEqualTo("30d");
+      assertThat(cluster.write(scrapes("backfill", old, 1)).statusCode()).isEqualTo(204);
+      assertThat(pointsOf(cluster, "left_v")).isZero();
+      assertThat(pointsOf(cluster, "backfill_v")).isOne();
+
+      String named = "backfill_v&request_id=ticket-1";
+      delete(cluster, named);
+      assertThat(pointsOf(cluster, "backfill_v")).isZero();
+      assertThat(cluster.write(scrapes("backfill", old, 1)).statusCode()).isEqualTo(204);
+      delete(cluster, named);
+      assertThat(pointsOf(cluster, "backfill_v")).as("after a repeat with the same id").isOne();
     }
   }
 

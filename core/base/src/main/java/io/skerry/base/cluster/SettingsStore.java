@@ -37,15 +37,6 @@ public final class SettingsStore {
     return latest(store).settings;
   }
 
-  /** The latest settings, unless they are of this version or an earlier one. */
-  public static Optional<ClusterSettings> loadAfter(ObjectStore store, long version)
-      throws IOException {
-    List<String> keys = versions(store);
-    return keys.isEmpty() || keys.getLast().compareTo(keyOf(version)) <= 0
-        ? Optional.empty()
-        : Optional.of(load(store));
-  }
-
   private static String keyOf(long version) {
     return String.format(Locale.ROOT, "%s%016x", PREFIX, version);
   }

@@ -208,6 +208,12 @@ public final class Cutoffs {
         && clockMillis >= earlier.clockMillis;
   }
 
+  /** Whether there can be a series that these policies keep for longer than the others do. */
+  boolean mayKeepLongerThan(Cutoffs others) {
+    return policies.stream()
+        .anyMatch(own -> others.policies.stream().allMatch(other -> other.shortens(own)));
+  }
+
   /** Whether all the policies differ from another in their default periods at most. */
   boolean haveRulesOf(Policy other) {
     return masked.isEmpty()

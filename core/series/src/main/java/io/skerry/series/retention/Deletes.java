@@ -35,7 +35,7 @@ public record Deletes(
   /**
    * One request.
    *
-   * @param callId by which a repeat of the request is known
+   * @param callId by which a repeat of the request is known; 0 if nobody asked for it
    * @param deletion without its selectors once it is purged, as they hold label values too
    */
   public record Delete(long id, long callId, long startedAtMillis, Deletion deletion, Reach reach) {
@@ -61,12 +61,19 @@ public record Deletes(
   /** Whether a delete is known to have reached a formatted region, and to have finished. */
   public boolean isFinishedIn(int formatted, Delete delete) {
     return delete.id <= appliedThrough
-        && !delete.deletion.selectors().isEmpty()
+        && !delete.deletion.isEmpty()
         && delete.reach.includes(formatted);
   }
 
   public long lastId() {
     return list.isEmpty() ? 0 : list.getLast().id;
+  }
+
+  /** The deletes of {@link Lapses} that are being applied. Until then no cutoff moves back. */
+  public List<Delete> reopening() {
+    return after(appliedThrough).stream()
+        .filter(each -> !each.deletion.lapses().isEmpty())
+        .toList();
   }
 
   /** The deletes after an id. */

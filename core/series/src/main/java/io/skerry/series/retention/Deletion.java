@@ -1,16 +1,46 @@
 package io.skerry.series.retention;
 
+import io.skerry.base.Invariant;
+import io.skerry.base.format.Since;
 import io.skerry.series.Selection;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** The points, in an inclusive range of time, of the series that match any of the selectors. */
-public record Deletion(List<Selector> selectors, long minNanos, long maxNanos) {
+/**
+ * The points, in an inclusive range of time, of the series that match any of the selectors.
+ *
+ * @param lapses in place of selectors, for the delete that lets retention's cutoff move back: it
+ *     takes what these hide
+ */
+public record Deletion(
+    List<Selector> selectors, long minNanos, long maxNanos, @Since(4) List<Lapses.Lapse> lapses) {
   /** The most {@link #characters} of one request. */
   public static final int CHARACTERS_MAX = 128 << 10;
 
+  public Deletion(List<Selector> selectors, long minNanos, long maxNanos) {
+    this(selectors, minNanos, maxNanos, List.of());
+  }
+
+  /** Takes what some lapses hide, which must be something. */
+  public static Deletion of(List<Lapses.Lapse> lapses) {
+    long end = lapses.stream().mapToLong(each -> each.cutoffs().latestNanos()).max().orElseThrow();
+    Invariant.check(end != Cutoffs.NEVER, "a lapse that is deleted hides something");
+    return new Deletion(List.of(), Long.MIN_VALUE, end - 1, lapses);
+  }
+
+  /** Whether it names no points, as after its purge. */
+  public boolean isEmpty() {
+    return selectors.isEmpty() && lapses.isEmpty();
+  }
+
   /** About its size, for limits. */
   public long characters() {
-    return selectors.stream()
+    Stream<Selector> ofRules =
+        lapses.stream()
+            .flatMap(lapse -> lapse.policies().stream())
+            .flatMap(policy -> policy.rules().stream())
+            .map(Policy.Rule::selector);
+    return Stream.concat(selectors.stream(), ofRules)
         .flatMap(selector -> selector.conditions().stream())
         .mapToLong(each -> each.label().length() + each.value().length() + "=\"\",".length())
         .sum();

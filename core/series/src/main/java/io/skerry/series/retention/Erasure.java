@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deleted null if no delete came after its writes
  * @param foreign for a file that regions share since a split, the series that are another's
- * @param lapsed the cutoffs of the {@link Lapses} since its writes
+ * @param lapsed the cutoffs of the {@link Lapses} that cover it
  */
 public record Erasure(
     Cutoffs cutoffs,

@@ -1,17 +1,21 @@
 package io.skerry.series.retention;
 
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Setting;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.base.format.Since;
-import io.skerry.series.Labels;
 import io.skerry.series.retention.AuditLine.MaskedSelector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * What had expired past its grace each time that files came to keep more, as when retention was
- * lengthened or its clock went back. Compaction may have dropped any part of it, so reads go on
- * hiding the rest. They do so only in files from before the lapse, which leaves later writes of the
- * same times alone. Nothing is ever removed by a lapse.
+ * What had expired past its grace when files came to keep more, as when retention was lengthened or
+ * its clock went back. Compaction may have dropped any part of it, so the rest must never show.
+ *
+ * <p>A lapse is stored as a {@link Deletion}. Until every region has applied that, reads hide its
+ * points and writes of them are refused. Below format level 4 it is numbered and kept in {@link
+ * #SETTING} instead, where it hides only the points of files that are stamped with a lower number.
  *
  * @param list oldest first
  */
@@ -25,35 +29,20 @@ public record Lapses(List<Lapse> list) {
   /**
    * The cutoffs by which files could drop points, up to one lengthening.
    *
-   * @param number from 1, and never used again
-   * @param masked more rules of those policies, of which a purge has taken the label values
+   * @param number from 1, and never used again; or {@link #UNNUMBERED}
+   * @param masked more rules of those policies, of which a purge by 0.6.0 took the label values
    */
   public record Lapse(
       int number, List<Policy> policies, long clockMillis, List<MaskedRule> masked) {
+    /** Above every file's stamp. Such a lapse spares no write, whenever it was made. */
+    public static final int UNNUMBERED = Integer.MAX_VALUE;
+
     public Lapse(int number, List<Policy> policies, long clockMillis) {
       this(number, policies, clockMillis, List.of());
     }
 
     public Cutoffs cutoffs() {
       return new Cutoffs(policies, masked, clockMillis);
-    }
-
-    private Lapse withoutRemovedRules(Policy current, String salt) {
-      List<Policy> clear = new ArrayList<>();
-      List<MaskedRule> more = new ArrayList<>(masked);
-      for (Policy policy : policies) {
-        List<Policy.Rule> kept = new ArrayList<>();
-        for (Policy.Rule rule : policy.rules()) {
-          if (current.periodOf(rule.selector()).isPresent() || isOnMetricsAlone(rule)) {
-            kept.add(rule);
-          } else {
-            MaskedSelector selector = MaskedSelector.of(rule.selector(), salt, true);
-            more.add(new MaskedRule(clear.size(), salt, selector, rule.periodMillis()));
-          }
-        }
-        clear.add(new Policy(policy.periodMillis(), List.copyOf(kept)));
-      }
-      return new Lapse(number, List.copyOf(clear), clockMillis, List.copyOf(more));
     }
   }
 
@@ -64,9 +53,42 @@ public record Lapses(List<Lapse> list) {
    */
   public record MaskedRule(int policy, String salt, MaskedSelector selector, long periodMillis) {}
 
-  /** The number of the latest; 0 if there is none. */
+  /** Whether a new lapse would be numbered, and not deleted. */
+  public static boolean areNumbered(FormatLevel formats) {
+    return formats.level() < 4;
+  }
+
+  /** Those that some region may have no tombstone of, so that reads must go by the settings. */
+  public static Lapses inForce(ClusterSettings settings) {
+    return new Lapses(
+        Stream.concat(
+                settings.get(SETTING).hiding().stream(),
+                settings.get(Deletes.SETTING).reopening().stream()
+                    .flatMap(delete -> delete.deletion().lapses().stream()))
+            .toList());
+  }
+
+  /** The cutoffs before which writes are refused, whatever retention says now. */
+  public List<Cutoffs> closed() {
+    return list.stream()
+        .filter(each -> each.number == Lapse.UNNUMBERED)
+        .map(Lapse::cutoffs)
+        .toList();
+  }
+
+  /** The number of the latest, with which files are stamped; 0 if there is none. */
   public int last() {
     return list.isEmpty() ? 0 : list.getLast().number;
+  }
+
+  /** Those that hide any time at all. */
+  List<Lapse> hiding() {
+    return list.stream().filter(each -> each.cutoffs().latestNanos() != Cutoffs.NEVER).toList();
+  }
+
+  /** Hides nothing, and keeps the number, so that stamps never fall. */
+  Lapses emptied() {
+    return new Lapses(List.of(new Lapse(last(), List.of(Policy.KEEP_ALL), 0)));
   }
 
   /** Adds one, and forgets those that hide nothing besides. */
@@ -78,18 +100,5 @@ public record Lapses(List<Lapse> list) {
                 || old.cutoffs().latestNanos() <= dropped.earliestNanos());
     kept.add(new Lapse(last() + 1, dropped.policies(), dropped.clockMillis()));
     return new Lapses(List.copyOf(kept.subList(Math.max(0, kept.size() - KEPT_MAX), kept.size())));
-  }
-
-  /**
-   * Forgets the label values in the rules that a policy no longer has, and hides just what it did.
-   * Rules on metric names alone stay, as those names do in the audit.
-   */
-  Lapses withoutRemovedRules(Policy current, String salt) {
-    return new Lapses(list.stream().map(old -> old.withoutRemovedRules(current, salt)).toList());
-  }
-
-  private static boolean isOnMetricsAlone(Policy.Rule rule) {
-    return rule.selector().conditions().stream()
-        .allMatch(each -> each.label().equals(Labels.METRIC_NAME));
   }
 }

@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finds which {@link MaskedRule}s match a series, by hashing its label values. They match exactly
- * what they did in clear, and go by their positions in the list. Thread-safe.
+ * what they did in clear, and go by their positions in the list. Only 0.6.0 masked rules, so this
+ * serves its clusters until their next purge, and its backups. Thread-safe.
  */
 final class MaskedRules {
   private static final int REMEMBERED_MAX = 4096;

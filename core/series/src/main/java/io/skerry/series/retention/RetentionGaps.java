@@ -3,7 +3,9 @@ package io.skerry.series.retention;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.format.FormatLevel;
+import io.skerry.series.retention.Lapses.Lapse;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -19,67 +21,99 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
   private static final Setting<Long> UNTIL =
       Setting.of("retention-gaps", Long.class, Cutoffs.NEVER);
 
+  /** How far files may have dropped points under cutoffs that the settings no longer have. */
+  private static final Setting<Long> FORGOTTEN =
+      Setting.of("retention-dropped", Long.class, Cutoffs.NEVER);
+
   public static RetentionGaps of(ClusterSettings settings) {
     return new RetentionGaps(
         settings.get(Retention.SETTING).visible().earliestNanos(), settings.get(UNTIL));
   }
 
-  /** Replaces the retention, and records how far the old one may have dropped what this shows. */
+  /**
+   * Replaces the retention. If files then keep what they could drop before, that is a lapse.
+   *
+   * @param wallMillis for the id of its delete
+   */
   public static ClusterSettings withRetention(
-      ClusterSettings settings, Retention next, FormatLevel formats) {
-    Retention old = settings.get(Retention.SETTING);
-    Cutoffs dropped = old.purgeable();
-    ClusterSettings changed = settings.with(Retention.SETTING, next);
+      ClusterSettings settings, Retention next, FormatLevel formats, long wallMillis) {
+    Cutoffs dropped = settings.get(Retention.SETTING).purgeable();
     Cutoffs kept = next.purgeable();
+    ClusterSettings changed = settings.with(Retention.SETTING, next);
     boolean setBack = next.clock().started() && kept.clockMillis() < dropped.clockMillis();
-    // Files also keep more again once too many policies have been replaced within one grace.
-    boolean keepsMore =
-        setBack
-            || old.policy().shortens(next.policy())
-            || kept.latestNanos() < dropped.latestNanos();
-    if (!keepsMore) {
+    if (!setBack && !kept.mayKeepLongerThan(dropped)) {
       return changed;
     }
-    // After a purge, only a lapse may know how much had been dropped.
     long until =
         Stream.concat(
                 Stream.of(dropped),
-                settings.get(Lapses.SETTING).list().stream().map(Lapses.Lapse::cutoffs))
-            .mapToLong(
-                each ->
-                    !setBack && each.haveRulesOf(next.policy())
-                        ? each.ordinaryNanos()
-                        : each.latestNanos())
-            .max()
-            .orElseThrow();
-    return warningUntil(
-        formats.allows(Lapses.class) ? withLapse(changed, dropped) : changed, until);
+                settings.get(Lapses.SETTING).list().stream().map(Lapse::cutoffs))
+            .mapToLong(each -> setBack ? each.latestNanos() : uncoveredUntil(each, next.policy()))
+            .reduce(settings.get(FORGOTTEN), Math::max);
+    return warningUntil(withLapse(changed, dropped, formats, wallMillis), until);
   }
 
-  /** Forgets the label values of removed rules, and not what has been dropped under them. */
+  /**
+   * Forgets the label values of removed rules. Files then keep more until the grace has passed, so
+   * this is a lapse too. Its delete has those values, and must be purged.
+   */
   public static ClusterSettings withoutRemovedRules(
-      ClusterSettings settings, String salt, FormatLevel formats) {
+      ClusterSettings stored, FormatLevel formats, long wallMillis) {
+    ClusterSettings settings = deletingNumberedLapses(stored, formats, wallMillis);
     Retention old = settings.get(Retention.SETTING);
     Retention next = old.withoutRemovedRules();
-    ClusterSettings changed = settings;
-    if (!next.equals(old)) {
-      // Files keep more from now on, so a later lengthening would find too little dropped.
-      changed = changed.with(Retention.SETTING, next);
-      changed =
-          formats.allows(Lapses.class)
-              ? withLapse(changed, old.purgeable())
-              : warningUntil(changed, old.purgeable().latestNanos());
+    if (next.equals(old) || Lapses.areNumbered(formats)) {
+      return settings;
     }
-    return changed.has(Lapses.SETTING)
-        ? changed.with(
-            Lapses.SETTING, changed.get(Lapses.SETTING).withoutRemovedRules(next.policy(), salt))
-        : changed;
+    ClusterSettings changed = forgetting(settings.with(Retention.SETTING, next), old.purgeable());
+    return withLapse(changed, old.purgeable(), formats, wallMillis);
   }
 
-  private static ClusterSettings withLapse(ClusterSettings settings, Cutoffs dropped) {
-    return dropped.latestNanos() == Cutoffs.NEVER
-        ? settings
-        : settings.with(Lapses.SETTING, settings.get(Lapses.SETTING).with(dropped));
+  /** Whether {@link #deletingNumberedLapses} has anything to do. */
+  public static boolean hasLapsesToDelete(ClusterSettings settings, FormatLevel formats) {
+    return !Lapses.areNumbered(formats) && !settings.get(Lapses.SETTING).hiding().isEmpty();
+  }
+
+  /** Turns the lapses from below format level 4 into one delete, which spares what they spared. */
+  public static ClusterSettings deletingNumberedLapses(
+      ClusterSettings settings, FormatLevel formats, long wallMillis) {
+    if (!hasLapsesToDelete(settings, formats)) {
+      return settings;
+    }
+    Lapses numbered = settings.get(Lapses.SETTING);
+    ClusterSettings changed = settings.with(Lapses.SETTING, numbered.emptied());
+    for (Lapse lapse : numbered.hiding()) {
+      changed = forgetting(changed, lapse.cutoffs());
+    }
+    return deleting(changed, numbered.hiding(), wallMillis);
+  }
+
+  private static long uncoveredUntil(Cutoffs dropped, Policy next) {
+    return dropped.haveRulesOf(next) ? dropped.ordinaryNanos() : dropped.latestNanos();
+  }
+
+  private static ClusterSettings forgetting(ClusterSettings settings, Cutoffs dropped) {
+    long nanos = uncoveredUntil(dropped, settings.get(Retention.SETTING).policy());
+    return nanos > settings.get(FORGOTTEN) ? settings.with(FORGOTTEN, nanos) : settings;
+  }
+
+  private static ClusterSettings withLapse(
+      ClusterSettings settings, Cutoffs dropped, FormatLevel formats, long wallMillis) {
+    if (dropped.latestNanos() == Cutoffs.NEVER) {
+      return settings;
+    } else if (Lapses.areNumbered(formats)) {
+      return settings.with(Lapses.SETTING, settings.get(Lapses.SETTING).with(dropped));
+    }
+    Lapse lapse = new Lapse(Lapse.UNNUMBERED, dropped.policies(), dropped.clockMillis());
+    return deleting(settings, List.of(lapse), wallMillis);
+  }
+
+  private static ClusterSettings deleting(
+      ClusterSettings settings, List<Lapse> lapses, long wallMillis) {
+    Deletes deletes = settings.get(Deletes.SETTING);
+    return settings.with(
+        Deletes.SETTING,
+        deletes.with(0, wallMillis, Deletion.of(lapses), Deletes.Reach.EVERYWHERE));
   }
 
   private static ClusterSettings warningUntil(ClusterSettings settings, long nanos) {

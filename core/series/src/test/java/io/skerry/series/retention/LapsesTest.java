@@ -18,7 +18,6 @@ class LapsesTest {
   private static final long HOUR = 3_600_000;
   private static final long DAY = 24 * HOUR;
   private static final long START = 1_800_000_000_000L;
-  private static final FormatLevel LEVEL = new FormatLevel(3);
 
   private static final List<Matcher> MATCHERS =
       List.of(
@@ -36,19 +35,25 @@ class LapsesTest {
 
   private final List<SeriesKey> keys = keys();
   private ClusterSettings settings = ClusterSettings.NONE;
+  private FormatLevel level = new FormatLevel(4);
   private long wall = START;
 
   @Test
-  void aPurgeTakesTheValuesOfRemovedRulesAndLeavesEverySeriesItsCutoff() {
+  void theRulesThatAnEarlierReleaseMaskedLeaveEverySeriesItsCutoff() {
     SplittableRandom random = new SplittableRandom(1);
     for (int round = 0; round < 300; round++) {
       Cutoffs clear = new Cutoffs(List.of(anyPolicy(random), anyPolicy(random)), START);
-      Lapses purged =
-          Lapses.NONE
-              .with(clear)
-              .withoutRemovedRules(clear.policies().getFirst(), "salt")
-              .withoutRemovedRules(Policy.KEEP_ALL, "salt");
-      settings = settings.with(Lapses.SETTING, purged);
+      List<Lapses.MaskedRule> rules = new ArrayList<>();
+      List<Policy> bare = new ArrayList<>();
+      for (Policy policy : clear.policies()) {
+        for (Policy.Rule rule : policy.rules()) {
+          var selector = AuditLine.MaskedSelector.of(rule.selector(), "salt", true);
+          rules.add(new Lapses.MaskedRule(bare.size(), "salt", selector, rule.periodMillis()));
+        }
+        bare.add(new Policy(policy.periodMillis(), List.of()));
+      }
+      var lapse = new Lapses.Lapse(1, bare, START, rules);
+      settings = settings.with(Lapses.SETTING, new Lapses(List.of(lapse)));
       assertThat(new String(settings.values().get(Lapses.SETTING.name()), ISO_8859_1))
           .doesNotContain("bill", "grid", "rich", "oslo");
 
@@ -76,11 +81,12 @@ class LapsesTest {
       long[] dropped = new long[keys.size()];
       Arrays.fill(dropped, Cutoffs.NEVER);
       for (int step = 0; step < 80; step++) {
+        level = new FormatLevel(step < seed ? 3 : 4);
         takeAnyStep(random);
         Cutoffs purgeable = retention().purgeable();
         Cutoffs visible = retention().visible();
         List<Cutoffs> lapses =
-            settings.get(Lapses.SETTING).list().stream().map(Lapses.Lapse::cutoffs).toList();
+            Lapses.inForce(settings).list().stream().map(Lapses.Lapse::cutoffs).toList();
         for (int at = 0; at < dropped.length; at++) {
           SeriesKey key = keys.get(at);
           dropped[at] = Math.max(dropped[at], purgeable.of(key));
@@ -102,8 +108,37 @@ class LapsesTest {
     change(new Policy(DAY, List.of()).withRule(removed, 9 * DAY).withRule(kept, 9 * DAY));
     run(2 * DAY);
     change(retention().policy().withoutRule(removed));
-    settings = RetentionGaps.withoutRemovedRules(settings, "salt", LEVEL);
+    settings = RetentionGaps.withoutRemovedRules(settings, level, wall);
     assertThat(warns((wall - 5 * DAY) * 1_000_000)).isFalse();
+  }
+
+  @Test
+  void aPurgeLeavesNoValueOfARemovedRuleInTheSettings() {
+    Selector removed = Selector.of(List.of(Matcher.equal("db", "billing")));
+    for (int firstLevel : new int[] {3, 4}) {
+      for (long period : new long[] {HOUR, 9 * DAY}) {
+        level = new FormatLevel(firstLevel);
+        change(new Policy(DAY, List.of()).withRule(removed, period));
+        run(2 * DAY);
+        change(retention().policy().withoutRule(removed));
+        settings = RetentionGaps.withoutRemovedRules(settings, new FormatLevel(4), wall);
+        Deletes deletes = settings.get(Deletes.SETTING);
+        settings =
+            settings.with(Deletes.SETTING, deletes.reached(deletes.lastId(), deletes.lastId()));
+        assertThat(settings.values().values())
+            .noneMatch(coded -> new String(coded, ISO_8859_1).contains("billing"));
+      }
+    }
+  }
+
+  @Test
+  void undoingAMistakeWithinTheGraceDeletesNothing() {
+    change(new Policy(9 * DAY, List.of()));
+    run(2 * DAY);
+    change(new Policy(DAY, List.of()));
+    run(HOUR);
+    change(new Policy(9 * DAY, List.of()));
+    assertThat(settings.get(Deletes.SETTING).list()).isEmpty();
   }
 
   private void takeAnyStep(SplittableRandom random) {
@@ -115,7 +150,7 @@ class LapsesTest {
           policy.rules().stream()
               .findFirst()
               .ifPresent(rule -> change(policy.withoutRule(rule.selector())));
-      case 3 -> settings = RetentionGaps.withoutRemovedRules(settings, "salt", LEVEL);
+      case 3 -> settings = RetentionGaps.withoutRemovedRules(settings, level, wall);
       case 4 -> wall -= random.nextLong(5 * DAY);
       default -> run(random.nextLong(1, 30) * HOUR);
     }
@@ -131,12 +166,13 @@ class LapsesTest {
 
   private void change(Policy policy) {
     Retention next = RetentionChange.NONE.applyTo(retention().withPolicy(policy), wall);
-    settings = RetentionGaps.withRetention(settings, next, LEVEL);
+    settings = RetentionGaps.withRetention(settings, next, level, wall);
   }
 
   private void run(long millis) {
     wall += millis;
-    settings = RetentionGaps.withRetention(settings, retention().advance(millis, wall), LEVEL);
+    settings =
+        RetentionGaps.withRetention(settings, retention().advance(millis, wall), level, wall);
   }
 
   private static Policy anyPolicy(SplittableRandom random) {

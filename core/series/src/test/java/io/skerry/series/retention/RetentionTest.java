@@ -33,7 +33,7 @@ class RetentionTest {
     assertThat(mayHaveGaps(longer, 100 * DAY)).isTrue();
     assertThat(mayHaveGaps(longer, 90 * DAY + HOUR)).as("still recoverable").isFalse();
     assertThat(mayHaveGaps(longer, 400 * DAY)).as("still hidden").isFalse();
-    assertThat(mayHaveGaps(RetentionGaps.withRetention(longer, retention, LEVEL), 100 * DAY))
+    assertThat(mayHaveGaps(RetentionGaps.withRetention(longer, retention, LEVEL, wall), 100 * DAY))
         .as("hidden again")
         .isFalse();
   }
@@ -42,11 +42,12 @@ class RetentionTest {
     return RetentionGaps.withRetention(
         ClusterSettings.NONE.with(Retention.SETTING, retention),
         RetentionChange.period(365 * DAY).applyTo(retention, wall),
-        LEVEL);
+        LEVEL,
+        wall);
   }
 
   @Test
-  void aLengtheningAfterTheGraceIsALapseFromLevel3() {
+  void aLengtheningAfterTheGraceIsANumberedLapseAtLevel3AndADeleteFromLevel4() {
     run(HOUR);
     assertThat(lengthened().has(Lapses.SETTING)).as("within the grace").isFalse();
     run(2 * DAY);
@@ -56,12 +57,19 @@ class RetentionTest {
         .returns(1, Lapses.Lapse::number)
         .returns(retention.purgeable().earliestNanos(), lapse -> lapse.cutoffs().latestNanos());
     Retention next = longer.get(Retention.SETTING);
-    assertThat(RetentionGaps.withRetention(longer, next, LEVEL).get(Lapses.SETTING).last())
+    assertThat(RetentionGaps.withRetention(longer, next, LEVEL, wall).get(Lapses.SETTING).last())
         .as("repeated")
         .isEqualTo(1);
     ClusterSettings before = ClusterSettings.NONE.with(Retention.SETTING, retention);
-    assertThat(RetentionGaps.withRetention(before, next, new FormatLevel(2)).has(Lapses.SETTING))
-        .isFalse();
+    ClusterSettings finalized = RetentionGaps.withRetention(before, next, new FormatLevel(4), wall);
+    assertThat(finalized.has(Lapses.SETTING)).isFalse();
+    assertThat(Lapses.inForce(finalized).closed())
+        .map(Cutoffs::latestNanos)
+        .containsExactly(retention.purgeable().latestNanos());
+    Deletes deletes = finalized.get(Deletes.SETTING);
+    assertThat(
+            Lapses.inForce(finalized.with(Deletes.SETTING, deletes.reached(deletes.lastId(), 0))))
+        .isEqualTo(Lapses.NONE);
   }
 
   @Test
@@ -72,7 +80,7 @@ class RetentionTest {
     for (int days : new int[] {89, 88, 87, 86, 85, 84, 83, 82, 81, 365}) {
       Retention next =
           RetentionChange.period(days * DAY).applyTo(settings.get(Retention.SETTING), wall);
-      settings = RetentionGaps.withRetention(settings, next, LEVEL);
+      settings = RetentionGaps.withRetention(settings, next, LEVEL, wall);
     }
     assertThat(mayHaveGaps(settings, 100 * DAY)).isTrue();
     assertThat(settings.get(Lapses.SETTING).list())
@@ -81,7 +89,7 @@ class RetentionTest {
   }
 
   @Test
-  void aLapseStaysWhileItHidesMoreThanALaterOneAndAPurgeTakesItsLabelValues() {
+  void aLapseStaysWhileItHidesMoreThanALaterOne() {
     Selector metric = Selector.of(List.of(Matcher.metric("pmu")));
     Selector customer = Selector.of(List.of(Matcher.equal("customer", "4711")));
     Policy year = Policy.KEEP_ALL.withPeriod(365 * DAY);
@@ -94,8 +102,6 @@ class RetentionTest {
     assertThat(two.with(new Cutoffs(List.of(year), START + 400 * DAY)).list())
         .map(Lapses.Lapse::number)
         .containsExactly(3);
-    assertThat(two.withoutRemovedRules(year, "salt").list().getFirst().policies())
-        .containsExactly(year.withRule(metric, DAY));
   }
 
   private boolean mayHaveGaps(ClusterSettings settings, long ageMillis) {

@@ -43,6 +43,7 @@ record DeleteApi(
    * One delete.
    *
    * @param state {@code applying}, {@code hidden}, {@code purging} or {@code purged}
+   * @param expired whether retention made it, of the points that were past their grace
    * @param regionsLeft those that have yet to apply it or, once all have, to purge it
    * @param purgeBy when its purge starts at the latest, while it waits for that
    * @param waitingFor what its purge waits for
@@ -51,6 +52,7 @@ record DeleteApi(
       long id,
       String state,
       List<String> match,
+      boolean expired,
       @Nullable String start,
       @Nullable String end,
       String requestedAt,
@@ -208,6 +210,7 @@ record DeleteApi(
         delete.id(),
         state,
         deletion.selectors().stream().map(Selector::toString).toList(),
+        !deletion.lapses().isEmpty(),
         time(deletion.minNanos()),
         time(deletion.maxNanos()),
         requested.toString(),

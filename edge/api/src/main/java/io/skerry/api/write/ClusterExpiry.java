@@ -10,7 +10,10 @@ import io.skerry.ingest.Expiry;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Retention;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -20,9 +23,16 @@ final class ClusterExpiry {
   /**
    * Judges a key as it will be stored.
    *
+   * @param all those of retention, and of the lapses that are being deleted. The highest counts
    * @param takenOff the label that keys lose after they are parsed, or an empty text
    */
-  private record Current(Cutoffs cutoffs, long maxFutureMillis, String takenOff) implements Expiry {
+  private record Current(
+      List<Cutoffs> all,
+      long latestCutoff,
+      long ordinaryCutoff,
+      long maxFutureMillis,
+      String takenOff)
+      implements Expiry {
     @Override
     public long horizon() {
       return maxFutureMillis == Limit.NONE
@@ -31,31 +41,36 @@ final class ClusterExpiry {
     }
 
     @Override
-    public long latestCutoff() {
-      return cutoffs.latestNanos();
-    }
-
-    @Override
     public boolean singlesOutKey(byte[] key, int offset, int length) {
       Slice stored = stored(key, offset, length);
-      return cutoffs.singlesOutKey(stored.array(), stored.offset(), stored.length());
+      for (int index = 0; index < all.size(); index++) {
+        if (all.get(index).singlesOutKey(stored.array(), stored.offset(), stored.length())) {
+          return true;
+        }
+      }
+      return false;
     }
 
     @Override
     public boolean singlesOutMetric(String metric) {
-      return cutoffs.singlesOutMetric(metric);
-    }
-
-    @Override
-    public long ordinaryCutoff() {
-      return cutoffs.ordinaryNanos();
+      for (int index = 0; index < all.size(); index++) {
+        if (all.get(index).singlesOutMetric(metric)) {
+          return true;
+        }
+      }
+      return false;
     }
 
     @Override
     public long cutoff(String metric, byte[] key, int offset, int length) {
       Slice stored = stored(key, offset, length);
-      return cutoffs.of(
-          new SeriesKey().set(metric, stored.array(), stored.offset(), stored.length()));
+      SeriesKey series =
+          new SeriesKey().set(metric, stored.array(), stored.offset(), stored.length());
+      long highest = Cutoffs.NEVER;
+      for (int index = 0; index < all.size(); index++) {
+        highest = Math.max(highest, all.get(index).of(series));
+      }
+      return highest;
     }
 
     private Slice stored(byte[] key, int offset, int length) {
@@ -76,11 +91,18 @@ final class ClusterExpiry {
   /** For a write whose rows lose this label, or none if it is empty. */
   Expiry current(String takenOff) {
     Current now = current;
-    return new Current(now.cutoffs, now.maxFutureMillis, takenOff);
+    return new Current(
+        now.all, now.latestCutoff, now.ordinaryCutoff, now.maxFutureMillis, takenOff);
   }
 
   private static Current of(ClusterSettings settings) {
+    List<Cutoffs> all = new ArrayList<>(Lapses.inForce(settings).closed());
+    all.add(settings.get(Retention.SETTING).visible());
     return new Current(
-        settings.get(Retention.SETTING).visible(), settings.get(Limit.MAX_FUTURE), "");
+        all,
+        all.stream().mapToLong(Cutoffs::latestNanos).max().orElseThrow(),
+        all.stream().mapToLong(Cutoffs::ordinaryNanos).max().orElseThrow(),
+        settings.get(Limit.MAX_FUTURE),
+        "");
   }
 }

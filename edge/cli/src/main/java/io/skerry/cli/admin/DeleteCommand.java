@@ -127,10 +127,11 @@ public final class DeleteCommand extends AdminCommand {
             ? ", and waiting for " + delete.path("waiting_for").asString()
             : ", with " + delete.path("regions_left").asInt() + " regions left";
     String state = delete.path("state").asString();
-    return "delete %s of %s: %s"
+    return "delete %s of %s%s: %s"
         .formatted(
             delete.path("id").asString(),
             delete.path("requested_at").asString(),
+            delete.path("expired").asBoolean(false) ? ", of expired points" : "",
             switch (state) {
               case "hidden" ->
                   "no read shows its points; their purge starts by "

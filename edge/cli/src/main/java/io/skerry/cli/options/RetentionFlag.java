@@ -100,7 +100,10 @@ public record RetentionFlag(TimeSpan period) {
       ClusterSettings settings, long millis, FormatLevel formats) {
     Retention old = settings.get(Retention.SETTING);
     return RetentionGaps.withRetention(
-        settings, old.withPolicy(old.policy().withPeriod(millis)), formats);
+        settings,
+        old.withPolicy(old.policy().withPeriod(millis)),
+        formats,
+        System.currentTimeMillis());
   }
 
   private static String describe(long millis) {

@@ -96,7 +96,11 @@ public record ErasingSource(Source source, Erasure erasure) implements Source {
 
   /** Whether any chunk begins before its series' cutoff. It reads no points. */
   public boolean holdsExpired(ScanGuard guard) {
-    Cutoffs cutoffs = erasure.cutoffs();
+    return holdsBefore(erasure.cutoffs(), guard)
+        || erasure.lapsed().stream().anyMatch(each -> holdsBefore(each, guard));
+  }
+
+  private boolean holdsBefore(Cutoffs cutoffs, ScanGuard guard) {
     for (long cutoff : cutoffs.all().filter(each -> each != Cutoffs.NEVER).distinct().toArray()) {
       var earlier = new Selection(List.of(), Long.MIN_VALUE, cutoff - 1, Selection.Need.LABELS);
       SeriesCursor cursor = MergingCursor.open(List.of(source), earlier, guard);

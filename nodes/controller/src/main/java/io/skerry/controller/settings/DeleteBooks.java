@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
 /** One change to the settings that must agree: the deletes, their calls, backlog and audit. */
 final class DeleteBooks {
@@ -37,10 +36,7 @@ final class DeleteBooks {
     deletes = stored.get(Deletes.SETTING);
     backlog = stored.get(DeleteBacklog.SETTING);
     deletes.list().forEach(delete -> listed.add(delete.callId()));
-    // A restore records deletes without counting them.
-    deletes
-        .after(Math.max(backlog.countedThrough(), deletes.purgedThrough()))
-        .forEach(delete -> count(delete, ""));
+    countOthers();
   }
 
   /** The {@link Deletes.Delete#callId} that all copies of a call share. */
@@ -70,19 +66,21 @@ final class DeleteBooks {
       return;
     }
     calls.add(call);
-    forgetRemovedRules();
+    forgetRemovedRules(wallMillis);
     if (deletes.lastId() > 0) {
       deletes = deletes.purging(true);
       audit.add(AuditLine.ofPurge(deletes.lastId(), wallMillis, call.asker()));
     }
   }
 
-  void advance(UnaryOperator<Deletes> progress) {
-    long purgedBefore = deletes.purgedThrough();
-    deletes = progress.apply(deletes);
-    if (deletes.purgedThrough() > purgedBefore) {
-      forgetRemovedRules();
-    }
+  /** A purge that nobody has asked for, or that had to wait for the one before. */
+  void beginPurge(long wallMillis) {
+    forgetRemovedRules(wallMillis);
+    deletes = deletes.purging(false);
+  }
+
+  void reach(long applied, long purged) {
+    deletes = deletes.reached(applied, purged);
   }
 
   ClusterSettings close() {
@@ -93,15 +91,27 @@ final class DeleteBooks {
         .with(AuditLog.RECENT, new AuditLog.Page(audit));
   }
 
-  private void forgetRemovedRules() {
-    stored = RetentionGaps.withoutRemovedRules(stored, salt, formats);
+  private void forgetRemovedRules(long wallMillis) {
+    stored =
+        RetentionGaps.withoutRemovedRules(
+            stored.with(Deletes.SETTING, deletes), formats, wallMillis);
+    deletes = stored.get(Deletes.SETTING);
+    countOthers();
+  }
+
+  /** A restore and retention record deletes without counting them. */
+  private void countOthers() {
+    deletes
+        .after(Math.max(backlog.countedThrough(), deletes.purgedThrough()))
+        .forEach(delete -> count(delete, ""));
   }
 
   private void count(Deletes.Delete delete, String asker) {
     backlog = backlog.with(delete);
-    // A restore lists its erasures without selectors, and has stored their true lines.
+    // A restore has stored its erasures' true lines. Expired points get none, so that a restore can
+    // bring them back.
     if (!delete.deletion().selectors().isEmpty()) {
-      audit.add(AuditLine.ofDelete(delete, asker, salt, formats.level()));
+      audit.add(AuditLine.ofDelete(delete, asker, salt));
     }
   }
 }

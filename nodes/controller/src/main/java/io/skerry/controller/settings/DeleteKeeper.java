@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -50,7 +49,15 @@ public final class DeleteKeeper {
 
   private static final int REGIONS_NAMED = 3;
 
-  private record Waiter(long id, boolean forPurge, long askedAt, Consumer<AdminReply> onDone) {}
+  private enum Goal {
+    /** Every region has the tombstone. */
+    APPLIED,
+    /** And no follower shows the points. */
+    HIDDEN,
+    PURGED
+  }
+
+  private record Waiter(long id, Goal goal, long askedAt, Consumer<AdminReply> onDone) {}
 
   private record Asked(Call call, AdminRequest.Delete request, Consumer<AdminReply> onDone) {}
 
@@ -135,7 +142,7 @@ public final class DeleteKeeper {
             traces.lookAgain();
             await(
                 call.id(),
-                new Waiter(current().hastenedThrough(), true, around.ticks().now(), onDone));
+                new Waiter(current().hastenedThrough(), Goal.PURGED, around.ticks().now(), onDone));
           } else {
             onDone.accept(reply);
           }
@@ -166,18 +173,35 @@ public final class DeleteKeeper {
         awaitedInRegions(now));
   }
 
-  /** What the purge that a call asked for still waits for; empty for any other call. */
+  /** Calls back once retention's cutoff is where the settings have put it. */
+  void whenReopened(long callId, Runnable onDone) {
+    List<Deletes.Delete> open = current().reopening();
+    if (open.isEmpty()) {
+      onDone.run();
+    } else {
+      await(
+          callId,
+          new Waiter(open.getLast().id(), Goal.APPLIED, around.ticks().now(), _ -> onDone.run()));
+    }
+  }
+
+  /** What a call still waits for; empty if that is not known. */
   public Optional<String> awaitedBy(long callId) {
     return Optional.ofNullable(waiters.get(callId))
-        .filter(Waiter::forPurge)
-        .map(
-            waiter ->
-                waiter.id > current().purgedThrough()
-                    ? awaitedInRegions(current())
-                    : audit.hasClearPatterns()
-                        ? "the masking of the audit's older lines"
-                        : traces.lingering())
+        .map(this::awaitedBy)
         .filter(cause -> !cause.isEmpty());
+  }
+
+  private String awaitedBy(Waiter waiter) {
+    if (waiter.goal == Goal.APPLIED) {
+      return "every region to delete what was past its grace. The new period already keeps points,"
+          + " but earlier times stay closed until then; see 'skerry delete'";
+    } else if (waiter.goal == Goal.HIDDEN) {
+      return "";
+    } else if (waiter.id > current().purgedThrough()) {
+      return awaitedInRegions(current());
+    }
+    return audit.hasClearPatterns() ? "the masking of the audit's older lines" : traces.lingering();
   }
 
   private String awaitedInRegions(Deletes now) {
@@ -234,8 +258,11 @@ public final class DeleteKeeper {
       return;
     }
     boolean purging = now.purgedThrough() < now.purgeThrough();
-    if (!purging && (now.hastenedThrough() > now.purgedThrough() || isPurgeDue())) {
-      record(old -> old.purging(false));
+    if (!purging && backlog.countedThrough() < now.lastId()) {
+      record(_ -> {});
+    } else if (!purging && (now.hastenedThrough() > now.purgedThrough() || isPurgeDue())) {
+      long wallMillis = around.loop().wallMillis();
+      record(books -> books.beginPurge(wallMillis));
     }
     if (purging || now.appliedThrough() < now.lastId() || behind(applied, now.lastId()) > 0) {
       recordProgress(now);
@@ -293,7 +320,7 @@ public final class DeleteKeeper {
         int selectors = each.request.deletion().selectors().size();
         LOG.warn(
             "delete {} by {} is recorded, with {} selectors", id, each.call.asker(), selectors);
-        await(each.call.id(), new Waiter(id, false, around.ticks().now(), each.onDone));
+        await(each.call.id(), new Waiter(id, Goal.HIDDEN, around.ticks().now(), each.onDone));
       }
     }
   }
@@ -320,8 +347,9 @@ public final class DeleteKeeper {
   }
 
   private Optional<AdminReply> outcome(Waiter waiter, Deletes now) {
-    if (!waiter.forPurge) {
-      return waiter.id <= Math.min(now.appliedThrough(), knownToFollowers)
+    if (waiter.goal != Goal.PURGED) {
+      return waiter.id <= now.appliedThrough()
+              && (waiter.goal == Goal.APPLIED || waiter.id <= knownToFollowers)
           ? Optional.of(new AdminReply.Done())
           : Optional.empty();
     }
@@ -346,7 +374,7 @@ public final class DeleteKeeper {
     long nowApplied = followersHave(everywhere, now) ? everywhere : now.appliedThrough();
     long nowPurged = Math.min(nowApplied, ofEachRegion(purged).min().orElseThrow());
     if (nowApplied > now.appliedThrough() || nowPurged > now.purgedThrough()) {
-      record(old -> old.reached(nowApplied, nowPurged));
+      record(books -> books.reach(nowApplied, nowPurged));
     }
   }
 
@@ -411,11 +439,11 @@ public final class DeleteKeeper {
   }
 
   /** If it fails, a later tick tries again. */
-  private void record(UnaryOperator<Deletes> progress) {
+  private void record(Consumer<DeleteBooks> progress) {
     if (!storing) {
       storing = true;
       change(
-          books -> books.advance(progress),
+          progress,
           _ -> {
             storing = false;
             answerWaiters(current());

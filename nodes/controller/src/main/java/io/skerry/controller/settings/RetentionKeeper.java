@@ -3,6 +3,7 @@ package io.skerry.controller.settings;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.Metrics;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage;
@@ -36,6 +37,7 @@ public final class RetentionKeeper {
   private final Surroundings around;
   private final Roster roster;
   private final SettingsKeeper settings;
+  private final DeleteKeeper deletes;
   private final Metrics.Gauge heldBackGauge;
   private final Map<String, Long> wallOfNode = new HashMap<>();
   private Retention retention = Retention.KEEP_ALL;
@@ -48,8 +50,11 @@ public final class RetentionKeeper {
   private long nextAttemptAt;
   private long nextWarningAt;
   private boolean advancing;
+  private boolean converting;
 
-  public RetentionKeeper(Surroundings around, Roster roster, SettingsKeeper settings) {
+  public RetentionKeeper(
+      Surroundings around, Roster roster, SettingsKeeper settings, DeleteKeeper deletes) {
+    this.deletes = deletes;
     this.around = around;
     this.roster = roster;
     this.settings = settings;
@@ -70,6 +75,9 @@ public final class RetentionKeeper {
     long now = around.loop().nowNanos();
     elapsedNanos += Math.clamp(now - lastTickNanos, 0, TICK_NANOS_MAX);
     lastTickNanos = now;
+    if (around.ticks().every(Ticks.PER_SECOND) && settings.claimed()) {
+      deleteNumberedLapses();
+    }
     Retention current = current();
     long elapsedMillis = Duration.ofNanos(elapsedNanos).toMillis();
     if (current.policy().keepsAll()) {
@@ -99,7 +107,7 @@ public final class RetentionKeeper {
       onDone.accept(new AdminReply.RetentionState(before, after, wall.getAsLong(), false));
       return true;
     }
-    settings.storeAndSpread(
+    settings.storeOnce(
         call,
         stored -> apply(request, stored, wall.getAsLong()),
         reply -> {
@@ -110,12 +118,25 @@ public final class RetentionKeeper {
                 current().policy().forLogs(around.cluster().id()),
                 Duration.ofMillis(current().graceMillis()),
                 change.acceptClock() ? ", by the nodes' clocks" : "");
-            onDone.accept(new AdminReply.RetentionState(before, current(), wall.getAsLong(), true));
+            var done = new AdminReply.RetentionState(before, current(), wall.getAsLong(), true);
+            deletes.whenReopened(
+                call.id(), () -> settings.whenInForce(_ -> true, () -> onDone.accept(done)));
           } else {
             onDone.accept(reply);
           }
         });
     return true;
+  }
+
+  private void deleteNumberedLapses() {
+    FormatLevel formats = around.context().formats();
+    if (!converting && RetentionGaps.hasLapsesToDelete(settings.current(), formats)) {
+      converting = true;
+      long wallMillis = around.loop().wallMillis();
+      settings.store(
+          stored -> RetentionGaps.deletingNumberedLapses(stored, formats, wallMillis),
+          _ -> converting = false);
+    }
   }
 
   private ClusterSettings apply(
@@ -127,7 +148,7 @@ public final class RetentionKeeper {
     } else if (next.policy().rules().size() > Policy.RULES_MAX) {
       throw new SettingsKeeper.Refusal("retention has its limit of " + Policy.RULES_MAX + " rules");
     }
-    return RetentionGaps.withRetention(stored, next, around.context().formats());
+    return RetentionGaps.withRetention(stored, next, around.context().formats(), wallMillis);
   }
 
   private Retention current() {
@@ -152,7 +173,10 @@ public final class RetentionKeeper {
           // If the clock has moved, another attempt or controller has counted this time already.
           return latest.clock().equals(from.clock())
               ? RetentionGaps.withRetention(
-                  stored, latest.advance(elapsedMillis, wallMillis), around.context().formats())
+                  stored,
+                  latest.advance(elapsedMillis, wallMillis),
+                  around.context().formats(),
+                  wallMillis)
               : stored;
         },
         reply -> {

@@ -147,12 +147,28 @@ public final class SettingsKeeper {
     writeNext();
   }
 
-  /**
-   * Like {@link #store}, but once for each call, and done only when no node can act on earlier
-   * settings. It writes a version even if no value changes, since that is what stops an earlier
-   * write, whose outcome is unknown, from landing afterwards.
-   */
+  /** Like {@link #storeOnce}, but done only when no node can act on earlier settings. */
   public void storeAndSpread(
+      ControlMessage.Call call,
+      UnaryOperator<ClusterSettings> change,
+      Consumer<AdminReply> onDone) {
+    storeOnce(
+        call,
+        change,
+        reply -> {
+          if (reply instanceof AdminReply.Done) {
+            whenInForce(_ -> true, () -> onDone.accept(reply));
+          } else {
+            onDone.accept(reply);
+          }
+        });
+  }
+
+  /**
+   * Like {@link #store}, but once for each call. It writes a version even if no value changes,
+   * since that is what stops an earlier write, whose outcome is unknown, from landing afterwards.
+   */
+  void storeOnce(
       ControlMessage.Call call,
       UnaryOperator<ClusterSettings> change,
       Consumer<AdminReply> onDone) {
@@ -168,13 +184,7 @@ public final class SettingsKeeper {
               ? calls.storedIn(changed)
               : changed.with(SettingsClaim.SETTING, claim.withCall(call.id()));
         },
-        reply -> {
-          if (reply instanceof AdminReply.Done) {
-            whenInForce(_ -> true, () -> onDone.accept(reply));
-          } else {
-            onDone.accept(reply);
-          }
-        });
+        onDone);
   }
 
   /** Calls back once none of the concerned nodes can act on settings before the current ones. */

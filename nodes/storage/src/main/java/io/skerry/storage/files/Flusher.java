@@ -45,7 +45,6 @@ public final class Flusher {
     /** The last sequences of the frozen entries that are being written. */
     private final Set<Long> running = new TreeSet<>();
 
-    private final LapseStamps stamps = new LapseStamps();
     private final Backoff backoff = new Backoff();
     private long servedBytes;
     private int failuresInARow;
@@ -186,35 +185,30 @@ public final class Flusher {
     if (turn.failuresInARow > 0) {
       retrying.add(turn);
     }
-    turn.stamps.forgetThrough(region.data().checkpoint().sequence());
-    turn.stamps
-        .of(frozen.lastSequence())
-        .ifPresentOrElse(lapses -> write(region, frozen, lapses), () -> stamp(region, frozen));
+    if (Lapses.areNumbered(services.context().formats())) {
+      stamp(region, frozen);
+    } else {
+      write(region, frozen, services.removals().stamp());
+    }
   }
 
   /**
-   * Asks the store, since a gateway may have taken a backfill under a longer retention than this
-   * node has heard of.
+   * Until an upgrade from 0.6.0 is finalized, asks the store for the latest lapse, since a gateway
+   * may have taken a backfill under a longer retention than this node has heard of.
    */
   private void stamp(Checkpointer region, RegionData.Frozen frozen) {
     Turn turn = region.turn();
-    long version = services.removals().version();
-    int known = services.removals().lapses().lapses().last();
     services
         .loop()
         .offload(
             Loop.Pool.FLUSH,
-            () ->
-                SettingsStore.loadAfter(services.context().store(), version)
-                    .map(later -> Math.max(known, later.get(Lapses.SETTING).last()))
-                    .orElse(known),
+            () -> SettingsStore.load(services.context().store()).get(Lapses.SETTING).last(),
             lapses -> {
-              turn.stamps.note(frozen.lastSequence(), lapses);
               if (region.closed() || !region.data().frozen().contains(frozen)) {
                 turn.running.remove(frozen.lastSequence());
                 freeSlot();
               } else {
-                write(region, frozen, turn.stamps.of(frozen.lastSequence()).orElseThrow());
+                write(region, frozen, Math.max(lapses, services.removals().stamp()));
               }
             },
             failure -> {

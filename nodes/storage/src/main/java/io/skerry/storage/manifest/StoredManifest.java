@@ -69,7 +69,7 @@ public final class StoredManifest {
     for (Delete delete : deletes) {
       if (delete.id() > all.appliedThrough()
           && delete.reach().includes(manifest.region())
-          && !delete.deletion().selectors().isEmpty()) {
+          && !delete.deletion().isEmpty()) {
         all = all.with(delete.id(), delete.deletion(), files().size());
       }
     }

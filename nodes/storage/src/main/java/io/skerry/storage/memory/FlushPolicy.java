@@ -27,7 +27,6 @@ final class FlushPolicy {
   private final Services services;
   private final Flusher flusher;
   private final MemoryBudget memory;
-  private final ExpiringBuffers expiring;
 
   /** What the live buffers will hold once the flushes begun so far have frozen theirs. */
   private long liveBytes;
@@ -41,7 +40,6 @@ final class FlushPolicy {
     this.services = services;
     this.flusher = flusher;
     memory = services.memory();
-    expiring = new ExpiringBuffers(services);
   }
 
   void review(List<Leader> leaders, long followerBytes, List<Replay> waiting) {
@@ -50,7 +48,6 @@ final class FlushPolicy {
       liveBytes += freeableBytes(leader);
     }
     flushLargeAndOld(leaders);
-    expiring.among(leaders).forEach(this::flush);
     flushForRoom(leaders, followerBytes, waiting);
   }
 

@@ -24,8 +24,7 @@ public final class Removals {
   private Cutoffs visible = Cutoffs.NONE;
   private Cutoffs purgeable = Cutoffs.NONE;
   private LapseIndex lapses = LapseIndex.NONE;
-  private long graceMillis;
-  private long version;
+  private int stamp;
   private boolean followersMayAnswer = true;
   private boolean mayHavePairs;
 
@@ -36,22 +35,17 @@ public final class Removals {
     policy = retention.policy();
     visible = retention.visible();
     purgeable = retention.purgeable();
-    graceMillis = retention.graceMillis();
-    version = settings.version();
+    stamp = settings.get(Lapses.SETTING).last();
     followersMayAnswer = Serving.followersMayAnswer(settings);
-    Lapses stored = settings.get(Lapses.SETTING);
+    Lapses stored = Lapses.inForce(settings);
     if (!stored.equals(lapses.lapses())) {
       lapses = new LapseIndex(stored);
     }
   }
 
-  /** That of the settings. */
-  public long version() {
-    return version;
-  }
-
-  public long graceMillis() {
-    return graceMillis;
+  /** For the names of new files. See {@link Lapses#last}. */
+  public int stamp() {
+    return stamp;
   }
 
   /** For reads. */

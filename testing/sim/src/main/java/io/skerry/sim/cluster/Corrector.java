@@ -24,8 +24,7 @@ import java.util.stream.IntStream;
  * lengthens retention again. None of them may show, since some may be gone. Those that are then
  * written again must, through flushes, merges and moves, until they too have lapsed.
  *
- * <p>In half the runs the controllers record no lapse, as before an upgrade is finalized. Each
- * point may then be gone, but none may show a value that was corrected.
+ * <p>Half the runs begin at format level 3, where lapses are numbered, and are then finalized.
  */
 public final class Corrector {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
@@ -53,44 +52,45 @@ public final class Corrector {
   public void run() {
     Optional<Selector> rule =
         Optional.of(Selector.of(List.of(Matcher.metric("c_old")))).filter(_ -> world.chance(0.5));
-    if (world.chance(0.5)) {
-      runWithoutLapses(rule);
-      return;
+    boolean finalized = world.chance(0.5);
+    if (!finalized) {
+      restartAt(3);
     }
     retain(Optional.empty(), LONG_PERIOD);
     for (int round = 0; round < 2; round++) {
       writeOld();
       check();
+      if (!finalized) {
+        // A numbered lapse does not cover buffers.
+        operator.flush(PATIENCE);
+      }
       expireAndLengthen(rule);
       check();
+      if (!finalized) {
+        writeOld();
+        restartAt(4);
+        finalized = true;
+        check();
+      }
+      if (world.chance(0.5)) {
+        operator.await(new AdminRequest.Purge(), PATIENCE, AdminReply.Done.class::isInstance);
+        check();
+      }
     }
     writeOld();
     check();
   }
 
-  private void runWithoutLapses(Optional<Selector> rule) {
-    for (SimHost controller : world.hosts(Role.CONTROLLER)) {
-      controller.setFormatLevel(2);
-      controller.kill();
-      cluster.start(controller);
+  private void restartAt(int formatLevel) {
+    for (Role role : List.of(Role.CONTROLLER, Role.STORAGE)) {
+      for (SimHost host : world.hosts(role)) {
+        host.setFormatLevel(formatLevel);
+        host.kill();
+        cluster.start(host);
+      }
     }
     cluster.awaitReady(PATIENCE);
-    retain(Optional.empty(), LONG_PERIOD);
-    for (int flushes = world.random().nextInt(2, 6); flushes > 0; flushes--) {
-      write(true);
-      operator.flush(PATIENCE);
-    }
-    retain(rule, SHORT_PERIOD);
-    world.runFor(Duration.ofSeconds(3));
-    for (int flushes = world.random().nextInt(1, 4); flushes > 0; flushes--) {
-      write(false);
-      operator.flush(PATIENCE);
-    }
-    world.runFor(Duration.ofMillis(world.random().nextInt(2_000)));
-    retain(rule, LONG_PERIOD);
-    Map<Cell, Integer> shown = read();
-    latest.keySet().removeIf(cell -> cell.metric().equals("c_old") && !shown.containsKey(cell));
-    check(shown);
+    operator.awaitSettled(PATIENCE);
   }
 
   /** The last of them may stay in buffers. */
@@ -105,7 +105,7 @@ public final class Corrector {
 
   private void expireAndLengthen(Optional<Selector> rule) {
     retain(rule, SHORT_PERIOD);
-    world.runFor(Duration.ofSeconds(12));
+    world.runFor(Duration.ofSeconds(5));
     // Each flush has the files looked at, and may bring a merge of the newest few.
     for (int flushes = world.random().nextInt(4); flushes > 0; flushes--) {
       write(false);

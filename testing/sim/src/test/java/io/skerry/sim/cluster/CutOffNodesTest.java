@@ -14,6 +14,7 @@ import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.Selector;
 import io.skerry.sim.history.History;
@@ -62,19 +63,35 @@ final class CutOffNodesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"c1", "c1 store"})
-  void aStorageNodeThatIsCutOffShowsAndKeepsWhatALongerRetentionLetsIn(String from) {
+  void aLongerRetentionOpensNoTimeUntilAStorageNodeThatIsCutOffHasDeletedItsLeftovers(String from) {
     start(1, 1, 0);
+    cluster.setFlushAge(Duration.ofHours(1));
+    world.host("s1").kill();
+    cluster.start(world.host("s1"));
+    write(Duration.ofDays(31));
     retain(Duration.ofDays(7));
-    world.runFor(Duration.ofSeconds(5));
     cut("s1", from);
-    retain(Duration.ofDays(365));
+    world.runFor(Duration.ofSeconds(10));
+    List<AdminReply> replies = send(retention(Duration.ofDays(365)));
+    world.runFor(Duration.ofSeconds(20));
+    assertThat(replies).isEmpty();
+    assertThat(Lapses.inForce(gateway("g1").controlLink().settings()).closed()).hasSize(1);
+    world.store().cutOff("s1", false);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(read()).as("leftovers in the buffer").isZero();
+
+    world.network().heal();
+    world.await("the answer", PATIENCE, () -> !replies.isEmpty());
+    assertThat(replies.getFirst()).isInstanceOf(AdminReply.RetentionState.class);
+    assertThat(read()).isZero();
+    cut("s1", from);
     write(Duration.ofDays(30));
     assertThat(read()).isEqualTo(1);
 
     world.store().cutOff("s1", false);
     world.runFor(Duration.ofSeconds(30));
     world.network().heal();
-    world.runFor(Duration.ofSeconds(5));
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
     assertThat(read()).isEqualTo(1);
   }
 
@@ -261,11 +278,14 @@ final class CutOffNodesTest {
   }
 
   private void retain(Duration period) {
+    assertThat(call(retention(period))).isInstanceOf(AdminReply.RetentionState.class);
+  }
+
+  private static AdminRequest retention(Duration period) {
     RetentionChange change =
         new RetentionChange(
             Optional.empty(), Optional.of(period.toMillis()), false, Optional.of(1_000L), false);
-    assertThat(call(new AdminRequest.ChangeRetention(change, true, false)))
-        .isInstanceOf(AdminReply.RetentionState.class);
+    return new AdminRequest.ChangeRetention(change, true, false);
   }
 
   private void write(Duration age) {
@@ -293,9 +313,14 @@ final class CutOffNodesTest {
     return answers.getFirst() instanceof RegionSource.Pinned;
   }
 
-  private AdminReply call(AdminRequest request) {
+  private List<AdminReply> send(AdminRequest request) {
     List<AdminReply> replies = new ArrayList<>();
     world.host("g1").post(() -> gateway("g1").controlLink().call(request, replies::add));
+    return replies;
+  }
+
+  private AdminReply call(AdminRequest request) {
+    List<AdminReply> replies = send(request);
     world.await("an answer", PATIENCE, () -> !replies.isEmpty());
     return replies.getFirst();
   }
