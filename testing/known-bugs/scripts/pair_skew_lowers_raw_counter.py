@@ -2,11 +2,11 @@
 
 A pair scrapes every second, and b's clock is 5 s ahead. a misses one scrape. b's sample fills the gap, with a value from
 5 s earlier. `rate` of the series passes over it, but a read that does not say that it wants a counter shows the fall.
---control: b's clock is 1 s ahead.
+--control: b's clock is 0.4 s ahead.
 """
 from lib import CONTROL, Cluster, ms, verdict
 
-SKEW = 1000 if CONTROL else 5000
+SKEW = 400 if CONTROL else 5000
 c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'])
 t0 = ms() - 3_600_000
 assert c.write('\n'.join(f'meter,replica={r} total={1_000_000 + n} {t0 + 1000 * n + SKEW * (r == "b")}'

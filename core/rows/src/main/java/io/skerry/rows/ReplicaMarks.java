@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Setting;
+import java.time.Duration;
 
 /**
  * The mark that ends the key of one replica's <em>copy</em> of a series. It is a label with no
@@ -14,10 +15,19 @@ public final class ReplicaMarks {
   /** The label in which the senders of a pair differ, or an empty text. */
   public static final Setting<String> LABEL = Setting.of("replica-label", String.class, "");
 
+  public static final Duration DEFAULT_INTERVAL = Duration.ofHours(1);
+
+  /**
+   * The longest interval, in milliseconds, at which reads expect a pair to poll. It is also how far
+   * from a sample they look to judge it.
+   */
+  public static final Setting<Long> INTERVAL =
+      Setting.of("replica-interval", Long.class, DEFAULT_INTERVAL.toMillis());
+
   /** No UTF-8 text has this byte, so one look clears an unmarked key. */
   private static final byte LAST = (byte) 0xFF;
 
-  /** A claim's mark ends in this instead, which is rare, and which the last release can print. */
+  /** A claim's mark ends in this instead, which is rare. */
   private static final byte LAST_OF_CLAIM = 0;
 
   /** A longer name is hashed, so that a mark is never longer than the label that it replaces. */
@@ -36,24 +46,16 @@ public final class ReplicaMarks {
   }
 
   /**
-   * Writes the mark of a replica's <em>claims</em>, and returns where it ends. While the last
-   * release may read them, a pair's samples are stored with no mark. Each has an empty text at its
-   * time under this mark, which says whose it is, and which that release's PromQL passes over.
+   * Whether a mark, which may be empty, is that of <em>claims</em>. Below format level 3, 0.6.0
+   * stored a pair's samples with no mark, and an empty text at the time of each under this one.
    */
-  public static int putClaim(Slice replica, byte[] out, int at) {
-    int end = put(replica, out, at);
-    out[end - 1] = LAST_OF_CLAIM;
-    return end;
-  }
-
-  /** Whether a mark, which may be empty, is that of claims. */
   public static boolean isClaim(Slice mark) {
     return mark.length() > 0 && mark.array()[mark.end() - 1] == LAST_OF_CLAIM;
   }
 
-  /** What a replica's mark has in common with that of its claims. */
+  /** The value of the label that a mark stands for. */
   public static Slice replicaOf(Slice mark) {
-    return mark.slice(0, mark.length() - 1);
+    return mark.slice(2, mark.length() - 3);
   }
 
   /** The length of a key without its mark, if it has one. That much names the series. */

@@ -71,14 +71,6 @@ public record RoutedRows(
     return schemas[schemaIndexes[row]];
   }
 
-  /** Whether a row is a {@linkplain ReplicaMarks#putClaim claim}, whose values are no points. */
-  public boolean isClaim(int row) {
-    int key = Rows.keyOffset(offsets[row]);
-    int length = Rows.keyLength(bodies, offsets[row]);
-    int series = ReplicaMarks.seriesLength(bodies, key, length);
-    return ReplicaMarks.isClaim(new Slice(bodies, key + series, length - series));
-  }
-
   /** The size of a row's body. */
   public int bytes(int row) {
     return offsets[row + 1] - offsets[row];

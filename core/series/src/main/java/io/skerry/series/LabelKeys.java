@@ -2,6 +2,8 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
 
 /**
@@ -14,6 +16,8 @@ import java.util.Arrays;
 public final class LabelKeys {
   /** The span of a label that the key lacks. It is empty, as PromQL sees a missing label. */
   public static final long ABSENT = 0;
+
+  private static final byte[] NO_NAME = {};
 
   private LabelKeys() {}
 
@@ -63,6 +67,34 @@ public final class LabelKeys {
       position = end(valueSpan);
     }
     return ABSENT;
+  }
+
+  /**
+   * The span of the replica that sent a stored key, or {@link #ABSENT}. Its mark is a label with no
+   * name, whose value has one more byte, 0xFF.
+   */
+  public static long findReplica(byte[] key, int offset, int length) {
+    if (length == 0 || key[offset + length - 1] != (byte) 0xFF) {
+      return ABSENT;
+    }
+    return find(key, offset, length, NO_NAME) - 1;
+  }
+
+  /** A copy of the key with one more label. */
+  public static byte[] with(byte[] key, byte[] name, byte[] value) {
+    int place = 0;
+    for (; place < key.length; place = labelEnd(key, place)) {
+      long other = spanAt(key, place);
+      if (Arrays.compareUnsigned(key, start(other), end(other), name, 0, name.length) > 0) {
+        break;
+      }
+    }
+    ByteWriter longer = new ByteWriter();
+    longer.write(key, 0, place);
+    longer.writeSized(Slice.of(name));
+    longer.writeSized(Slice.of(value));
+    longer.write(key, place, key.length - place);
+    return longer.slice().toArray();
   }
 
   /** A copy of the key, less the named label if it has that. */

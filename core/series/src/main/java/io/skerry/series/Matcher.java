@@ -39,6 +39,7 @@ public final class Matcher {
   private final boolean onMetricName;
   private final boolean negated;
   private final ValuePattern pattern;
+  private final boolean onReplica;
 
   /**
    * Compiles a matcher.
@@ -61,6 +62,11 @@ public final class Matcher {
   }
 
   private Matcher(Type type, String name, String value, ValuePattern pattern) {
+    this(type, name, value, pattern, false);
+  }
+
+  private Matcher(Type type, String name, String value, ValuePattern pattern, boolean onReplica) {
+    this.onReplica = onReplica;
     this.type = type;
     this.name = name;
     this.value = value;
@@ -105,12 +111,22 @@ public final class Matcher {
     return onMetricName;
   }
 
+  /** The same, for a label that is the cluster's replica label. */
+  public Matcher asOnReplica() {
+    return new Matcher(type, name, value, pattern, true);
+  }
+
+  /** Whether a stored key that lacks the label is judged by the replica that sent it. */
+  public boolean onReplica() {
+    return onReplica;
+  }
+
   /**
    * The only values that match, as for {@code ="a"} or {@code =~"a|b"}: ascending, distinct and
    * none empty, so an index can look them up. Null if other values, or a missing label, can match.
    */
   public @Nullable List<String> requiredValues() {
-    return !negated && pattern instanceof ValuePattern.AnyOf anyOf && !matchesEmpty()
+    return !negated && !onReplica && pattern instanceof ValuePattern.AnyOf anyOf && !matchesEmpty()
         ? anyOf.values()
         : null;
   }
@@ -123,7 +139,8 @@ public final class Matcher {
   /** An equal matcher that tells of its {@linkplain Regex#matches work}, on the matching thread. */
   public Matcher reporting(IntConsumer onSteps) {
     return pattern instanceof ValuePattern.General general
-        ? new Matcher(type, name, value, new ValuePattern.General(general.regex(), onSteps))
+        ? new Matcher(
+            type, name, value, new ValuePattern.General(general.regex(), onSteps), onReplica)
         : this;
   }
 
@@ -161,6 +178,9 @@ public final class Matcher {
   /** Whether this matcher's label, within a {@link LabelKeys label key}, matches. */
   public boolean matchesKey(byte[] key, int offset, int length) {
     long span = LabelKeys.find(key, offset, length, nameBytes);
+    if (onReplica && span == LabelKeys.ABSENT) {
+      span = LabelKeys.findReplica(key, offset, length);
+    }
     return pattern.matches(key, LabelKeys.start(span), LabelKeys.end(span)) != negated;
   }
 
@@ -168,6 +188,7 @@ public final class Matcher {
   public boolean equals(@Nullable Object other) {
     return other instanceof Matcher matcher
         && type == matcher.type
+        && onReplica == matcher.onReplica
         && name.equals(matcher.name)
         && value.equals(matcher.value);
   }

@@ -122,4 +122,12 @@ public final class Points {
       add(other.timestamps[index], other.kinds[index], other.values[index]);
     }
   }
+
+  /** Appends all of another series' points. */
+  public void addAll(Points other) {
+    reserve(size + other.size);
+    for (int index = 0; index < other.size; index++) {
+      addFrom(other, index);
+    }
+  }
 }

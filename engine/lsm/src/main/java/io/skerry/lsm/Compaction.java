@@ -14,14 +14,9 @@ import java.util.stream.IntStream;
  *     left out could lift an old value over that file's correction of it.
  * @param retainFromNanos earlier points are dropped
  * @param erasures what else is dropped, for each input
- * @param twins those that it finds in the inputs are dropped too
  */
 public record Compaction(
-    List<FileInfo> inputs,
-    long retainFromNanos,
-    Coding coding,
-    List<Erasure> erasures,
-    TwinPurge twins) {
+    List<FileInfo> inputs, long retainFromNanos, Coding coding, List<Erasure> erasures) {
   /** How much CPU the output's size is worth. */
   public enum Coding {
     /** For files that a later merge will replace. */
@@ -38,12 +33,7 @@ public record Compaction(
   }
 
   public Compaction(List<FileInfo> inputs, long retainFromNanos, Coding coding) {
-    this(
-        inputs,
-        retainFromNanos,
-        coding,
-        Collections.nCopies(inputs.size(), Erasure.NONE),
-        TwinPurge.NONE);
+    this(inputs, retainFromNanos, coding, Collections.nCopies(inputs.size(), Erasure.NONE));
   }
 
   /** The same merge, of some of a region's files, without the points that are gone from them. */
@@ -53,17 +43,12 @@ public record Compaction(
         IntStream.range(0, inputs.size())
             .mapToObj(at -> ofRegion.of(inputs.get(at), first + at, Long.MIN_VALUE, Long.MAX_VALUE))
             .toList();
-    return new Compaction(inputs, retainFromNanos, coding, each, twins);
+    return new Compaction(inputs, retainFromNanos, coding, each);
   }
 
   /** The {@link FileInfo#lapsesBefore} of its outputs. */
   public int lapsesBefore() {
     return inputs.stream().mapToInt(FileInfo::lapsesBefore).max().orElseThrow();
-  }
-
-  /** No file before the inputs may have any of these twins. */
-  public Compaction dropping(TwinPurge buried) {
-    return new Compaction(inputs, retainFromNanos, coding, erasures, buried);
   }
 
   /**

@@ -20,7 +20,10 @@ import java.util.function.BiConsumer;
 public final class FileLabels {
   private FileLabels() {}
 
-  /** Blocks. Reports each of the labels with each of its values, maybe repeatedly. */
+  /**
+   * Blocks. Reports each of the labels with each of its values, maybe repeatedly. Any of them may
+   * have been the replica label, so each also gets the file's replicas.
+   */
   public static void read(
       ObjectStore store, FileInfo file, Set<String> labels, BiConsumer<String, String> onValue)
       throws IOException {
@@ -43,6 +46,13 @@ public final class FileLabels {
             label.getBytes(UTF_8),
             ScanGuard.NONE,
             LabelSink.of(value -> onValue.accept(label, value)));
+        source.labelValues(
+            new byte[0],
+            ScanGuard.NONE,
+            (mark, from, to) -> {
+              onValue.accept(label, new String(mark, from, to - from - 1, UTF_8));
+              return true;
+            });
       }
     } catch (UncheckedIOException failure) {
       throw new IOException("cannot read " + file.name() + ": " + failure.getCause(), failure);

@@ -8,19 +8,14 @@ import io.skerry.lsm.cache.DiskCache;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.scan.ErasingSource;
-import io.skerry.rows.BatchBuilder;
-import io.skerry.rows.Schema;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.ScanGuard;
-import io.skerry.series.Selection;
 import io.skerry.series.SeriesSnapshot;
-import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Erasure;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -73,61 +68,6 @@ public final class FileStore {
     FileImage image = buffer.contents().toFile();
     store(name, image, flushed);
     return FileInfo.of(name, image, 0, true);
-  }
-
-  /**
-   * Writes a file of voids over the {@link io.skerry.lsm.scan.Twins} that deletes would uncover, if
-   * there are any. It must follow the region's other files. Blocks.
-   *
-   * @param erasures as they are before the deletes
-   */
-  public Optional<FileInfo> voidTwins(
-      List<FileInfo> regionFiles, Erasures erasures, List<Deletion> deletions, String name)
-      throws IOException {
-    RegionView view =
-        new RegionView(files, regionFiles, List.of(), Long.MIN_VALUE, erasures, () -> {});
-    WriteBuffer voids = new WriteBuffer();
-    try {
-      for (Deletion deletion : deletions) {
-        for (Selection selection : deletion.compile()) {
-          view.twinsOutside(
-              selection,
-              (metric, key, nanos, bits) ->
-                  voids.append(
-                      new BatchBuilder()
-                          .row(Schema.of(metric), key, nanos, Double.longBitsToDouble(bits))
-                          .build()));
-        }
-      }
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
-    return voids.isEmpty() ? Optional.empty() : Optional.of(flush(voids.freeze(), name));
-  }
-
-  /** The files to rewrite next, lapses aside, or none if these twins are all gone. Blocks. */
-  List<FileInfo> firstWith(TwinPurge twins) {
-    return twins.nextInputs(files);
-  }
-
-  /**
-   * The rewrite of the files that come {@link #firstWith} these twins. Its outputs take the latest
-   * lapse's number, so it goes on past a lapse only if no point from before that is left. Blocks.
-   *
-   * @param plan says what else to drop from some files
-   */
-  public Optional<Compaction> nextRewrite(
-      TwinPurge twins, Function<List<FileInfo>, Compaction> plan) {
-    List<FileInfo> inputs = firstWith(twins);
-    for (int end = 1; end < inputs.size(); end++) {
-      if (inputs.get(end).lapsesBefore() != inputs.get(end - 1).lapsesBefore()) {
-        Compaction older = plan.apply(inputs.subList(0, end)).dropping(twins);
-        if (merge(older).leavesAny()) {
-          return Optional.of(older);
-        }
-      }
-    }
-    return inputs.isEmpty() ? Optional.empty() : Optional.of(plan.apply(inputs).dropping(twins));
   }
 
   /** Prepares a compaction, of which nothing is read or written yet. */
@@ -184,8 +124,26 @@ public final class FileStore {
       long retainFromNanos,
       Erasures erasures,
       Runnable onClose) {
+    return view(
+        regionFiles, buffers, retainFromNanos, ReplicaMarks.DEFAULT_INTERVAL, erasures, onClose);
+  }
+
+  /** The same, for HA pairs that poll at up to an {@linkplain ReplicaMarks#INTERVAL interval}. */
+  public SeriesSnapshot view(
+      List<FileInfo> regionFiles,
+      List<BufferSnapshot> buffers,
+      long retainFromNanos,
+      Duration pairInterval,
+      Erasures erasures,
+      Runnable onClose) {
     return new RegionView(
-        files, List.copyOf(regionFiles), List.copyOf(buffers), retainFromNanos, erasures, onClose);
+        files,
+        List.copyOf(regionFiles),
+        List.copyOf(buffers),
+        retainFromNanos,
+        pairInterval.toNanos(),
+        erasures,
+        onClose);
   }
 
   private void store(String name, FileImage image, Output output) throws IOException {

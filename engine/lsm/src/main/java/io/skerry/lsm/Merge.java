@@ -5,7 +5,7 @@ import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileMerge;
-import io.skerry.lsm.scan.BuriedTwins;
+import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.lsm.scan.Overwritten;
 import io.skerry.lsm.scan.Source;
 import io.skerry.series.retention.Erasure;
@@ -13,9 +13,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A compaction at work, one output file a step. For one thread at a time, until a step fails. */
@@ -49,23 +49,24 @@ public final class Merge {
   /** Blocks. */
   private List<Supplier<FileMerge.Input>> inputs() {
     List<Overwritten> overwritten =
-        Overwritten.in(compaction.inputs().stream().map(this::sourceOf).toList());
-    Map<String, BuriedTwins> twins = compaction.twins().find(files);
+        Overwritten.in(
+            IntStream.range(0, compaction.inputs().size()).mapToObj(this::sourceOf).toList());
     List<Supplier<FileMerge.Input>> inputs = new ArrayList<>();
     for (int index = 0; index < compaction.inputs().size(); index++) {
       FileInfo file = compaction.inputs().get(index);
       Erasure erasure = compaction.erasures().get(index);
       Overwritten replaced = overwritten.get(index);
-      BuriedTwins buried = twins.getOrDefault(file.name(), BuriedTwins.NONE);
-      inputs.add(() -> files.mergeInput(file).without(erasure).without(replaced).without(buried));
+      inputs.add(() -> files.mergeInput(file).without(erasure).without(replaced));
     }
     return inputs;
   }
 
-  private Supplier<Source> sourceOf(FileInfo file) {
+  /** A point that is gone replaces nothing, as in a read. */
+  private Supplier<Source> sourceOf(int index) {
     return () -> {
-      FileMerge.Input input = files.mergeInput(file);
-      return input.index().source(input.pages());
+      FileMerge.Input input = files.mergeInput(compaction.inputs().get(index));
+      return ErasingSource.of(
+          input.index().source(input.pages()), compaction.erasures().get(index));
     };
   }
 
@@ -76,13 +77,6 @@ public final class Merge {
   /** What is written so far, in order. */
   public List<FileInfo> outputs() {
     return List.copyOf(outputs);
-  }
-
-  /** Whether it would write any file. Blocks, stores nothing, and leaves the merge as it was. */
-  boolean leavesAny() {
-    return new FileMerge(inputs(), compaction.retainFromNanos(), heapBytes, ChunkEncoder.quick())
-        .next(pace.fileBytes())
-        .isPresent();
   }
 
   /** Writes the next file, unless all points that were left are gone. Blocks. */

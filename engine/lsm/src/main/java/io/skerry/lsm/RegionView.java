@@ -4,7 +4,6 @@ import io.skerry.lsm.buffer.BufferContents;
 import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
-import io.skerry.lsm.scan.Twins;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
 import io.skerry.series.ScanGuard;
@@ -28,6 +27,7 @@ record RegionView(
     List<FileInfo> files,
     List<BufferSnapshot> buffers,
     long retainFromNanos,
+    long pairReachNanos,
     Erasures erasures,
     Runnable onClose)
     implements SeriesSnapshot {
@@ -49,12 +49,8 @@ record RegionView(
         selection -> parts(selection).stream().map(Part::shown).toList(),
         retained(asked),
         retainFromNanos,
+        pairReachNanos,
         guard);
-  }
-
-  /** Reports the {@link Twins} that a delete of a selection would uncover. */
-  void twinsOutside(Selection deleted, Twins.Sink sink) {
-    Twins.outside(deleted, selection -> parts(selection).stream().map(Part::shown).toList(), sink);
   }
 
   private Selection retained(Selection asked) {

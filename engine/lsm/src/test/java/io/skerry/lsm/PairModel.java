@@ -68,8 +68,8 @@ final class PairModel {
     }
   }
 
-  /** Forgets a run of scrapes, and returns their shown points. */
-  NavigableMap<Long, Double> delete(NavigableMap<Long, Double> shown) {
+  /** Forgets a run of scrapes, and returns the first and last time that they can have. */
+  List<Long> delete(NavigableMap<Long, Double> shown) {
     List<Long> times = List.copyOf(shown.keySet());
     while (true) {
       int at = random.nextInt(times.size());
@@ -79,7 +79,8 @@ final class PairModel {
           && leavesRuns(second, scrapeAt(from), scrapeAt(to))) {
         List.of(corrections, first, second)
             .forEach(copy -> copy.subMap(scrapeAt(from), true, scrapeAt(to), true).clear());
-        return shown.subMap(from, true, to, true);
+        return List.of(
+            scrapeAt(from) * INTERVAL - INTERVAL / 2, scrapeAt(to) * INTERVAL + INTERVAL / 2);
       }
     }
   }
@@ -103,50 +104,7 @@ final class PairModel {
             assertThat(found.put(scrapeAt(nanos), new Point(nanos, value)))
                 .as("another sample of the scrape at %d", nanos)
                 .isNull());
-    assertThat(expected.keySet()).containsAll(found.keySet());
-    expected.forEach(
-        (scrape, point) -> {
-          if (passesForSkew(expected, scrape)) {
-            assertThat(found.get(scrape)).isIn(point, second.get(scrape), null);
-          } else {
-            assertThat(found).as("scrape %d", scrape).containsEntry(scrape, point);
-          }
-        });
-  }
-
-  /**
-   * The one excuse. Within two scrapes of a change of replica the value falls across the change,
-   * and within two more the filling replica makes up for the fall, or has no sample.
-   */
-  private boolean passesForSkew(Map<Integer, Point> expected, int scrape) {
-    Point point = expected.get(scrape);
-    NavigableMap<Integer, Point> own = first.containsKey(scrape) ? first : second;
-    for (int direction : List.of(1, -1)) {
-      for (int away = 1; away <= 2 && !corrections.containsKey(scrape); away++) {
-        int change = scrape - away * direction;
-        Point edge = expected.get(change);
-        boolean isOwn =
-            edge != null
-                && own.containsKey(change)
-                && own.get(change).nanos == edge.nanos
-                && (corrections.containsKey(change) || own.get(change).equals(edge));
-        if (edge != null && !isOwn && direction * (edge.value - point.value) > 0) {
-          Integer further =
-              (direction > 0 ? own : own.descendingMap())
-                  .tailMap(scrape, false).keySet().stream().skip(1).findFirst().orElse(null);
-          if (further == null || direction * (valueOf(own, further) - edge.value) >= 0) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
-  }
-
-  private double valueOf(Map<Integer, Point> copy, int scrape) {
-    Point point = copy.get(scrape);
-    Point correction = corrections.getOrDefault(scrape, point);
-    return correction.nanos == point.nanos ? correction.value : point.value;
+    assertThat(found).isEqualTo(expected);
   }
 
   private static int scrapeAt(long nanos) {

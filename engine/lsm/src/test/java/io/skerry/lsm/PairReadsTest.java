@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.scan.Twins;
+import io.skerry.lsm.scan.Overwritten;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.ReplicaMarks;
@@ -21,6 +21,7 @@ import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -66,7 +68,7 @@ final class PairReadsTest {
         }
       };
 
-  /** Whether samples are stored as they are before an upgrade is finalized. */
+  /** Whether samples are stored as 0.6.0 stored them before its upgrade was finalized. */
   @Parameter boolean withClaims;
 
   private final FileStore store = new Fixtures().start(LsmSettings.defaults());
@@ -74,6 +76,7 @@ final class PairReadsTest {
   private BatchBuilder batch = new BatchBuilder();
   private Tombstones tombstones = Tombstones.NONE;
   private int written;
+  private Duration declared = ReplicaMarks.DEFAULT_INTERVAL;
 
   @ParameterizedTest
   @CsvSource({
@@ -84,6 +87,8 @@ final class PairReadsTest {
     "60, 29",
     "900, 420",
     "3600, -1500",
+    "86400, 1700",
+    "604800, 172800",
     "7200, 2400",
     "7200, -3000",
     "86400, 36000",
@@ -92,6 +97,8 @@ final class PairReadsTest {
     "2592000, 86400"
   })
   void eachScrapeThatEitherTookShowsOnce(int interval, int offset) {
+    // Only slow polls whose replicas are over half an hour apart need the setting.
+    declared = Math.abs(offset) > 1800 ? Duration.ofSeconds(interval) : declared;
     Set<Integer> missedByA = Set.of(3, 6, 7, 8, 15, 16, 17, 18, 19);
     for (int scrape = 0; scrape < 20; scrape++) {
       if (!missedByA.contains(scrape)) {
@@ -114,7 +121,7 @@ final class PairReadsTest {
       }
       write("b", second + 2 + skew, 1000 + second + 2);
     }
-    assertThat(List.copyOf(shown().values())).isSorted().hasSizeBetween(38, 42);
+    assertThat(List.copyOf(counted().values())).isSorted().hasSizeBetween(38, 42);
   }
 
   @ParameterizedTest
@@ -171,7 +178,7 @@ final class PairReadsTest {
       write("a", second, second > risesAt ? 1001 : 1000);
       write("b", second + offset + skew, second + offset > risesAt ? 1001 : 1000);
     }
-    assertThat(List.copyOf(shown().values())).isSorted().hasSize(12);
+    assertThat(List.copyOf(counted().values())).isSorted().hasSize(12);
   }
 
   @ParameterizedTest
@@ -271,7 +278,7 @@ final class PairReadsTest {
     write("", 0, 2);
     flush();
     withClaims = false;
-    write("a", 0, Double.longBitsToDouble(Twins.VOID_BITS));
+    write("a", 0, Double.longBitsToDouble(Overwritten.VOID_BITS));
     flush();
     assertThat(shown()).isEqualTo(Map.of(0L, 2.0));
     merge(0);
@@ -296,8 +303,8 @@ final class PairReadsTest {
       switch (random.nextInt(4)) {
         case 0 -> merge(random.nextInt(files.size()));
         case 1 -> {
-          NavigableMap<Long, Double> gone = model.delete(before);
-          delete(gone.firstKey(), gone.lastKey());
+          List<Long> gone = model.delete(before);
+          delete(gone.getFirst(), gone.getLast());
         }
         default -> {
           model.correct(before);
@@ -305,7 +312,6 @@ final class PairReadsTest {
         }
       }
     }
-    purgeTwins();
     merge(0);
     SeriesSnapshot view = view();
     var whole = read(view, Selection.of(), SMALL).get(nameOf("m1"));
@@ -319,6 +325,7 @@ final class PairReadsTest {
   @ParameterizedTest
   @ValueSource(ints = {7200, 259_200})
   void aSlowPairShowsTheSamePointsInEveryRange(int interval) throws IOException {
+    declared = Duration.ofSeconds(interval);
     for (int poll = 0; poll < 40; poll++) {
       if (poll % 7 != 3) {
         write("a", interval * poll, poll);
@@ -421,30 +428,141 @@ final class PairReadsTest {
     assertThat(shown()).isEqualTo(expected);
   }
 
+  /** A pair that never had the deleted samples is the model. */
   @ParameterizedTest
-  @CsvSource({"15, 3", "15, -3", "14, 7", "15, 0", "7200, 2400", "604800, 3600", "604800, -86400"})
-  void aDeleteTakesWhatShowedInItsRangeAndUncoversNothing(int interval, int offset)
-      throws IOException {
+  @ValueSource(ints = {3, -3, -1, 7})
+  void aDeleteTakesExactlyItsRangeFromBothCopies(int offset) throws IOException {
+    List<List<Integer>> ranges = List.of(List.of(30, 45), List.of(75, 210), List.of(450, 450));
+    Map<String, String> model = Map.of("device", "model");
     for (int scrape = 0; scrape < 60; scrape++) {
-      if (scrape != 21 && scrape != 39) {
-        write("a", scrape * interval, scrape);
-      }
-      write("b", scrape * interval + offset, scrape);
-      if (scrape % 10 == 0) {
-        flush();
+      for (String replica : scrape % 20 == 1 ? List.of("b") : List.of("a", "b")) {
+        int second = 15 * scrape + (replica.equals("b") ? offset : 0);
+        write(replica, second, scrape);
       }
     }
     flush();
-    NavigableMap<Long, Double> expected = shown();
-    List<Long> times = List.copyOf(expected.keySet());
-    for (int[] range : new int[][] {{10, 10}, {16, 20}, {30, 33}, {40, 40}, {50, 51}}) {
-      delete(times.get(range[0]), times.get(range[1]));
-      expected.subMap(times.get(range[0]), true, times.get(range[1]), true).clear();
-      assertThat(shown()).isEqualTo(expected);
+    ranges.forEach(range -> delete(range.getFirst() * SECOND, range.getLast() * SECOND));
+    for (int scrape = 0; scrape < 60; scrape++) {
+      for (String replica : scrape % 20 == 1 ? List.of("b") : List.of("a", "b")) {
+        int second = 15 * scrape + (replica.equals("b") ? offset : 0);
+        if (ranges.stream().noneMatch(it -> it.getFirst() <= second && second <= it.getLast())) {
+          write(model, replica, second, scrape);
+        }
+      }
     }
-    merge(0);
-    tombstones = Tombstones.NONE;
-    assertThat(shown()).isEqualTo(expected);
+    flush();
+    for (int round = 0; round < 2; round++) {
+      var series = read(view(), Selection.of(), SMALL);
+      assertThat(series.get(nameOf("m1")))
+          .containsValue(1.0)
+          .isEqualTo(series.get(nameOf("model")));
+      merge(0);
+    }
+  }
+
+  @Test
+  void aGaugeThatTheSecondReplicaReadsLowerLosesNoScrape() {
+    for (int scrape = 0; scrape < 20; scrape++) {
+      if (scrape < 10) {
+        write("a", 15 * scrape, 100 + scrape);
+      }
+      write("b", 15 * scrape + 1, 97 + scrape);
+    }
+    assertThat(shown()).hasSize(20);
+  }
+
+  @Test
+  void aReplicaThatReachedTheTargetOnlyNowAndThenFillsItsGaps() {
+    for (int scrape = 0; scrape < 40; scrape++) {
+      write(scrape % 10 == 5 ? "b" : "a", 15 * scrape + (scrape % 10 == 5 ? 4 : 0), scrape);
+    }
+    assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(40));
+  }
+
+  /** A late twin looks like the only sample of the next scrape, until that comes. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6, 7, 8, 9, 14})
+  void onlyTheNewestScrapeCanCountTwiceAndOnlyUntilTheNext(int offset) throws IOException {
+    for (int scrape = 0; scrape < 10; scrape++) {
+      write("a", 15 * scrape, scrape);
+      flush();
+      assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(scrape + 1));
+      write("b", 15 * scrape + offset, scrape);
+      flush();
+      assertThat(shown()).hasSize(scrape + (scrape > 0 && offset > 7 ? 2 : 1));
+    }
+  }
+
+  /** With more skew, a counter looks like a gauge that fell at the change of replica. */
+  @ParameterizedTest
+  @ValueSource(ints = {-7, -3, 3, 7})
+  void clocksWithinHalfAnIntervalLowerNoCounterInAnyRead(int skew) {
+    for (int offset = 0; offset < 15; offset++) {
+      Map<String, String> labels = Map.of("offset", "" + offset);
+      for (int second = 0; second < 900; second += 15) {
+        if (second % 105 > 30) {
+          write(labels, "a", second, second);
+        }
+        write(labels, "b", second + offset + skew, second + offset);
+      }
+    }
+    assertThat(read(view(), Selection.of(), SMALL).values())
+        .hasSize(15)
+        .allSatisfy(points -> assertThat(List.copyOf(points.values())).isSorted());
+  }
+
+  /** The rule's bound on what a reader of counters misses beside a real reset. */
+  @ParameterizedTest
+  @ValueSource(ints = {-28, -12, 12, 28})
+  void anIncreaseAcrossAResetIsLowByAtMostTheSkewAndTwoIntervals(int skew) {
+    for (int resetAt = 241; resetAt < 680; resetAt += 5) {
+      Map<String, String> labels = Map.of("reset", "" + resetAt);
+      for (int second = 0; second <= 900; second += 15) {
+        if (second <= 300 || second >= 600) {
+          write(labels, "a", second, second < resetAt ? 1_000_000 + second : second - resetAt);
+        }
+        int taken = second + 3;
+        if (30 < second && second < 870) {
+          write(labels, "b", taken + skew, taken < resetAt ? 1_000_000 + taken : taken - resetAt);
+        }
+      }
+    }
+    for (var points :
+        read(view(), Selection.of().withUse(Selection.Use.COUNTERS), SMALL).values()) {
+      List<Double> values = List.copyOf(points.values());
+      double increase = 0;
+      for (int at = 1; at < values.size(); at++) {
+        increase += values.get(at) - (values.get(at) < values.get(at - 1) ? 0 : values.get(at - 1));
+      }
+      assertThat(increase).isBetween(900.0 - Math.abs(skew) - 30, 900.0);
+    }
+  }
+
+  /** Three replicas poll at uneven times, and the samples beyond the reach are then taken away. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void nothingBeyondTheReachBearsOnWhatShows(long seed) throws IOException {
+    Random random = new Random(seed);
+    declared = Duration.ofMinutes(1);
+    for (String replica : List.of("", "a", "b", "c")) {
+      int stepMax = replica.isEmpty() ? 300 : 10 + random.nextInt(90);
+      for (int second = 0; second < 3000; second += 1 + random.nextInt(stepMax)) {
+        write(replica, second, random.nextInt(8) == 0 ? STALE : second + random.nextInt(40));
+      }
+    }
+    flush();
+    for (Selection.Use use : Selection.Use.values()) {
+      tombstones = Tombstones.NONE;
+      var whole = read(view(), Selection.of().withUse(use), SMALL).get(nameOf("m1"));
+      for (long from = 0; from < 3000 * SECOND; from += 20 * SECOND) {
+        long to = from + 20 * SECOND;
+        tombstones = Tombstones.NONE;
+        delete(Long.MIN_VALUE, from - declared.toNanos() - 1);
+        delete(to + declared.toNanos() + 1, Long.MAX_VALUE);
+        var near = read(view(), Selection.of().withUse(use), SMALL).get(nameOf("m1"));
+        assertThat(near.subMap(from, to)).isEqualTo(whole.subMap(from, to));
+      }
+    }
   }
 
   @Test
@@ -754,34 +872,35 @@ final class PairReadsTest {
     assertThat(shown().values()).map(Double::intValue).isEqualTo(upTo(40));
   }
 
+  /** 0.6.0 covered the other replica's sample of a deleted scrape. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aPurgeErasesATwinButNotALaterWriteInItsPlace(boolean writtenAgain) throws IOException {
-    for (int scrape = 0; scrape < 3; scrape++) {
+  void whatTheLastReleaseVoidedStaysGoneUntilItIsWrittenAgain(boolean writtenAgain)
+      throws IOException {
+    for (int scrape = 0; scrape < 5; scrape++) {
       write("a", 15 * scrape, scrape);
       write("b", 15 * scrape + 3, scrape);
     }
-    write(Map.of("device", "other"), "", -100, 0);
     flush();
-    delete(0, 30 * SECOND);
+    if (withClaims) {
+      write("", 18, STALE);
+    }
+    batch.row(
+        Schema.of("kw"),
+        keyOf(METER, "b"),
+        18 * SECOND,
+        withClaims ? STALE : Double.longBitsToDouble(Overwritten.VOID_BITS));
+    flush();
+    delete(15 * SECOND, 15 * SECOND);
     if (writtenAgain) {
-      write("", 33, 7);
+      write("", 18, 7);
       flush();
     }
-    while (true) {
-      TwinPurge twins = new TwinPurge(List.copyOf(files), tombstones.list());
-      List<FileInfo> group = store.firstWith(twins);
-      if (group.isEmpty()) {
-        break;
-      }
-      merge(files.indexOf(group.getFirst()), files.indexOf(group.getLast()) + 1, twins);
-    }
+    List<Double> left =
+        writtenAgain ? List.of(0.0, 7.0, 2.0, 3.0, 4.0) : List.of(0.0, 2.0, 3.0, 4.0);
+    assertThat(shown().values()).containsExactlyElementsOf(left);
     merge(0);
-    Set<String> devices = new TreeSet<>();
-    view().labelValues("device", Selection.of(), ScanGuard.NONE, LabelSink.of(devices::add));
-    assertThat(devices.contains("m1")).isEqualTo(writtenAgain);
-    assertThat(read(view(), Selection.of(), SMALL).get(nameOf("m1")))
-        .isEqualTo(writtenAgain ? Map.of(33 * SECOND, 7.0) : null);
+    assertThat(shown().values()).containsExactlyElementsOf(left);
   }
 
   @Test
@@ -789,6 +908,106 @@ final class PairReadsTest {
     withClaims = true;
     batch.row(Schema.of("kw"), keyOf(METER, "a"), 0, "");
     assertThat(read(view(), Selection.of().withNeed(Selection.Need.LABELS), SMALL)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EQUAL, b, b", "NOT_EQUAL, a, b none", "REGEX, .+, a b", "EQUAL, '', none"})
+  void aMatcherOnTheReplicaReadsAndDeletesExactlyThoseCopies(
+      Matcher.Type type, String value, String selected) throws IOException {
+    withClaims = false;
+    Map<String, NavigableMap<Long, Double>> sent = new HashMap<>();
+    Set<String> matching = new TreeSet<>();
+    for (int device = 0; device < 40; device++) {
+      for (String replica : device == 0 ? List.of("") : List.of("", "a", "b")) {
+        Map<String, String> labels = Map.of("device", "m" + device, "site", "s");
+        String name =
+            replica.isEmpty()
+                ? Labels.of(Labels.METRIC_NAME, "kw", "device", "m" + device, "site", "s")
+                    .toString()
+                : Labels.of(
+                        Labels.METRIC_NAME,
+                        "kw",
+                        "device",
+                        "m" + device,
+                        "replica",
+                        replica,
+                        "site",
+                        "s")
+                    .toString();
+        if (List.of(selected.split(" ", -1)).contains(replica.isEmpty() ? "none" : replica)) {
+          matching.add(name);
+        }
+        for (int second = replica.hashCode() % 15; second < 1500; second += 15) {
+          write(labels, replica, second, second);
+          sent.computeIfAbsent(name, _ -> new TreeMap<>()).put(second * SECOND, (double) second);
+        }
+      }
+    }
+    flush();
+    Matcher matcher = new Matcher(type, "replica", value).asOnReplica();
+    Selection each = Selection.of(new Matcher(Matcher.Type.REGEX, "replica", ".*").asOnReplica());
+    assertThat(read(view(), each, SMALL)).isEqualTo(sent);
+    for (Selection.Need need : Selection.Need.values()) {
+      assertThat(read(view(), Selection.of(matcher).withNeed(need), SMALL).keySet())
+          .isEqualTo(matching);
+    }
+
+    var deletion =
+        new Deletion(List.of(Selector.of(List.of(matcher))), Long.MIN_VALUE, Long.MAX_VALUE);
+    tombstones = tombstones.with(1, deletion, 1);
+    sent.keySet().removeAll(matching);
+    assertThat(read(view(), each, SMALL)).isEqualTo(sent);
+    Compaction purge = new Compaction(files, Long.MIN_VALUE, Compaction.Coding.THRIFTY);
+    assertThat(store.erasesAny(purge.erasing(files, new Erasures(Cutoffs.NONE, tombstones))))
+        .isTrue();
+    merge(0);
+    tombstones = Tombstones.NONE;
+    assertThat(read(view(), each, SMALL)).isEqualTo(sent);
+  }
+
+  /** A claimed sample is stored without its replica, so a matcher takes it for nobody's. */
+  @Test
+  void aCopyLacksOnlyWhatALaterWriteHasReplacedWhetherOrNotItIsMerged() throws IOException {
+    write("a", 0, 1);
+    write("a", 15, 1);
+    flush();
+    write("", 15, 2);
+    flush();
+    Selection each = Selection.of(new Matcher(Matcher.Type.REGEX, "replica", ".*").asOnReplica());
+    var expected =
+        withClaims
+            ? List.of(Map.of(0L, 1.0, 15 * SECOND, 2.0))
+            : List.of(Map.of(0L, 1.0), Map.of(15 * SECOND, 2.0));
+    assertThat(Set.<Object>copyOf(read(view(), each, SMALL).values()))
+        .isEqualTo(Set.copyOf(expected));
+    merge(0);
+    assertThat(Set.<Object>copyOf(read(view(), each, SMALL).values()))
+        .isEqualTo(Set.copyOf(expected));
+  }
+
+  /** As 0.6.0 stored them, all had the meaning of a delete of both copies. */
+  @Test
+  void anOrdinaryConditionOnTheLabelSeesNoReplica() throws IOException {
+    write("a", 0, 1);
+    write("b", 3, 1);
+    flush();
+    var notA = Selector.of(List.of(new Matcher(Matcher.Type.NOT_EQUAL, "replica", "a")));
+    tombstones = tombstones.with(1, new Deletion(List.of(notA), 0, Long.MAX_VALUE), 1);
+    assertThat(read(view(), Selection.of(), SMALL)).isEmpty();
+  }
+
+  @Test
+  void aShortReadOfAFastPairHoldsLittleBesideACorrection() throws IOException {
+    long step = SECOND / 100;
+    for (int sample = 0; sample < 120_000; sample++) {
+      writeAt(METER, "a", sample * step, 1.0);
+      writeAt(METER, "b", sample * step + step / 3, 1.0);
+    }
+    write("", 0, 2);
+    flush();
+    SeriesSnapshot view = view();
+    assertThatShortReadsHoldLittle(
+        view, read(view, Selection.of(), ScanGuard.NONE).get(nameOf("m1")), 1200, 600);
   }
 
   @Test
@@ -899,10 +1118,10 @@ final class PairReadsTest {
     }
     byte[] marked = Arrays.copyOf(key.toArray(), key.length() + 16);
     Slice name = Slice.of(replica.getBytes(UTF_8));
-    int end =
-        withClaims
-            ? ReplicaMarks.putClaim(name, marked, key.length())
-            : ReplicaMarks.put(name, marked, key.length());
+    int end = ReplicaMarks.put(name, marked, key.length());
+    if (withClaims) {
+      marked[end - 1] = 0;
+    }
     return new Slice(marked, 0, end);
   }
 
@@ -936,41 +1155,19 @@ final class PairReadsTest {
     }
   }
 
-  private void delete(long minNanos, long maxNanos) throws IOException {
-    Deletion deletion = deletionOf(minNanos, maxNanos);
+  private void delete(long minNanos, long maxNanos) {
     long id = tombstones.appliedThrough() + 1;
-    store
-        .voidTwins(files, new Erasures(Cutoffs.NONE, tombstones), List.of(deletion), "v" + id)
-        .ifPresent(files::add);
-    tombstones = tombstones.with(id, deletion, files.size());
+    tombstones = tombstones.with(id, deletionOf(minNanos, maxNanos), files.size());
   }
 
   /** Merges the files from a place on. */
   private void merge(int first) throws IOException {
-    merge(first, files.size(), TwinPurge.NONE);
-  }
-
-  /** No step of it may change what shows. */
-  private void purgeTwins() throws IOException {
-    NavigableMap<Long, Double> before = shown();
-    while (true) {
-      TwinPurge twins = new TwinPurge(List.copyOf(files), tombstones.list());
-      List<FileInfo> group = store.firstWith(twins);
-      if (group.isEmpty()) {
-        return;
-      }
-      merge(files.indexOf(group.getFirst()), files.indexOf(group.getLast()) + 1, twins);
-      assertThat(shown()).isEqualTo(before);
-    }
-  }
-
-  private void merge(int first, int end, TwinPurge twins) throws IOException {
+    int end = files.size();
     List<FileInfo> inputs = files.subList(first, end);
     Merge merge =
         store.merge(
             new Compaction(inputs, Long.MIN_VALUE, Compaction.Coding.THRIFTY)
-                .erasing(files, new Erasures(Cutoffs.NONE, tombstones))
-                .dropping(twins));
+                .erasing(files, new Erasures(Cutoffs.NONE, tombstones)));
     while (!merge.isDone()) {
       var _ = merge.writeNext("m" + written++);
     }
@@ -990,7 +1187,11 @@ final class PairReadsTest {
     List<BufferSnapshot> buffers = List.of(Fixtures.buffer(batch.build()));
     batch = new BatchBuilder();
     return store.view(
-        files, buffers, Long.MIN_VALUE, new Erasures(Cutoffs.NONE, tombstones), () -> {});
+        files, buffers, Long.MIN_VALUE, declared, new Erasures(Cutoffs.NONE, tombstones), () -> {});
+  }
+
+  private NavigableMap<Long, Double> counted() {
+    return read(view(), Selection.of().withUse(Selection.Use.COUNTERS), SMALL).get(nameOf("m1"));
   }
 
   private NavigableMap<Long, Double> shown() {
@@ -1003,7 +1204,11 @@ final class PairReadsTest {
       SeriesSnapshot view, Selection selection, ScanGuard guard) {
     Map<String, NavigableMap<Long, Double>> found = new HashMap<>();
     try (SeriesCursor cursor =
-        view.open(selection.withMatchers(List.of(Matcher.metric("kw"))), guard)) {
+        view.open(
+            selection.withMatchers(
+                Stream.concat(selection.matchers().stream(), Stream.of(Matcher.metric("kw")))
+                    .toList()),
+            guard)) {
       while (cursor.next()) {
         NavigableMap<Long, Double> points = new TreeMap<>();
         assertThat(found.put(cursor.key().toString(), points)).isNull();

@@ -71,12 +71,11 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
           Matcher.accepted(listing, clear.label(), clear.value()).requiredValues();
       if (values != null) {
         return new MaskedCondition(
-            new Condition(clear.type(), clear.label(), ""),
-            values.stream().map(value -> digest(salt, value)).toList());
+            clear.withValue(""), values.stream().map(value -> digest(salt, value)).toList());
       }
       // An equality comes here only with an empty value.
       String pattern = masksPatterns ? MaskedPattern.mask(clear.value(), salt) : clear.value();
-      return new MaskedCondition(new Condition(clear.type(), clear.label(), pattern), List.of());
+      return new MaskedCondition(clear.withValue(pattern), List.of());
     }
 
     /** Whether its value is to be read as a {@link MaskedPattern}, which may be all in clear. */
@@ -90,8 +89,7 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
       }
       try {
         String pattern = MaskedPattern.mask(condition.value(), salt);
-        return new MaskedCondition(
-            new Condition(condition.type(), condition.label(), pattern), digests);
+        return new MaskedCondition(condition.withValue(pattern), digests);
       } catch (IllegalArgumentException _) {
         // One that only an earlier release could parse must not make the audit unreadable.
         return this;

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds which of many selectors match a series, without trying each. A selector is filed under its
  * <i>anchor</i>, the condition that it shares with the fewest others, and the rest of it is tried
- * only on series that pass the anchor. Selectors go by their positions in the list. Thread-safe.
+ * only on series that pass the anchor, which is never on the replica. Selectors go by their
+ * positions in the list. Thread-safe.
  */
 public final class SelectorIndex {
   private static final Logger LOG = LoggerFactory.getLogger(SelectorIndex.class);
@@ -86,7 +87,10 @@ public final class SelectorIndex {
     Map<String, Map<Integer, Condition>> byLabel = new TreeMap<>();
     for (int number = 0; number < anchors.length; number++) {
       Condition anchor =
-          selectors.get(number).conditions().stream().min(narrowestFirst).orElse(ALWAYS);
+          selectors.get(number).conditions().stream()
+              .filter(each -> !each.onReplica())
+              .min(narrowestFirst)
+              .orElse(ALWAYS);
       anchors[number] = anchor;
       byLabel.computeIfAbsent(anchor.label(), _ -> new LinkedHashMap<>()).put(number, anchor);
     }

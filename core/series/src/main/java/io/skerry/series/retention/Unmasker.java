@@ -103,7 +103,7 @@ public final class Unmasker {
       boolean regex = blank.type() == Matcher.Type.REGEX || blank.type() == Matcher.Type.NOT_REGEX;
       if (masked.hasPattern()) {
         String pattern = MaskedPattern.unmask(blank.value(), salt, textOfRun);
-        conditions.add(new Condition(blank.type(), blank.label(), pattern));
+        conditions.add(blank.withValue(pattern));
       } else if (masked.digests().isEmpty()) {
         conditions.add(blank);
       } else if (!values.isEmpty()) {
@@ -111,7 +111,7 @@ public final class Unmasker {
             regex
                 ? values.stream().map(Unmasker::escape).collect(Collectors.joining("|"))
                 : values.getFirst();
-        conditions.add(new Condition(blank.type(), blank.label(), value));
+        conditions.add(blank.withValue(value));
       } else if (blank.type() == Matcher.Type.EQUAL || blank.type() == Matcher.Type.REGEX) {
         return Optional.empty();
       }

@@ -12,6 +12,7 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.promql.syntax.Durations;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;
@@ -36,6 +37,8 @@ public final class AdminApi {
     static final JsonMapper MAPPER =
         JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
   }
+
+  record ReplicaSettings(String replicaLabel, long intervalMs) {}
 
   record MoveResult(long epoch, double pauseMs, String leader) {}
 
@@ -65,6 +68,7 @@ public final class AdminApi {
         action("/admin/lookback", AdminApi::setLookback),
         Route.get("/admin/replica-label", Access.ADMIN, this::showReplicaLabel),
         action("/admin/replica-label", this::setReplicaLabel),
+        action("/admin/replica-interval", AdminApi::setReplicaInterval),
         Route.get(
             "/admin/deletes", Access.DELETE, http -> call(new AdminRequest.ListDeletes(), http)),
         Route.postOrPutForm("/admin/deletes/dry-run", Access.DELETE, deletes::dryRun),
@@ -139,13 +143,27 @@ public final class AdminApi {
   }
 
   private void showReplicaLabel(HttpExchange exchange) {
-    respond(exchange, Map.of("replica_label", vouchedSettings().get(Replicas.LABEL)));
+    ClusterSettings settings = vouchedSettings();
+    respond(
+        exchange,
+        new ReplicaSettings(settings.get(Replicas.LABEL), settings.get(ReplicaMarks.INTERVAL)));
+  }
+
+  private static AdminRequest setReplicaInterval(HttpExchange exchange) {
+    String period = required(exchange, "period", "a time such as 1d");
+    try {
+      return AdminRequest.Configure.of(
+          ReplicaMarks.INTERVAL,
+          Replicas.intervalOf(Duration.ofMillis(Durations.parseMillis(period))));
+    } catch (IllegalArgumentException _) {
+      throw new HttpException(400, "period must be a time such as 1d, from an hour to a year");
+    }
   }
 
   private AdminRequest setReplicaLabel(HttpExchange exchange) {
     String name = required(exchange, "name", "a label's name, or none");
     try {
-      String label = Replicas.labelOf(name, context.formats().level());
+      String label = Replicas.labelOf(name, context.cluster().partitionBy());
       ReplicaLabelRules.objectionToLabel(label, link.settings()).ifPresent(AdminApi::conflict);
       return AdminRequest.Configure.of(Replicas.LABEL, label);
     } catch (IllegalArgumentException bad) {

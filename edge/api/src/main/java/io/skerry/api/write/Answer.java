@@ -88,7 +88,7 @@ record Answer(
               .map(schema -> schema.names().contains(addedMetric))
               .toList();
       for (int row = 0; row < rows.count(); row++) {
-        points -= hasIt.get(rows.schemaIndexes()[row]) && !rows.isClaim(row) ? 1 : 0;
+        points -= hasIt.get(rows.schemaIndexes()[row]) ? 1 : 0;
       }
     }
     return points;

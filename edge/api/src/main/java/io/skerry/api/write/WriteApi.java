@@ -18,6 +18,7 @@ import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.RegionShares;
 import io.skerry.ingest.WriteParser;
+import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.runtime.http.HttpException;
@@ -199,8 +200,10 @@ public final class WriteApi {
     private void post(WriteParser parser, Slice body) {
       WriteParameters parameters = new WriteParameters(exchange);
       boolean acceptsPartial = parameters.acceptsPartial();
-      // An import is a copy, so it keeps each replica's series as they were.
-      String takenOff = exchange.path().equals(IMPORT) ? "" : replicaLabel;
+      // Until reads can name a replica, no export has one's copy, and an import keeps the label.
+      boolean keepsLabel =
+          exchange.path().equals(IMPORT) && formatLevel.getAsInt() < ReplicaFilters.LEVEL;
+      String takenOff = keepsLabel ? "" : replicaLabel;
       parser.setExpiry(expiry.current(takenOff));
       parser.setOtlpRowsBytes(otlpRowsBytes);
       Parsed parsed = decoder.decode(parser, parameters, body);
@@ -210,7 +213,7 @@ public final class WriteApi {
         throw new HttpException(
             400, "nothing was stored, as accept_partial is false: " + answer.causes());
       }
-      RoutedRows rows = Replicas.mark(parsed.rows(), takenOff, formatLevel.getAsInt(), partitioner);
+      RoutedRows rows = Replicas.mark(parsed.rows(), takenOff, partitioner);
       if (style instanceof Style.Otlp) {
         // Rows that differed only in a replica's label now go to one region.
         RegionShares.check(rows, partitioner);

@@ -1,8 +1,11 @@
 package io.skerry.cli.admin;
 
+import io.skerry.cli.options.TimeSpan;
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -14,18 +17,31 @@ public final class ReplicaLabelCommand extends AdminCommand {
   @Parameters(paramLabel = "LABEL", arity = "0..1", description = "As in replica, or none.")
   @Nullable String name;
 
+  @Option(
+      names = "--interval",
+      paramLabel = "TIME",
+      description = "The longest time between a pair's polls, as in 1d (at first 1h).")
+  @Nullable TimeSpan interval;
+
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
     String url = admin + "/replica-label";
     if (name != null) {
       client.post(url + "?name=" + ClusterClient.escape(name));
     }
+    if (interval != null) {
+      client.post(admin + "/replica-interval?period=" + interval.duration().toMillis() + "ms");
+    }
     JsonNode setting = client.get(url);
     String label = setting.path("replica_label").asString("");
+    var longest = new TimeSpan(Duration.ofMillis(setting.path("interval_ms").asLong()));
     return new Result(
         setting,
         label.isEmpty()
             ? "there is no replica label"
-            : "of senders that differ only in " + label + ", reads show one at a time");
+            : "of senders that differ only in "
+                + label
+                + ", reads show one at a time; they may poll as seldom as every "
+                + longest);
   }
 }

@@ -77,8 +77,9 @@ final class FormatOptions {
     Optional<Long> lookbackMillis =
         Optional.ofNullable(lookback).map(FormatOptions::lookbackMillis);
     Optional<ClusterSpec> stored = ClusterSpec.load(store);
-    int level = stored.isEmpty() ? Levels.OF_THIS_RELEASE.newest() : new LevelStore(store).level();
-    Optional<String> label = Optional.ofNullable(replicaLabel).map(name -> labelOf(name, level));
+    List<String> partitionLabels = stored.map(ClusterSpec::partitionBy).orElseGet(this::labels);
+    Optional<String> label =
+        Optional.ofNullable(replicaLabel).map(name -> labelOf(name, partitionLabels));
     if (stored.isEmpty()) {
       ClusterSpec planned = plan(logZones);
       StoreCheck.run(store);
@@ -114,9 +115,9 @@ final class FormatOptions {
     return cluster;
   }
 
-  private static String labelOf(String name, int formatLevel) {
+  private static String labelOf(String name, List<String> partitionBy) {
     try {
-      return Replicas.labelOf(name, formatLevel);
+      return Replicas.labelOf(name, partitionBy);
     } catch (IllegalArgumentException bad) {
       throw new StartupException(String.valueOf(bad.getMessage()), bad);
     }

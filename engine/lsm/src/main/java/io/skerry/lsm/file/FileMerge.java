@@ -3,7 +3,6 @@ package io.skerry.lsm.file;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.Column;
-import io.skerry.lsm.scan.BuriedTwins;
 import io.skerry.lsm.scan.Overwritten;
 import io.skerry.series.retention.Erasure;
 import java.util.Arrays;
@@ -21,14 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileMerge {
   /** A file to merge, and which of its points to leave out. */
-  public record Input(
-      FileIndex index,
-      PageSource pages,
-      Erasure erasure,
-      Overwritten overwritten,
-      BuriedTwins twins) {
+  public record Input(FileIndex index, PageSource pages, Erasure erasure, Overwritten overwritten) {
     public Input(FileIndex index, PageSource pages) {
-      this(index, pages, Erasure.NONE, Overwritten.NONE, BuriedTwins.NONE);
+      this(index, pages, Erasure.NONE, Overwritten.NONE);
     }
 
     static Input of(FileImage image) {
@@ -53,15 +47,11 @@ public final class FileMerge {
     }
 
     public Input without(Erasure gone) {
-      return new Input(index, pages, gone, overwritten, twins);
+      return new Input(index, pages, gone, overwritten);
     }
 
     public Input without(Overwritten replaced) {
-      return new Input(index, pages, erasure, replaced, twins);
-    }
-
-    public Input without(BuriedTwins buried) {
-      return new Input(index, pages, erasure, overwritten, buried);
+      return new Input(index, pages, erasure, replaced);
     }
   }
 

@@ -83,7 +83,7 @@ final class KeyIndex {
           return new int[0];
         } else if (hits != null && (narrowest == null || hits.keyCount < narrowest.keyCount)) {
           narrowest = hits;
-        } else if (hits == null && !matcher.matchesEmpty()) {
+        } else if (hits == null && !matcher.matchesEmpty() && !matcher.onReplica()) {
           needsLabel = matcher;
         }
         labelMatchers += hits != null && hits.keyCount == keys.count() ? 0 : 1;

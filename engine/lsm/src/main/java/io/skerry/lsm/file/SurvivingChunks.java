@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
-import io.skerry.lsm.scan.BuriedTwins;
 import io.skerry.lsm.scan.Overwritten;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Erasure;
@@ -16,7 +15,6 @@ final class SurvivingChunks {
   private final long retainFromNanos;
   private final Erasure erasure;
   private final Overwritten overwritten;
-  private final BuriedTwins twins;
   private final KeyIndex keys;
   private final SeriesKey series = new SeriesKey();
   private String metric = "";
@@ -27,13 +25,12 @@ final class SurvivingChunks {
     this.retainFromNanos = retainFromNanos;
     erasure = file.erasure();
     overwritten = file.overwritten();
-    twins = file.twins();
     keys = new KeyIndex(file.index(), file.pages());
   }
 
   /** Whether some series lose more than the points before the merge's cutoff. */
   boolean bySeries() {
-    return !erasure.isEmpty() || !twins.isEmpty();
+    return !erasure.isEmpty();
   }
 
   void startMetric(Slice name) {
@@ -48,7 +45,7 @@ final class SurvivingChunks {
     if (bySeries() && key != lastKey) {
       StringCursor bytes = keys.key(key);
       series.set(metric, bytes.bytes(), 0, bytes.length());
-      lastGone = twins.addTo(erasure.of(series), series);
+      lastGone = erasure.of(series);
       lastKey = key;
     }
     return lastGone;

@@ -7,22 +7,20 @@ import io.skerry.rows.Values;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
- * Sorts a series' unmarked points by the replicas that {@linkplain ReplicaMarks#putClaim claim}
- * them.
+ * Reads what 0.6.0 stored for a pair until its upgrade from 0.5.0 was finalized: unmarked points,
+ * each with a {@linkplain ReplicaMarks#isClaim claim} that says whose it is.
  *
- * <p>The last release would take a void for a sample. So a delete <i>withdraws</i> a claimed
- * {@linkplain Twins twin} instead, with a stale marker over both the sample and its claim.
+ * <p>A delete <i>withdrew</i> a sample with a stale marker over both it and its claim.
  *
  * <p>A later write with no claim <i>overrules</i> the claims at its time. It is then both unclaimed
- * and in their replicas' copies, like any correction. A file does not know the order of its writes,
- * so flushes and merges give such a claim a text that is not empty.
+ * and in their replicas' copies. A file does not know the order of its writes, so flushes and
+ * merges give such a claim a text that is not empty.
  */
 final class Claims {
   private static final byte[] OVERRULED = {'-'};
@@ -81,35 +79,30 @@ final class Claims {
   /** One replica's points, and their corrections. */
   List<Stretch> claimedBy(Slice mark) {
     List<Stretch> claims = byMark.getOrDefault(mark, List.of());
-    return atTimesOf(List.of(claims), unmarked);
+    return sifted(
+        unmarked,
+        (minNanos, maxNanos) -> {
+          long[] claimed = times(Stretch.within(claims, minNanos, maxNanos), false).toArray();
+          return nanos -> Arrays.binarySearch(claimed, nanos) < 0;
+        });
   }
 
-  /** The unclaimed points that have overruled a claim. */
-  List<Stretch> corrections() {
-    return atTimesOf(byMark.values(), unclaimed());
-  }
-
-  /** Of some claims, the times of those that are withdrawn. */
-  long[] withdrawn(List<Stretch> claims) {
-    return times(claims, true).toArray();
+  /**
+   * Those of the first copy's samples, which are unclaimed, that correct a later copy's. Only they
+   * hide a claimed sample: the rest may be the same sender's, through a gateway of 0.5.0.
+   */
+  static Points corrections(List<Points> copies) {
+    Points unclaimed = copies.getFirst();
+    return Timelines.only(
+        unclaimed,
+        at ->
+            copies.stream()
+                .skip(1)
+                .anyMatch(copy -> Timelines.find(copy, unclaimed.timestamps()[at]) >= 0));
   }
 
   private interface Sieve {
     LongPredicate goneWithin(long minNanos, long maxNanos);
-  }
-
-  /** The points at whose times some replicas have a claim that is not withdrawn. */
-  private List<Stretch> atTimesOf(Collection<List<Stretch>> claims, List<Stretch> points) {
-    return sifted(
-        points,
-        (minNanos, maxNanos) -> {
-          long[] claimed =
-              claims.stream()
-                  .flatMapToLong(each -> times(Stretch.within(each, minNanos, maxNanos), false))
-                  .sorted()
-                  .toArray();
-          return nanos -> Arrays.binarySearch(claimed, nanos) < 0;
-        });
   }
 
   private static List<Stretch> sifted(List<Stretch> points, Sieve sieve) {

@@ -3,24 +3,16 @@ package io.skerry.lsm.scan;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.rows.ReplicaMarks;
-import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
-import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -46,51 +38,24 @@ final class Copies {
     }
   }
 
-  /** The unmarked copy, the claimed ones, and the marked ones, each in the order of preference. */
-  private static final Comparator<Slice> ORDER =
-      Comparator.comparing((Slice mark) -> mark.length() > 0 && !ReplicaMarks.isClaim(mark))
-          .thenComparing(Slice::compare);
-
   private final List<Piece> pieces;
   private final boolean mixed;
   private final ScanGuard guard;
-  private final Margins margins;
-  private final Function<List<Stretch>, Parts> reader;
-
-  /** The unmarked one is there even if it is empty. */
-  private final NavigableMap<Slice, List<Stretch>> byMark = new TreeMap<>(ORDER);
-
-  /** The claims as they are stored. {@link #byMark} has the points that they claim. */
-  private final Map<Slice, List<Stretch>> storedClaims = new TreeMap<>(ORDER);
-
-  private final Claims claims;
-
   private final Map<Place, SourceScan.WriteOrder> orders = new HashMap<>();
 
   private record Place(int source, long handle) {}
 
   /** The pieces come oldest write first. */
-  Copies(
-      List<Piece> pieces, ScanGuard guard, Margins margins, Function<List<Stretch>, Parts> reader) {
+  Copies(List<Piece> pieces, ScanGuard guard) {
     this.pieces = pieces;
     this.guard = guard;
-    this.margins = margins;
-    this.reader = reader;
-    mixed =
-        pieces.stream().filter(piece -> !piece.isClaim()).map(Piece::isMarked).distinct().count()
-            > 1;
-    List<Stretch> unmarked = new ArrayList<>();
-    byMark.put(Slice.EMPTY, unmarked);
+    boolean marked = false;
+    boolean unmarked = false;
     for (Piece piece : pieces) {
-      (piece.isClaim() ? storedClaims : byMark)
-          .computeIfAbsent(piece.mark, _ -> new ArrayList<>())
-          .addAll(surviving(piece));
+      marked |= piece.isMarked() && !piece.isClaim();
+      unmarked |= !piece.isMarked();
     }
-    claims = new Claims(unmarked, storedClaims, this::standingClaims, guard);
-    if (!storedClaims.isEmpty()) {
-      byMark.put(Slice.EMPTY, claims.unclaimed());
-      storedClaims.keySet().forEach(mark -> byMark.put(mark, claims.claimedBy(mark)));
-    }
+    mixed = marked && unmarked;
   }
 
   /** A series' key with a mark. */
@@ -105,85 +70,28 @@ final class Copies {
     return pieces;
   }
 
-  /** The pieces with a mark that have a point at a time, even one that is overwritten. */
-  List<Piece> holding(Slice mark, long nanos) {
-    Column column = new Column();
-    return pieces.stream()
-        .filter(piece -> piece.mark.equals(mark))
-        .filter(
-            piece ->
-                new Windows(Stretch.within(piece.stretches, nanos, nanos), WINDOW_POINTS, guard)
-                    .next(column))
-        .toList();
-  }
-
-  /** What a read of a range shows. The scan must have all that is within this reach of it. */
-  Parts shown(Selection asked, long reachNanos) {
-    long minNanos = asked.minNanos();
-    long maxNanos = asked.maxNanos();
-    if (byMark.size() == 1) {
-      return reader.apply(Stretch.within(byMark.firstEntry().getValue(), minNanos, maxNanos));
+  /** What is stored under each mark, in the order of preference. The empty one is always there. */
+  NavigableMap<Slice, List<Stretch>> stored() {
+    NavigableMap<Slice, List<Stretch>> byMark = new TreeMap<>(Slice::compare);
+    byMark.put(Slice.EMPTY, new ArrayList<>());
+    for (Piece piece : pieces) {
+      byMark.computeIfAbsent(piece.mark, _ -> new ArrayList<>()).addAll(surviving(piece));
     }
-    // Among three, or beside corrections, a point's shown neighbours may be many samples away.
-    long replicas =
-        byMark.tailMap(Slice.EMPTY, false).values().stream()
-            .filter(copy -> !copy.isEmpty())
-            .count();
-    List<Stretch> unmarked = byMark.firstEntry().getValue();
-    boolean isSifted = !mixed && !storedClaims.isEmpty();
-    List<Stretch> beside =
-        isSifted ? margins.beside(unmarked, minNanos, maxNanos, reachNanos) : List.of();
-    // Of unclaimed points only corrections hide a claimed one. The rest bear only on stale markers.
-    boolean unmarkedHide =
-        mixed
-            || (isSifted
-                && (!beside.isEmpty() || hasSample(unmarked, minNanos, maxNanos, 0))
-                && hasCorrection(minNanos, maxNanos, reachNanos));
-    long whole = unmarkedHide || replicas > 2 ? ReplicaChoice.REACH_NANOS : 0;
-    long from = ReplicaChoice.before(minNanos, whole);
-    long to = ReplicaChoice.after(maxNanos, whole);
-    List<Parts> copies = new ArrayList<>();
-    byMark.forEach(
-        (mark, copy) -> {
-          List<Stretch> held;
-          if (mark.length() == 0 && !unmarkedHide) {
-            held = joined(Stretch.within(copy, minNanos, maxNanos), beside);
-          } else if (ReplicaMarks.isClaim(mark)) {
-            held =
-                joined(
-                    Stretch.within(copy, from, to),
-                    margins.beside(copy, from, to, reachNanos - whole));
-          } else {
-            held = margins.narrow(copy, from, to, reachNanos - whole);
-          }
-          copies.add(reader.apply(held));
-        });
-    return new ChosenParts(copies, held -> choose(held, asked.use()), minNanos, maxNanos, guard);
+    return byMark;
   }
 
-  private boolean hasCorrection(long minNanos, long maxNanos, long reachNanos) {
-    List<Stretch> corrections = claims.corrections();
-    return hasSample(corrections, minNanos, maxNanos, 0)
-        || !margins.beside(corrections, minNanos, maxNanos, reachNanos).isEmpty();
-  }
-
-  private static List<Stretch> joined(List<Stretch> some, List<Stretch> atOtherTimes) {
-    return Stream.concat(some.stream(), atOtherTimes.stream()).toList();
-  }
-
-  /** What shows of each copy's points, which come in the order of {@link #around}. */
-  Points choose(List<Points> held, Selection.Use use) {
-    Map<Slice, ReplicaChoice.Replica> replicas = new TreeMap<>(Slice::compare);
-    Iterator<Points> points = held.listIterator(1);
-    for (Slice mark : byMark.tailMap(Slice.EMPTY, false).keySet()) {
-      replicas.merge(
-          ReplicaMarks.replicaOf(mark),
-          ReplicaMarks.isClaim(mark)
-              ? new ReplicaChoice.Replica(points.next(), new Points())
-              : new ReplicaChoice.Replica(new Points(), points.next()),
-          (earlier, later) -> new ReplicaChoice.Replica(earlier.claimed(), later.marked()));
+  /** The same, with the points that each replica has claimed in place of its claims. */
+  NavigableMap<Slice, List<Stretch>> bySender() {
+    NavigableMap<Slice, List<Stretch>> byMark = stored();
+    if (byMark.keySet().stream().anyMatch(ReplicaMarks::isClaim)) {
+      Map<Slice, List<Stretch>> stored = new TreeMap<>(byMark);
+      stored.keySet().removeIf(mark -> !ReplicaMarks.isClaim(mark));
+      Claims claims =
+          new Claims(byMark.firstEntry().getValue(), stored, this::standingClaims, guard);
+      byMark.put(Slice.EMPTY, claims.unclaimed());
+      stored.keySet().forEach(mark -> byMark.put(mark, claims.claimedBy(mark)));
     }
-    return ReplicaChoice.of(held.getFirst(), List.copyOf(replicas.values()), use);
+    return byMark;
   }
 
   /**
@@ -208,120 +116,6 @@ final class Copies {
       }
     }
     return standing.build().sorted().toArray();
-  }
-
-  /** The times beside another at which a delete has withdrawn a sample, by the claim's mark. */
-  Map<Slice, long[]> withdrawnAround(long nanos) {
-    Map<Slice, long[]> found = new LinkedHashMap<>();
-    storedClaims.forEach(
-        (mark, stored) ->
-            found.put(
-                mark,
-                claims.withdrawn(
-                    margins.narrow(stored, nanos, nanos, ReplicaChoice.SLOW_REACH_NANOS))));
-    return found;
-  }
-
-  /**
-   * Whether a sample in the range can be judged only by what lies beyond a reach. It has no other
-   * of its own replica within it. Beyond the slow reach, it must also have what may be its twin.
-   */
-  boolean needsMoreThan(long reachNanos, long minNanos, long maxNanos) {
-    return byMark.tailMap(Slice.EMPTY, false).entrySet().stream()
-        .anyMatch(
-            copy -> {
-              LongPredicate counts =
-                  nanos ->
-                      minNanos <= nanos
-                          && nanos <= maxNanos
-                          && (reachNanos == ReplicaChoice.REACH_NANOS
-                              || mayHaveSlowTwin(copy.getKey(), nanos));
-              // Most samples have a neighbour within the range, and need no look beyond it.
-              return hasLone(
-                      Stretch.within(copy.getValue(), minNanos, maxNanos), reachNanos, counts)
-                  && hasLone(
-                      margins.narrow(copy.getValue(), minNanos, maxNanos, reachNanos),
-                      reachNanos,
-                      counts);
-            });
-  }
-
-  private boolean mayHaveSlowTwin(Slice mark, long nanos) {
-    return byMark.headMap(mark).values().stream()
-        .anyMatch(
-            earlier ->
-                !hasSample(earlier, nanos, nanos, ReplicaChoice.REACH_NANOS)
-                    && hasSample(earlier, nanos, nanos, ReplicaChoice.SLOW_REACH_NANOS));
-  }
-
-  private boolean hasSample(List<Stretch> copy, long minNanos, long maxNanos, long reachNanos) {
-    Windows windows =
-        new Windows(
-            Stretch.within(
-                copy,
-                ReplicaChoice.before(minNanos, reachNanos),
-                ReplicaChoice.after(maxNanos, reachNanos)),
-            WINDOW_POINTS,
-            guard);
-    Column column = new Column();
-    while (windows.next(column)) {
-      if (IntStream.range(0, column.size()).anyMatch(at -> Margins.isSample(column, at))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Whether a sample at a time that counts has no other within a reach. */
-  private boolean hasLone(List<Stretch> stretches, long reachNanos, LongPredicate counts) {
-    Windows windows = new Windows(stretches, WINDOW_POINTS, guard);
-    Column column = new Column();
-    long last = Long.MIN_VALUE;
-    long reached = Long.MIN_VALUE;
-    boolean lone = false;
-    while (windows.next(column)) {
-      for (int at = 0; at < column.size(); at++) {
-        if (Margins.isSample(column, at)) {
-          long nanos = column.times()[at];
-          if (lone && nanos > reached && counts.test(last)) {
-            return true;
-          }
-          lone = nanos > reached;
-          last = nanos;
-          reached = ReplicaChoice.after(nanos, reachNanos);
-        }
-      }
-    }
-    return lone && counts.test(last);
-  }
-
-  /** Each copy's points that bear on those beside a time, the unmarked one's first. */
-  Map<Slice, Points> around(long nanos) {
-    Map<Slice, Points> held = around(nanos, ReplicaChoice.REACH_NANOS);
-    boolean isFast =
-        held.entrySet().stream()
-            .allMatch(
-                copy ->
-                    byMark.getOrDefault(copy.getKey(), List.of()).isEmpty()
-                        || copy.getValue().size() >= ReplicaChoice.REACH_SAMPLES);
-    return isFast ? held : around(nanos, ReplicaChoice.RARE_REACH_NANOS);
-  }
-
-  private Map<Slice, Points> around(long nanos, long reachNanos) {
-    Map<Slice, Points> held = new LinkedHashMap<>();
-    byMark.forEach(
-        (mark, copy) -> {
-          Points all = new Points();
-          Points part = new Points();
-          Parts parts = reader.apply(margins.narrow(copy, nanos, nanos, reachNanos));
-          while (parts.next(part)) {
-            for (int at = 0; at < part.size(); at++) {
-              all.addFrom(part, at);
-            }
-          }
-          held.put(mark, all);
-        });
-    return held;
   }
 
   /** A piece's stretches, without the points that later writes of the other kind replace. */
@@ -388,7 +182,7 @@ final class Copies {
         for (int at = 0; at < column.size(); at++) {
           int place = Arrays.binarySearch(times, column.times()[at]);
           // A replica's void has lost already, though a merge may have put it in a later file.
-          if (place >= 0 && !(rival.isMarked() && Margins.isVoid(column, at))) {
+          if (place >= 0 && !(rival.isMarked() && Overwritten.isVoid(column, at))) {
             shared.set(place);
           }
         }

@@ -4,9 +4,7 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.rows.Values;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
-import io.skerry.series.Selection;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 
@@ -24,62 +22,34 @@ final class Margins {
   private static final long TOO_HEAVY = -1;
 
   private final ScanGuard guard;
-  private final int samplesWanted;
+  private final ReplicaChoice choice;
   private final Column column = new Column();
 
-  Margins(ScanGuard guard, Selection.Use use) {
+  Margins(ScanGuard guard, ReplicaChoice choice) {
     this.guard = guard;
-    samplesWanted =
-        ReplicaChoice.REACH_SAMPLES + (use == Selection.Use.COUNTERS ? Skew.SAMPLES : 0);
+    this.choice = choice;
   }
 
-  List<Stretch> narrow(List<Stretch> copy, long minNanos, long maxNanos, long reachNanos) {
-    return narrow(copy, minNanos, maxNanos, reachNanos, (from, to) -> samples(copy, from, to));
-  }
-
-  private List<Stretch> narrow(
-      List<Stretch> copy,
-      long minNanos,
-      long maxNanos,
-      long reachNanos,
-      LongBinaryOperator samples) {
-    long before = minNanos - ReplicaChoice.before(minNanos, reachNanos);
-    long after = ReplicaChoice.after(maxNanos, reachNanos) - maxNanos;
+  List<Stretch> narrow(List<Stretch> copy, long minNanos, long maxNanos) {
+    long first = minNanos;
+    long last = maxNanos;
+    for (Stretch stretch : copy) {
+      first = Math.min(first, stretch.minNanos());
+      last = Math.max(last, stretch.maxNanos());
+    }
+    long before = minNanos - Math.max(first, Timelines.before(minNanos, choice.reachNanos()));
+    long after = Math.min(last, Timelines.after(maxNanos, choice.reachNanos())) - maxNanos;
     return Stretch.within(
         copy,
-        minNanos
-            - width(before, (near, far) -> samples.applyAsLong(minNanos - far, minNanos - near)),
-        maxNanos
-            + width(after, (near, far) -> samples.applyAsLong(maxNanos + near, maxNanos + far)));
-  }
-
-  /**
-   * Those slices of a copy's margins that have points. To read a copy that is sifted from others by
-   * {@link Claims} is to hold them all, even where it has nothing.
-   */
-  List<Stretch> beside(List<Stretch> copy, long minNanos, long maxNanos, long reachNanos) {
-    List<Stretch> found = new ArrayList<>();
-    var _ =
-        narrow(
-            copy,
-            minNanos,
-            maxNanos,
-            reachNanos,
-            (fromNanos, toNanos) -> {
-              long samples = samples(copy, fromNanos, toNanos);
-              if (samples != TOO_HEAVY && column.size() > 0) {
-                found.addAll(Stretch.within(copy, fromNanos, toNanos));
-              }
-              return samples;
-            });
-    return found;
+        minNanos - width(before, (near, far) -> samples(copy, minNanos - far, minNanos - near)),
+        maxNanos + width(after, (near, far) -> samples(copy, maxNanos + near, maxNanos + far)));
   }
 
   /** Widens a margin until it has enough samples. A slice that proves too heavy is halved. */
   private long width(long widest, LongBinaryOperator samplesAtDistances) {
     long width = 0;
     long step = FIRST_STEP_NANOS;
-    for (long samples = 0; width < widest && samples < samplesWanted; ) {
+    for (long samples = 0; width < widest && samples < choice.neighbours(); ) {
       step = Math.min(step, widest - width);
       long found = samplesAtDistances.applyAsLong(width + 1, width + step);
       if (found == TOO_HEAVY) {
@@ -107,7 +77,8 @@ final class Margins {
     column.resolve();
     int samples = 0;
     for (int at = 0; at < column.size(); at++) {
-      samples += isSample(column, at) ? 1 : 0;
+      samples +=
+          column.tags()[at] == Values.DOUBLE && column.numbers()[at] == Points.STALE_BITS ? 0 : 1;
     }
     return samples;
   }
@@ -115,15 +86,5 @@ final class Margins {
   private boolean spansSeveralTimes() {
     column.resolve();
     return column.size() > 1;
-  }
-
-  /** Whether a copy's point is neither a stale marker nor a {@linkplain Twins void}. */
-  static boolean isSample(Column column, int at) {
-    return !isVoid(column, at)
-        && (column.tags()[at] != Values.DOUBLE || column.numbers()[at] != Points.STALE_BITS);
-  }
-
-  static boolean isVoid(Column column, int at) {
-    return column.tags()[at] == Values.DOUBLE && column.numbers()[at] == Twins.VOID_BITS;
   }
 }

@@ -18,10 +18,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +54,6 @@ public final class MergingCursor implements SeriesCursor {
   /** {@link Claims} are looked up slice by slice, and a buffer walks a whole stretch for each. */
   private static final int CLAIMED_STRETCH_POINTS_MAX = 1 << 13;
 
-  private static final List<Long> REACHES =
-      List.of(
-          ReplicaChoice.REACH_NANOS,
-          ReplicaChoice.SLOW_REACH_NANOS,
-          ReplicaChoice.RARE_REACH_NANOS);
-
   private final List<SourceScan> scans;
 
   private final Selection.Need need;
@@ -83,27 +79,27 @@ public final class MergingCursor implements SeriesCursor {
   /** Null unless the current series is in parts. */
   private @Nullable Parts parts;
 
-  /** Null unless there are copies. The scans may then have a wider range than this. */
-  private final @Nullable Selection amongCopies;
+  private final boolean hasCopies;
+
+  /** What was asked for. If there are copies, the scans may have a wider range. */
+  private final Selection asked;
+
+  /** Null unless the selection has a matcher on the replica label. */
+  private final @Nullable CopiesApart apart;
 
   /** If there are copies, the number of each piece's mark. */
   private final IntList pieceMarks = new IntList();
 
   private final Reservation markMemory;
+  private final ReplicaChoice choice;
   private final Margins margins;
 
-  /** Null unless the series with a lone sample are left to a scan that reaches further. */
-  private @Nullable SlowPairs putOff;
-
-  /** Null unless this is such a scan. */
-  private @Nullable SlowPairs takenUp;
-
-  private long reachNanos = ReplicaChoice.REACH_NANOS;
-
-  /** Opens a scan over sources given oldest first: a later source's point replaces an earlier's. */
+  /**
+   * Opens a scan over sources given oldest first: a later source's point replaces an earlier's. It
+   * joins an HA pair's copies without a look at any neighbours.
+   */
   public static SeriesCursor open(List<Source> sources, Selection selection, ScanGuard guard) {
-    List<SourceScan> scans = scansOf(sources, selection, guard);
-    return of(scans, selection, scans.stream().anyMatch(SourceScan::hasCopies), guard);
+    return open(_ -> sources, selection, selection.minNanos(), 0, guard);
   }
 
   /**
@@ -111,63 +107,39 @@ public final class MergingCursor implements SeriesCursor {
    *
    * @param sources gives those that a selection needs
    * @param earliestNanos before which no point counts
+   * @param reachNanos that of the {@link ReplicaChoice}
    */
   public static SeriesCursor open(
       Function<Selection, List<Source>> sources,
       Selection selection,
       long earliestNanos,
+      long reachNanos,
       ScanGuard guard) {
-    List<SourceScan> scans = scansOf(sources.apply(selection), selection, guard);
+    Selection ofAllCopies = CopiesApart.ofAllCopies(selection);
+    List<SourceScan> scans = scansOf(sources.apply(ofAllCopies), ofAllCopies, guard);
     boolean hasCopies = scans.stream().anyMatch(SourceScan::hasCopies);
-    if (!hasCopies || selection.need() == Selection.Need.LABELS) {
-      return of(scans, selection, hasCopies, guard);
+    if (hasCopies && selection.need() != Selection.Need.LABELS) {
+      Selection wider =
+          new Selection(
+              ofAllCopies.matchers(),
+              Math.max(earliestNanos, Timelines.before(selection.minNanos(), reachNanos)),
+              Timelines.after(selection.maxNanos(), reachNanos),
+              Selection.Need.ALL_POINTS);
+      scans = scansOf(sources.apply(wider), wider, guard);
     }
-    LongFunction<MergingCursor> reaching =
-        reachNanos -> {
-          Selection wider =
-              new Selection(
-                  selection.matchers(),
-                  Math.max(earliestNanos, ReplicaChoice.before(selection.minNanos(), reachNanos)),
-                  ReplicaChoice.after(selection.maxNanos(), reachNanos),
-                  Selection.Need.ALL_POINTS);
-          return new MergingCursor(
-              scansOf(sources.apply(wider), wider, guard), selection, true, guard);
-        };
-    return inRounds(reaching, REACHES, null);
+    return scans.isEmpty()
+        ? EMPTY
+        : new MergingCursor(scans, selection, hasCopies, reachNanos, guard);
   }
 
-  /** A round for each reach, of the series for which the one before was too short. */
-  private static SeriesCursor inRounds(
-      LongFunction<MergingCursor> reaching, List<Long> reaches, @Nullable SlowPairs takenUp) {
-    MergingCursor round = reaching.apply(reaches.getFirst());
-    round.reachNanos = reaches.getFirst();
-    round.takenUp = takenUp;
-    if (reaches.size() == 1) {
-      return round;
-    }
-    List<Long> further = reaches.subList(1, reaches.size());
-    round.putOff = new SlowPairs(round, slow -> inRounds(reaching, further, slow), round.guard);
-    return round.putOff;
-  }
-
-  /**
-   * Gives each series that has a replica's copy, without reading it.
-   *
-   * @param mixedOnly whether to pass over those with no unmarked copy
-   */
-  static void forEachPair(
-      List<SourceScan> scans,
-      Selection selection,
-      boolean mixedOnly,
-      BiConsumer<SeriesKey, Copies> action) {
-    if (scans.stream().noneMatch(SourceScan::hasCopies)) {
-      return;
-    }
-    MergingCursor cursor = new MergingCursor(scans, selection, true, ScanGuard.NONE);
+  /** Gives each series that has both a replica's copy and an unmarked one, without reading it. */
+  static void forEachMixed(List<SourceScan> scans, BiConsumer<SeriesKey, Copies> action) {
+    MergingCursor cursor = new MergingCursor(scans, Selection.of(), true, 0, ScanGuard.NONE);
     while (cursor.startMetric() || cursor.startBatch()) {
       for (; cursor.nextSeries < cursor.pieces.series().size(); cursor.nextSeries++) {
         int series = cursor.pieces.series().get(cursor.nextSeries);
-        if (cursor.isPair(series, mixedOnly)) {
+        SortedSet<Slice> marks = cursor.marksOf(series);
+        if (marks.size() > 1 && marks.contains(Slice.EMPTY)) {
           Copies copies = cursor.copiesOf(series);
           cursor.batches.key(series, cursor.metric, cursor.key);
           action.accept(cursor.key, copies);
@@ -176,23 +148,17 @@ public final class MergingCursor implements SeriesCursor {
     }
   }
 
-  private boolean isPair(int series, boolean mixedOnly) {
-    boolean marked = false;
-    boolean unmarked = false;
-    int newest = pieces.newest(series);
-    for (int piece = newest; piece != Pieces.NONE; piece = pieces.earlier(piece)) {
-      marked |= batches.mark(pieceMarks.get(piece - 1)).length() > 0;
-      unmarked |= batches.mark(pieceMarks.get(piece - 1)).length() == 0;
+  /** Those of a series' copies, which may be claims. */
+  private SortedSet<Slice> marksOf(int series) {
+    SortedSet<Slice> marks = new TreeSet<>(Slice::compare);
+    for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
+      marks.add(hasCopies ? batches.mark(pieceMarks.get(piece - 1)) : Slice.EMPTY);
     }
-    return marked && (unmarked || !mixedOnly);
+    return marks;
   }
 
-  private static SeriesCursor of(
-      List<SourceScan> scans, Selection selection, boolean hasCopies, ScanGuard guard) {
-    return scans.isEmpty() ? EMPTY : new MergingCursor(scans, selection, hasCopies, guard);
-  }
-
-  static List<SourceScan> scansOf(List<Source> sources, Selection selection, ScanGuard guard) {
+  private static List<SourceScan> scansOf(
+      List<Source> sources, Selection selection, ScanGuard guard) {
     List<SourceScan> scans = new ArrayList<>();
     for (Source source : sources) {
       Optional<SourceScan> scan = source.scan(selection, guard);
@@ -205,13 +171,20 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   private MergingCursor(
-      List<SourceScan> scans, Selection selection, boolean hasCopies, ScanGuard guard) {
+      List<SourceScan> scans,
+      Selection selection,
+      boolean hasCopies,
+      long reachNanos,
+      ScanGuard guard) {
     this.scans = scans;
     need = selection.need();
-    amongCopies = hasCopies ? selection : null;
+    this.hasCopies = hasCopies;
+    asked = selection;
+    apart = CopiesApart.of(selection);
     markMemory = new Reservation(guard);
     column = new Column(guard.wantsText());
-    margins = new Margins(guard, selection.use());
+    choice = new ReplicaChoice(reachNanos, selection.use());
+    margins = new Margins(guard, choice);
     this.guard = guard;
     batches = new KeyBatches(scans, hasCopies, guard);
     nextMetrics = new Slice[scans.size()];
@@ -222,8 +195,12 @@ public final class MergingCursor implements SeriesCursor {
   public boolean next() {
     do {
       while (nextSeries < pieces.series().size()) {
-        int series = pieces.series().get(nextSeries++);
-        if (load(series)) {
+        int series = pieces.series().get(nextSeries);
+        if (apart != null && loadNextCopy(series, apart)) {
+          return true;
+        }
+        nextSeries++;
+        if (apart == null && load(series)) {
           batches.key(series, metric, key);
           return true;
         }
@@ -276,7 +253,7 @@ public final class MergingCursor implements SeriesCursor {
     scan.listPieces(
         (key, handle, maxNanos) -> {
           pieces.add(batches.number(source, key), source, handle, maxNanos);
-          if (amongCopies != null) {
+          if (hasCopies) {
             markMemory.growTo(IntList.heapBytesToHold(pieceMarks.size() + 1L));
             pieceMarks.add(batches.markNumber(source, key));
           }
@@ -288,27 +265,19 @@ public final class MergingCursor implements SeriesCursor {
   private boolean load(int series) {
     points.clear();
     parts = null;
-    if (amongCopies != null && need != Selection.Need.LABELS) {
-      return loadCopies(series, amongCopies);
+    if (hasCopies && need != Selection.Need.LABELS) {
+      parts = join(copiesOf(series).bySender());
+      return nextPart();
     }
     switch (need) {
       case ALL_POINTS -> loadAll(series, guard.partPoints());
       case LATEST_NUMBER -> loadLatest(series);
       case LABELS -> {
-        return amongCopies == null || !hasOnlyClaims(series);
+        // A split by 0.5.0 may have put the claimed samples into another region, which lists them.
+        return !hasCopies || !marksOf(series).stream().allMatch(ReplicaMarks::isClaim);
       }
     }
     return points.size() > 0;
-  }
-
-  /** The last release may have split its samples off into another region, which lists it. */
-  private boolean hasOnlyClaims(int series) {
-    for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
-      if (!ReplicaMarks.isClaim(batches.mark(pieceMarks.get(piece - 1)))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void listChain(int series) {
@@ -318,19 +287,47 @@ public final class MergingCursor implements SeriesCursor {
     }
   }
 
-  /** A series of a scan that has copies, though this one may have none. */
-  private boolean loadCopies(int series, Selection asked) {
+  /** Loads the next of a series' copies that is selected and has points, if there is one. */
+  private boolean loadNextCopy(int series, CopiesApart copies) {
     batches.key(series, metric, key);
-    if (takenUp != null && !takenUp.has(key)) {
-      return false;
+    if (!copies.hasBegun()) {
+      copies.begin(key, marksOf(series));
     }
-    Copies copies = copiesOf(series);
-    if (putOff != null && copies.needsMoreThan(reachNanos, asked.minNanos(), asked.maxNanos())) {
-      putOff.add(key);
-      return false;
+    for (Slice mark = copies.next(); mark != null; mark = copies.next()) {
+      if (copies.isWhole() ? load(series) : loadCopy(series, mark)) {
+        copies.key(key);
+        return true;
+      }
     }
-    parts = copies.shown(asked, reachNanos);
+    return false;
+  }
+
+  private boolean loadCopy(int series, Slice mark) {
+    points.clear();
+    parts = null;
+    if (need == Selection.Need.LABELS) {
+      return true;
+    }
+    List<Stretch> copy = copiesOf(series).stored().getOrDefault(mark, List.of());
+    parts = partsOf(inRange(copy), true);
     return nextPart();
+  }
+
+  /** A series of a scan that has copies, though this one may have none. */
+  private Parts join(NavigableMap<Slice, List<Stretch>> copies) {
+    if (copies.size() == 1) {
+      return partsOf(inRange(copies.firstEntry().getValue()));
+    }
+    List<Parts> each = new ArrayList<>();
+    for (List<Stretch> copy : copies.values()) {
+      each.add(partsOf(margins.narrow(copy, asked.minNanos(), asked.maxNanos())));
+    }
+    return new ChosenParts(
+        List.copyOf(copies.keySet()), each, choice, asked.minNanos(), asked.maxNanos(), guard);
+  }
+
+  private List<Stretch> inRange(List<Stretch> copy) {
+    return Stretch.within(copy, asked.minNanos(), asked.maxNanos());
   }
 
   private Copies copiesOf(int series) {
@@ -350,7 +347,7 @@ public final class MergingCursor implements SeriesCursor {
           new Copies.Piece(
               source, scans.get(source), pieces.handle(piece), mark, split(piece, size)));
     }
-    return new Copies(all, guard, margins, this::partsOf);
+    return new Copies(all, guard);
   }
 
   private List<Stretch> split(int piece, int pointsMax) {
@@ -359,15 +356,24 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   private Parts partsOf(List<Stretch> stretches) {
+    return partsOf(stretches, false);
+  }
+
+  private Parts partsOf(List<Stretch> stretches, boolean dropsVoids) {
     Windows windows = new Windows(stretches, guard.partPoints(), guard);
     return new Parts() {
       @Override
       public boolean next(Points into) {
-        if (!windows.next(column)) {
-          return false;
+        while (windows.next(column)) {
+          if (dropsVoids) {
+            Overwritten.dropVoids(column);
+          }
+          if (column.size() > 0) {
+            emit(0, column.size(), into);
+            return true;
+          }
         }
-        emit(0, column.size(), into);
-        return true;
+        return false;
       }
 
       @Override

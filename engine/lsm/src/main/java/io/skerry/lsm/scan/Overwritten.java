@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Values;
+import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -18,15 +19,22 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The points of one source that a later write to another of their series' {@link Copies} replaces.
  * A flush or a merge writes voids in their place, since the order of the writes ends with it. It
  * likewise overrules their {@link Claims}.
+ *
+ * <p>A <i>void</i> is no point, but keeps the time of a scrape. Deletes in 0.6.0 also wrote them
+ * over the other replica's sample of a deleted scrape.
  */
 public final class Overwritten {
   public static final Overwritten NONE = new Overwritten();
+
+  /** A NaN that no arithmetic gives. It is a void only in a series that has copies. */
+  public static final long VOID_BITS = 0x7ff0_0000_766f_6964L;
 
   private record Copy(String metric, Slice key) {}
 
@@ -56,10 +64,8 @@ public final class Overwritten {
           ofScans.add(all.get(index));
         }
       }
-      MergingCursor.forEachPair(
+      MergingCursor.forEachMixed(
           scans,
-          Selection.of(),
-          true,
           (series, copies) ->
               copies
                   .pieces()
@@ -132,8 +138,26 @@ public final class Overwritten {
     for (int at = from; at < points.size(); at++) {
       if (isOverwritten.test(points.times()[at])) {
         points.tags()[at] = Values.DOUBLE;
-        points.numbers()[at] = Twins.VOID_BITS;
+        points.numbers()[at] = VOID_BITS;
       }
     }
+  }
+
+  /** The column must be in the order of time. */
+  static void dropVoids(Column copy) {
+    long[] voids =
+        IntStream.range(0, copy.size())
+            .filter(at -> isVoid(copy, at))
+            .mapToLong(at -> copy.times()[at])
+            .toArray();
+    copy.erase(0, nanos -> Arrays.binarySearch(voids, nanos) >= 0);
+  }
+
+  static boolean isVoid(Points copy, int at) {
+    return copy.values()[at] == VOID_BITS && copy.kinds()[at] == Points.FLOAT;
+  }
+
+  static boolean isVoid(Column copy, int at) {
+    return copy.numbers()[at] == VOID_BITS && copy.tags()[at] == Values.DOUBLE;
   }
 }

@@ -1,7 +1,5 @@
 package io.skerry.lsm.scan;
 
-import static io.skerry.lsm.scan.ReplicaChoice.isWithinReach;
-
 import io.skerry.series.Points;
 import java.util.function.IntPredicate;
 
@@ -9,7 +7,7 @@ import java.util.function.IntPredicate;
  * Tells a counter's reset from replicas' clocks that are many intervals apart. A gauge can look the
  * same, so this is only for a reader that asks for counters.
  */
-final class Skew {
+record Skew(ReplicaChoice choice) {
   /** The most that clocks are taken to differ by, so that a read of a fast series holds little. */
   static final int SAMPLES = 128;
 
@@ -19,10 +17,8 @@ final class Skew {
   /** How far apart the replicas may stamp one reset: two intervals of skew, and one of phase. */
   private static final int RESET_INTERVALS = 3;
 
-  private Skew() {}
-
   /** Judges a copy's point that lies between the shown points {@code next - 1} and {@code next}. */
-  static boolean fakesReset(Points copy, int at, Points shown, int next) {
+  boolean fakesReset(Points copy, int at, Points shown, int next) {
     return fallsAcross(copy, at, shown, next - 1, 1)
         || fallsAcross(copy, at, shown, next, -1)
         || repeatsReset(copy, at, shown, next - 1, 1)
@@ -36,7 +32,7 @@ final class Skew {
    *
    * @param direction leads from the edge into the gap
    */
-  private static boolean fallsAcross(Points copy, int at, Points shown, int edge, int direction) {
+  private boolean fallsAcross(Points copy, int at, Points shown, int edge, int direction) {
     long nanos = copy.timestamps()[at];
     if (!isNumberInReach(shown, edge, nanos)
         || !isNumberInReach(copy, at, nanos)
@@ -57,7 +53,7 @@ final class Skew {
    * about that time. The point is out of order if it is on the other side of the reset than the
    * edge, or on the same side with a value that makes a fall.
    */
-  private static boolean repeatsReset(Points copy, int at, Points shown, int edge, int direction) {
+  private boolean repeatsReset(Points copy, int at, Points shown, int edge, int direction) {
     long nanos = copy.timestamps()[at];
     if (!isNumberInReach(shown, edge, nanos) || !isNumberInReach(copy, at, nanos)) {
       return false;
@@ -71,13 +67,14 @@ final class Skew {
       return false;
     }
     long apart = Math.abs(copy.timestamps()[reset] - shown.timestamps()[shownReset]);
-    return apart <= RESET_INTERVALS * ReplicaChoice.interval(copy, reset, nanos)
+    return apart
+            <= RESET_INTERVALS * choice.interval(copy, at, shown, Math.max(edge, edge + direction))
         && ((at < reset) == (direction > 0)
             || direction * (shown.number(edge) - copy.number(at)) > 0);
   }
 
   /** Of the points after one place and up to another, the one that falls, or -1 if not just one. */
-  private static int onlyReset(Points points, int from, int to, long nanos) {
+  private int onlyReset(Points points, int from, int to, long nanos) {
     int found = -1;
     for (int at = from + 1; at <= to; at++) {
       if (isNumberInReach(points, at - 1, nanos)
@@ -93,7 +90,7 @@ final class Skew {
   }
 
   /** Whether a walk from a point finds what it seeks before it finds a fall, or goes too far. */
-  private static boolean neverFallsUntil(
+  private boolean neverFallsUntil(
       Points points, int from, int direction, long nanos, IntPredicate sought) {
     for (int steps = 1; steps <= SAMPLES; steps++) {
       int at = from + steps * direction;
@@ -107,7 +104,7 @@ final class Skew {
     return false;
   }
 
-  private static boolean isNumberInReach(Points points, int at, long nanos) {
-    return isWithinReach(points, at, nanos) && points.kinds()[at] != Points.STRING;
+  private boolean isNumberInReach(Points points, int at, long nanos) {
+    return choice.isInReach(points, at, nanos) && points.kinds()[at] != Points.STRING;
   }
 }

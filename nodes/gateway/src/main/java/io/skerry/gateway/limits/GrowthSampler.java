@@ -132,7 +132,7 @@ final class GrowthSampler {
         Slice.of(Growth.keyOf(rows, row).toArray()),
         Rows.timestamp(rows.bodies(), body),
         values.next() == Values.STRING,
-        rows.isClaim(row) ? 0 : names.size(),
+        names.size(),
         host);
   }
 

@@ -57,7 +57,7 @@ final class KnownRows {
                 ? rows.schema(row)
                 : schemas.computeIfAbsent(
                     new Cut(rows.schemaIndexes()[row], without), this::schemaOf);
-        known.add(schema, rows.isClaim(row) ? 0 : kept, 0);
+        known.add(schema, kept, 0);
       }
     }
     return known.build();

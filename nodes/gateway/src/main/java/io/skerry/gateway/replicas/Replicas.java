@@ -10,8 +10,9 @@ import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
-import io.skerry.rows.Values;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -22,21 +23,16 @@ import java.util.stream.IntStream;
 public final class Replicas {
   public static final Setting<String> LABEL = ReplicaMarks.LABEL;
 
-  /** A gateway of an earlier format level would go on storing each replica with its label. */
-  private static final int LABEL_LEVEL = 2;
-
-  /** A storage node of an earlier format level would take each copy for a series of its own. */
-  private static final int MARK_LEVEL = 3;
-
   /** Prometheus' own two, the label that confines a token, and the usual one for a pair. */
   private static final Set<String> SENDER_LABELS = Set.of("cluster", "db", "instance", "job");
 
+  private static final int INTERVAL_DAYS_MAX = 366;
   private static final int NONE = -1;
 
   private Replicas() {}
 
   /** The setting's value for a name or for {@code none}, or an IllegalArgumentException. */
-  public static String labelOf(String name, int formatLevel) {
+  public static String labelOf(String name, List<String> partitionBy) {
     if (name.equals("none")) {
       return "";
     } else if (!name.matches("[a-zA-Z_][a-zA-Z0-9_]{0,127}") || name.equals("__name__")) {
@@ -44,19 +40,24 @@ public final class Replicas {
     } else if (SENDER_LABELS.contains(name)) {
       throw new IllegalArgumentException(
           "the replica label cannot be " + name + ", which tells different senders apart");
-    } else if (formatLevel < LABEL_LEVEL) {
-      throw new IllegalArgumentException("a replica label needs `skerry upgrade --finalize` first");
+    } else if (partitionBy.contains(name)) {
+      throw new IllegalArgumentException(
+          "the replica label cannot be " + name + ", which is a partition label");
     }
     return name;
   }
 
-  /**
-   * The same rows, with a mark in place of the label. Until the format level allows marks, the
-   * label is only taken off, and each row is followed by its {@linkplain ReplicaMarks#putClaim
-   * claim}.
-   */
-  public static RoutedRows mark(
-      RoutedRows rows, String label, int formatLevel, Partitioner partitioner) {
+  /** The {@link ReplicaMarks#INTERVAL} for a time, or an IllegalArgumentException. */
+  public static long intervalOf(Duration interval) {
+    if (interval.compareTo(ReplicaMarks.DEFAULT_INTERVAL) < 0
+        || interval.toDays() > INTERVAL_DAYS_MAX) {
+      throw new IllegalArgumentException("out of range");
+    }
+    return interval.toMillis();
+  }
+
+  /** The same rows, with a mark in place of the label. */
+  public static RoutedRows mark(RoutedRows rows, String label, Partitioner partitioner) {
     byte[] name = label.getBytes(UTF_8);
     if (name.length == 0
         || IntStream.range(0, rows.count()).allMatch(row -> find(rows, row, name) == NONE)) {
@@ -77,23 +78,10 @@ public final class Replicas {
         continue;
       }
       int at = copyWithoutLabel(bodies, body, found, out, marked.end());
-      if (formatLevel >= MARK_LEVEL) {
-        at = ReplicaMarks.put(valueOf(bodies, found), out, at);
-      }
+      at = ReplicaMarks.put(valueOf(bodies, found), out, at);
       int end = copy(bodies, Rows.valuesOffset(bodies, body), rows.offsets()[row + 1], out, at);
       putHeader(out, marked.end(), at, end, Rows.timestamp(bodies, body));
       marked.add(schema, count, 0);
-      if (formatLevel < MARK_LEVEL) {
-        out = marked.reserve(rows.bytes(row) + Values.MAX_NUMBER_BYTES);
-        at = copyWithoutLabel(bodies, body, found, out, marked.end());
-        at = ReplicaMarks.putClaim(valueOf(bodies, found), out, at);
-        end = at;
-        for (int value = 0; value < count; value++) {
-          end = Values.putStringHead(out, end, 0);
-        }
-        putHeader(out, marked.end(), at, end, Rows.timestamp(bodies, body));
-        marked.add(schema, 0, 0);
-      }
     }
     return marked.build();
   }

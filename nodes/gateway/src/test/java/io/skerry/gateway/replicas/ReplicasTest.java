@@ -10,7 +10,6 @@ import io.skerry.rows.Partitioner;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
-import io.skerry.rows.Values;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +31,7 @@ final class ReplicasTest {
     Partitioner partitioner =
         new Partitioner(16, partitionBy.isEmpty() ? List.of() : List.of(partitionBy.split(",")));
     RoutedRows sent = rows(partitioner);
-    RoutedRows marked = Replicas.mark(sent, "r", 3, partitioner);
+    RoutedRows marked = Replicas.mark(sent, "r", partitioner);
 
     assertThat(marked.points()).isEqualTo(REPLICAS.size());
     assertThat(marked.partitions()).containsOnly(partitioner.partitionOf(Keys.encode(SERIES)));
@@ -45,49 +44,25 @@ final class ReplicasTest {
     }
   }
 
-  @Test
-  void whileTheLastReleaseMayReadThemAllSamplesGoIntoTheOneSeriesEachWithAClaim() {
-    Partitioner partitioner = new Partitioner(16, List.of());
-    RoutedRows sent = rows(partitioner);
-    RoutedRows stored = Replicas.mark(sent, "r", 2, partitioner);
-
-    assertThat(stored.points()).isEqualTo(REPLICAS.size());
-    assertThat(stored.partitions()).containsOnly(partitioner.partitionOf(Keys.encode(SERIES)));
-    List<Slice> keys = keys(stored);
-    assertThat(keys).map(ReplicaMarks::seriesOf).containsOnly(Keys.encode(SERIES));
-    assertThat(keys.stream().distinct()).hasSize(REPLICAS.size());
-    int next = 0;
-    for (int row = 0; row < sent.count(); row++) {
-      assertThat(keys.get(next)).isEqualTo(Keys.encode(SERIES));
-      assertThat(values(stored, next++)).isEqualTo(values(sent, row));
-      if (!REPLICAS.get(row).isEmpty()) {
-        assertThat(stored.isClaim(next)).isTrue();
-        assertThat(Rows.timestamp(stored.bodies(), stored.offsets()[next])).isEqualTo(row);
-        assertThat(values(stored, next++)).containsExactly(Values.STRING << 3);
-      }
-    }
-    assertThat(stored.count()).isEqualTo(next);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"", "another"})
   void rowsWithoutTheLabelAreLeftAlone(String label) {
     Partitioner partitioner = new Partitioner(16, List.of());
     RoutedRows sent = rows(partitioner);
-    assertThat(Replicas.mark(sent, label, 3, partitioner)).isSameAs(sent);
+    assertThat(Replicas.mark(sent, label, partitioner)).isSameAs(sent);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"job", "instance", "db", "cluster", "__name__", "a b", ""})
+  @ValueSource(strings = {"job", "instance", "db", "cluster", "site", "__name__", "a b", ""})
   void someLabelsCannotBeTheReplicaLabel(String name) {
-    assertThatThrownBy(() -> Replicas.labelOf(name, 3)).hasMessageContaining("replica label");
+    assertThatThrownBy(() -> Replicas.labelOf(name, List.of("site")))
+        .hasMessageContaining("replica label");
   }
 
   @Test
-  void theLabelWaitsUntilEveryGatewayKnowsIt() {
-    assertThatThrownBy(() -> Replicas.labelOf("replica", 1)).hasMessageContaining("--finalize");
-    assertThat(Replicas.labelOf("replica", 2)).isEqualTo("replica");
-    assertThat(Replicas.labelOf("none", 1)).isEmpty();
+  void anyOtherCan() {
+    assertThat(Replicas.labelOf("replica", List.of("site"))).isEqualTo("replica");
+    assertThat(Replicas.labelOf("none", List.of("site"))).isEmpty();
   }
 
   private static RoutedRows rows(Partitioner partitioner) {

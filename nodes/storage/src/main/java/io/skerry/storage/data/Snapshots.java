@@ -35,6 +35,7 @@ public final class Snapshots {
                 data.manifest().files(),
                 buffers.stream().map(Buffer::snapshot).toList(),
                 services.removals().visible().earliestNanos(),
+                services.removals().pairInterval(),
                 new Erasures(
                     services.removals().visible(),
                     data.tombstones(),

@@ -18,7 +18,6 @@ import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.services.Backoff;
 import io.skerry.storage.services.Services;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -51,9 +50,6 @@ public final class Checkpointer {
   private final RulePurge rulePurge = new RulePurge();
   private final Flusher.Turn turn = new Flusher.Turn();
   private final Compactor.Turns rewriteTurns = new Compactor.Turns();
-
-  /** Those written since the last checkpoint. Each try at a manifest makes its own. */
-  private final List<String> voidFiles = new ArrayList<>();
 
   private boolean rewritesAllowed;
   private boolean publishing;
@@ -293,7 +289,7 @@ public final class Checkpointer {
     boolean sealed = next.sequence() >= sealedFrom;
     if (draft.changed() || objects.awaitManifest() || sealed != data.checkpoint().sealed()) {
       boolean forgets = mayForgetMarks(next.sequence(), sealed);
-      saveWithVoids(
+      save(
           forgets ? next.withMarks(Marks.newestOnly(next.marks())) : next,
           draft.withRewrite(),
           sealed);
@@ -303,32 +299,6 @@ public final class Checkpointer {
   /** A sealed region keeps them all, since its children log parts before they have the marks. */
   private boolean mayForgetMarks(long sequence, boolean sealed) {
     return sequence >= intake.uncheckedThrough() && !sealed;
-  }
-
-  /** A delete and the voids over the twins of its points take effect in the same manifest. */
-  private void saveWithVoids(Manifest manifest, boolean withRewrite, boolean sealed) {
-    TwinSearch search = new TwinSearch(services, data.manifest(), manifest);
-    if (!search.isNeeded()) {
-      save(manifest, withRewrite, sealed);
-      return;
-    }
-    publishing = true;
-    String key = objects.reserveFile(manifest.files().getLast().lapsesBefore());
-    upload(
-        Loop.Pool.FLUSH,
-        () -> search.run(key),
-        voids -> {
-          if (voids.isEmpty()) {
-            objects.release(key);
-          }
-          if (closed) {
-            stopPublishing();
-          } else {
-            voids.ifPresent(file -> voidFiles.add(file.name()));
-            save(voids.map(search::manifestWith).orElse(manifest), withRewrite, sealed);
-          }
-        },
-        failure -> onFailure(key, failure));
   }
 
   private void save(Manifest manifest, boolean withRewrite, boolean sealed) {
@@ -398,9 +368,6 @@ public final class Checkpointer {
     putInDoubt = false;
     objects.onCommitted(checkpoint, manifest);
     changes.onCommitted(manifest, withRewrite);
-    manifest.files().forEach(file -> voidFiles.remove(file.name()));
-    voidFiles.forEach(this::abandon);
-    voidFiles.clear();
     boolean inherited = data.awaitsParent();
     data.install(checkpoint, manifest);
     countFiles();

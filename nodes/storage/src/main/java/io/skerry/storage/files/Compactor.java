@@ -10,8 +10,6 @@ import io.skerry.lsm.ExpiryOrder;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.Merge;
-import io.skerry.lsm.Tombstones.Tombstone;
-import io.skerry.lsm.TwinPurge;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.storage.manifest.DeletePurge;
 import io.skerry.storage.manifest.FileSet;
@@ -140,8 +138,7 @@ public final class Compactor {
       running++;
       merge(
           region,
-          ExpiryOrder.limit(planned.get(), set.files(), erasures(region, cutoffs))
-              .dropping(twinsOfEnded(planned.get().inputs(), set)),
+          ExpiryOrder.limit(planned.get(), set.files(), erasures(region, cutoffs)),
           (current, _) -> current,
           cutoffs);
       return;
@@ -165,19 +162,6 @@ public final class Compactor {
     return runs.stream().map(planner).flatMap(Optional::stream).findFirst();
   }
 
-  /** A merge of all that a tombstone covers and more ends it, so no purge would follow. */
-  private TwinPurge twinsOfEnded(List<FileInfo> inputs, FileSet set) {
-    return inputs.getFirst().equals(set.files().getFirst())
-        ? twinsOf(
-            inputs,
-            set.tombstones().list().stream().filter(stone -> stone.end() < inputs.size()).toList())
-        : TwinPurge.NONE;
-  }
-
-  private TwinPurge twinsOf(List<FileInfo> files, List<Tombstone> deletes) {
-    return services.removals().mayHavePairs() ? new TwinPurge(files, deletes) : TwinPurge.NONE;
-  }
-
   private Erasures erasures(Checkpointer region, Cutoffs cutoffs) {
     return new Erasures(
         cutoffs, region.data().tombstones(), services.lineage().ownership(region.region()));
@@ -188,12 +172,7 @@ public final class Compactor {
     running++;
     Cutoffs cutoffs = purge instanceof RulePurge.Step step ? step.cutoffs() : purgeable;
     FileSet set = region.data().manifest().fileSet();
-    TwinPurge twins =
-        purge instanceof DeletePurge(var _, long throughId)
-            ? twinsOf(set.files(), set.tombstones().through(throughId))
-            : TwinPurge.NONE;
-    var search =
-        new PurgeSearch(services.files(), set.files(), cutoffs, erasures(region, cutoffs), twins);
+    var search = new PurgeSearch(services.files(), set.files(), cutoffs, erasures(region, cutoffs));
     services
         .loop()
         .offload(

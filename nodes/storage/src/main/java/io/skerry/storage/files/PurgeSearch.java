@@ -6,7 +6,6 @@ import io.skerry.lsm.ExpiryOrder;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.Tombstones;
-import io.skerry.lsm.TwinPurge;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.storage.manifest.DeletePurge;
 import io.skerry.storage.manifest.FileSet;
@@ -16,8 +15,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Looks through the indexes of a region's files for the next rewrite that a purge needs. */
-record PurgeSearch(
-    FileStore store, List<FileInfo> files, Cutoffs cutoffs, Erasures erasures, TwinPurge twins) {
+record PurgeSearch(FileStore store, List<FileInfo> files, Cutoffs cutoffs, Erasures erasures) {
   /**
    * What a search found.
    *
@@ -36,11 +34,6 @@ record PurgeSearch(
 
   /** Blocks. */
   Found run(Purge purge) {
-    Optional<Compaction> ofTwins =
-        store.nextRewrite(twins, inputs -> ExpiryOrder.limit(rewriteOf(inputs), files, erasures));
-    if (ofTwins.isPresent()) {
-      return new Found(0, ofTwins, false);
-    }
     int clean = 0;
     for (List<FileInfo> group : purge.candidates()) {
       Compaction rewrite =

@@ -26,12 +26,12 @@ public final class Removals {
   private LapseIndex lapses = LapseIndex.NONE;
   private int stamp;
   private boolean followersMayAnswer = true;
-  private boolean mayHavePairs;
+  private Duration pairInterval = ReplicaMarks.DEFAULT_INTERVAL;
 
   public void update(ClusterSettings settings) {
     Retention retention = settings.get(Retention.SETTING);
     deletes = settings.get(Deletes.SETTING);
-    mayHavePairs = settings.has(ReplicaMarks.LABEL);
+    pairInterval = Duration.ofMillis(settings.get(ReplicaMarks.INTERVAL));
     policy = retention.policy();
     visible = retention.visible();
     purgeable = retention.purgeable();
@@ -62,9 +62,9 @@ public final class Removals {
     return deletes;
   }
 
-  /** Whether the cluster has ever had a replica label. */
-  public boolean mayHavePairs() {
-    return mayHavePairs;
+  /** See {@link ReplicaMarks#INTERVAL}. */
+  public Duration pairInterval() {
+    return pairInterval;
   }
 
   /** Those of the deletes that the node's regions have tombstones of. */

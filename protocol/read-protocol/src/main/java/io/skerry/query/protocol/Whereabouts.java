@@ -81,6 +81,10 @@ public record Whereabouts(int[] regions, int[] partitions) {
   private static @Nullable List<String> allowedValues(ReadTask.Filter filter, String label) {
     List<String> allowed = null;
     for (Condition condition : filter.conditions()) {
+      if (condition.onReplica()) {
+        // 0.6.0 took a partition label for the replica label, and placed its series without it.
+        continue;
+      }
       if (condition.label().equals(label) && condition.type() == Matcher.Type.EQUAL) {
         return List.of(condition.value());
       } else if (condition.label().equals(label) && allowed == null) {

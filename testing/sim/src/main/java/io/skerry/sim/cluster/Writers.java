@@ -2,7 +2,6 @@ package io.skerry.sim.cluster;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.format.Levels;
 import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.ingest.Parsed;
@@ -96,9 +95,7 @@ final class Writers {
           write.answer(outcome, world.nowNanos());
           onOutcome.accept(outcome);
         };
-    RoutedRows rows =
-        Replicas.mark(
-            parsed.rows(), REPLICA_LABEL, Levels.OF_THIS_RELEASE.newest(), fleet.partitioner());
+    RoutedRows rows = Replicas.mark(parsed.rows(), REPLICA_LABEL, fleet.partitioner());
     write.handTo(gateway.host());
     long sentNanos = world.nowNanos();
     Runnable read =

@@ -38,21 +38,14 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each scrape that either replica had acknowledged shows once, through crashes and a split. */
-@ParameterizedClass
-@ValueSource(ints = {2, 3})
 final class PairsTest {
   private static final Duration PATIENCE = ofSeconds(60);
   private static final int DEVICES = 16;
   private static final int SCRAPES = 60;
-
-  /** The one at which the gateways write. */
-  @Parameter int formatLevel;
 
   private final Set<Integer> acknowledged = new TreeSet<>();
   private long skewSeconds = 3;
@@ -121,7 +114,8 @@ final class PairsTest {
     new Operator(cluster)
         .await(
             new AdminRequest.Delete(
-                new Deletion(List.of(all), nanos, nanos), Deletes.Reach.EVERYWHERE),
+                new Deletion(List.of(all), nanos, nanos + ofSeconds(skewSeconds).toNanos()),
+                Deletes.Reach.EVERYWHERE),
             PATIENCE,
             reply -> !(reply instanceof AdminReply.Failed));
     world.store().failPuts(_ -> false);
@@ -132,10 +126,10 @@ final class PairsTest {
     assertThat(read().values()).hasSize(DEVICES).containsOnly(left);
   }
 
-  /** The other replica's last sample lies after the range. Later flushes bring merges. */
+  /** The first delete leaves the other replica's last sample. Later flushes bring merges. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 12})
-  void aPurgeLeavesNoLabelOfAPairThatWasDeletedByItsShownTimes(int laterFlushes) {
+  void aPurgeLeavesNoLabelOfAPairThatHasNoPointLeft(int laterFlushes) {
     start(laterFlushes);
     call(
         new AdminRequest.Configure(
@@ -152,6 +146,11 @@ final class PairsTest {
     call(
         new AdminRequest.Delete(
             new Deletion(List.of(all), 0, ofSeconds(30).toNanos()), Deletes.Reach.EVERYWHERE));
+    assertThat(read().values()).hasSize(DEVICES).containsOnly(List.of(2));
+    call(
+        new AdminRequest.Delete(
+            new Deletion(List.of(all), ofSeconds(33).toNanos(), ofSeconds(33).toNanos()),
+            Deletes.Reach.EVERYWHERE));
     for (int flush = 0; flush < laterFlushes; flush++) {
       send("other", 0, flush);
       world.runFor(ofSeconds(1));
@@ -306,7 +305,7 @@ final class PairsTest {
     }
     GatewayNode gateway = (GatewayNode) cluster.node(host);
     RoutedRows sent = RoutedRows.of(batch.build(), gateway.partitioner());
-    RoutedRows rows = Replicas.mark(sent, "replica", formatLevel, gateway.partitioner());
+    RoutedRows rows = Replicas.mark(sent, "replica", gateway.partitioner());
     host.post(() -> gateway.write(rows, onResult::accept));
   }
 

@@ -427,7 +427,7 @@ final class SeriesLimitTest {
     var node = (GatewayNode) cluster.node(host);
     RoutedRows rows =
         Replicas.mark(
-            RoutedRows.of(batch.build(), node.partitioner()), "replica", 3, node.partitioner());
+            RoutedRows.of(batch.build(), node.partitioner()), "replica", node.partitioner());
     Sent sent = new Sent(token);
     Limiter limiter = limiters.get(host.id());
     host.post(() -> limiter.write(rows, loop.nowNanos(), sent));

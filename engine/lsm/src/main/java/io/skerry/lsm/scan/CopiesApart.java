@@ -1,0 +1,85 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.ReplicaMarks;
+import io.skerry.series.LabelKeys;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through the copies of a series that a selection with {@linkplain Matcher#onReplica matchers
+ * on the replica} asks for. Each is a series of its own, with the label that it was sent with.
+ */
+final class CopiesApart {
+  private final Selection onReplica;
+  private final byte[] label;
+  private final SeriesKey key = new SeriesKey();
+  private String metric = "";
+  private byte[] series = new byte[0];
+  private @Nullable Iterator<Slice> marks;
+  private boolean whole;
+
+  private CopiesApart(List<Matcher> matchers) {
+    onReplica = Selection.of().withMatchers(matchers);
+    label = matchers.getFirst().nameBytes();
+  }
+
+  static @Nullable CopiesApart of(Selection selection) {
+    List<Matcher> matchers = selection.matchers().stream().filter(Matcher::onReplica).toList();
+    return matchers.isEmpty() ? null : new CopiesApart(matchers);
+  }
+
+  /** A scan needs every copy, since a write to one may have replaced a point of another. */
+  static Selection ofAllCopies(Selection selection) {
+    return selection.withMatchers(
+        selection.matchers().stream().filter(matcher -> !matcher.onReplica()).toList());
+  }
+
+  boolean hasBegun() {
+    return marks != null;
+  }
+
+  void begin(SeriesKey unmarked, Collection<Slice> all) {
+    metric = unmarked.metric();
+    series = new Slice(unmarked.bytes(), unmarked.offset(), unmarked.length()).toArray();
+    whole =
+        all.stream().allMatch(mark -> mark.length() == 0)
+            || LabelKeys.find(series, 0, series.length, label) != LabelKeys.ABSENT;
+    // A claimed sample is stored as an unmarked one, and deletes take it for one too.
+    marks =
+        whole
+            ? List.of(Slice.EMPTY).iterator()
+            : all.stream().filter(mark -> !ReplicaMarks.isClaim(mark)).toList().iterator();
+  }
+
+  /** Whether the series has no copies to tell apart, or has the label as an ordinary one. */
+  boolean isWhole() {
+    return whole;
+  }
+
+  /** The mark of the next selected copy, or null at the series' end. */
+  @Nullable Slice next() {
+    while (marks != null && marks.hasNext()) {
+      Slice mark = marks.next();
+      byte[] labels =
+          mark.length() == 0
+              ? series
+              : LabelKeys.with(series, label, ReplicaMarks.replicaOf(mark).toArray());
+      if (onReplica.matches(key.set(metric, labels, 0, labels.length))) {
+        return mark;
+      }
+    }
+    marks = null;
+    return null;
+  }
+
+  /** Points {@code into} at the current copy's labels. */
+  void key(SeriesKey into) {
+    into.set(metric, key.bytes(), 0, key.length());
+  }
+}

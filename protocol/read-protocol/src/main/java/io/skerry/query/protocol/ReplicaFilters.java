@@ -1,0 +1,74 @@
+package io.skerry.query.protocol;
+
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.query.protocol.ReadTask.Filter;
+import io.skerry.rows.ReplicaMarks;
+import io.skerry.series.Condition;
+import io.skerry.series.Matcher;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Turns a request's conditions on the replica label into ones {@linkplain Condition#onReplica on
+ * the replica}, which select an HA pair's copies.
+ *
+ * @param label the replica label, or an empty text
+ */
+public record ReplicaFilters(String label) {
+  /** A node of an earlier format level would take such a condition for an ordinary one. */
+  public static final int LEVEL = 4;
+
+  public static ReplicaFilters of(ClusterSettings settings) {
+    return new ReplicaFilters(settings.get(ReplicaMarks.LABEL));
+  }
+
+  public boolean isNamedBy(List<Filter> filters) {
+    return filters.stream()
+        .flatMap(filter -> filter.conditions().stream())
+        .anyMatch(this::isOnLabel);
+  }
+
+  /** For filters that each stand alone. */
+  public List<Filter> each(List<Filter> filters) {
+    return filters.stream().map(filter -> translate(filter, Stream.of())).toList();
+  }
+
+  /** For filters that yield each series once between them, so all give copies if one does. */
+  public List<Filter> together(List<Filter> filters) {
+    return isNamedBy(filters) ? apart(filters) : filters;
+  }
+
+  public ReadTask translate(ReadTask task) {
+    return switch (task) {
+      case ReadTask.ListLabels(var filters, Optional<String> asked, int limit)
+          when !label.isEmpty() && asked.equals(Optional.of(label)) ->
+          new ReadTask.ListLabels(apart(filters), asked, limit);
+      case ReadTask.ListLabels(var filters, var asked, int limit) ->
+          new ReadTask.ListLabels(together(filters), asked, limit);
+      case ReadTask.Evaluate(var filters, var pipelines) ->
+          isNamedBy(filters) ? new ReadTask.Evaluate(each(filters), pipelines) : task;
+      case ReadTask.ListSeries(var filters) -> new ReadTask.ListSeries(together(filters));
+      case ReadTask.CountSeries(var filters) -> new ReadTask.CountSeries(together(filters));
+      case ReadTask.StreamPoints(var filters, boolean timestampsFirst) ->
+          new ReadTask.StreamPoints(together(filters), timestampsFirst);
+    };
+  }
+
+  private List<Filter> apart(List<Filter> filters) {
+    Condition any = new Condition(Matcher.Type.REGEX, label, "(?s).*");
+    return filters.stream().map(filter -> translate(filter, Stream.of(any))).toList();
+  }
+
+  private Filter translate(Filter filter, Stream<Condition> more) {
+    List<Condition> conditions =
+        Stream.concat(filter.conditions().stream(), more)
+            .map(each -> new Condition(each.type(), each.label(), each.value(), isOnLabel(each)))
+            .toList();
+    return new Filter(conditions, filter.minNanos(), filter.maxNanos(), filter.need());
+  }
+
+  private boolean isOnLabel(Condition condition) {
+    return !label.isEmpty() && condition.label().equals(label);
+  }
+}
