@@ -1,4 +1,4 @@
-"""Log nodes start on old directories by mistake, and the latest are put back as the runbook says. A write acknowledged meanwhile is lost.
+"""Log nodes start on old directories by mistake, and the latest are put back as the runbook says. A write acknowledged meanwhile must be exported and imported by hand.
 
 Promised: a log that is behind serves nothing. Happens: there are six log nodes, and the idle topic lacks a voter of the busy one. It takes a
 write on the old disks, and on the right disks it is then blocked until it is forced. In the control the old directories are never used.
@@ -38,4 +38,8 @@ restart('mistake', 'latest')
 read = lambda: c.export(f'm_v{{site="{site[1]}"}}')
 answer = until(lambda: (found := read())[0] == 200 and found, 40) or read()
 whole = answer[0] == 200 and (not taken or any(now + 2 in points for points in answer[1].values()))
+if taken and not whole:
+    assert 'skerry unflushed' in answer[1], answer
+    held = [c.run('unflushed', '--store', c.store, '--dir', f'{c.dir}/{id}.mistake', '--export', f'{c.dir}/{id}.jsonl') for id in logs]
+    assert any(str(now + 2) in open(f'{c.dir}/{id}.jsonl').read() for id in logs), held
 verdict(not whole, f'a write on the old directories was acknowledged: {bool(taken)}; on the latest the export gives {str(answer)[:400]}')

@@ -8,6 +8,7 @@ import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,58 @@ class RunbookTest {
       cluster.reopen();
       Load.steady(cluster, LOAD).finishWithoutErrors();
       load.check();
+    }
+  }
+
+  /** The old disks serve and flush unnoticed. Then the latest are put back, and forced on. */
+  @Test
+  void writesOfAnotherHistoryAreExportedAndNotReplayed() throws Exception {
+    try (var cluster = LocalCluster.start(dir, "--small --storage 1 --regions 1")) {
+      Path store = cluster.dataDir().resolve("store");
+      cluster.killAll();
+      copyLogs(cluster, "", ".old");
+      cluster.reopen();
+      cluster.killAll();
+      cluster.reopen();
+      for (String line : List.of("a v=1", "b v=2", "c v=3i,text=\"7\"", "a v=4")) {
+        assertThat(cluster.write(line + " 1500").statusCode()).isEqualTo(204);
+      }
+      cluster.killAll();
+      copyLogs(cluster, "", ".latest");
+      copyLogs(cluster, ".old", "");
+      // As if the leader's next note had not been due yet.
+      Programs.run("rm", "-rf", store.resolve("log/progress").toString());
+      cluster.reopen();
+      assertThat(cluster.write("a v=9 1500").statusCode()).isEqualTo(204);
+      cluster.client().post("/admin/flush");
+      cluster.killAll();
+      copyLogs(cluster, ".latest", "");
+
+      String skerry = Programs.skerry();
+      String at = "--store=" + store;
+      Programs.run(skerry, "force-recovery", at, "--all-topics", "--accept-data-loss");
+      assertThatThrownBy(cluster::reopen).hasMessageContaining("skerry unflushed --store " + store);
+      assertThat(Programs.run(skerry, "unflushed", at)).contains("topic 0 waits", "entries 1 to 4");
+      Path held = dir.resolve("held.jsonl");
+      String from = "--dir=" + cluster.dataDir().resolve("l2");
+      Programs.run(skerry, "unflushed", at, "--export=" + held, from, "--regions=0");
+      Programs.run(skerry, "unflushed", at, "--discard");
+      cluster.reopen();
+
+      String url = "--url=" + cluster.url();
+      String[] export = {skerry, "export", url, "{__name__!=''}"};
+      assertThat(Programs.run(export)).contains("[9]").doesNotContain("b_v");
+      Programs.run(skerry, "import", url, held.toString());
+      assertThat(Programs.run(export))
+          .contains(Files.readAllLines(held))
+          .contains("[2]", "[3]", "[4]", "{\"text\":\"7\"}", "[0.0015]");
+    }
+  }
+
+  private static void copyLogs(LocalCluster cluster, String from, String to) throws Exception {
+    for (NodeProcess node : cluster.nodes("log")) {
+      Programs.run("rm", "-rf", node.dir() + to);
+      Programs.run("cp", "-a", node.dir() + from, node.dir() + to);
     }
   }
 

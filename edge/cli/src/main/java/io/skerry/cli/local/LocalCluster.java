@@ -210,10 +210,11 @@ final class LocalCluster implements Closeable {
   /** No amount of waiting helps such a topic. */
   private void failIfLogIsBehind(List<LocalNode> waiting) throws IOException {
     for (LocalNode node : waiting) {
-      Optional<String> complaint =
-          node.role() == Role.LOG ? node.logged(RollbackGuard.PUT_BACK) : Optional.empty();
-      if (complaint.isPresent()) {
-        throw StartupException.passing(complaint.get().replace("STORE", options.storeLocation()));
+      for (String mark : List.of(RollbackGuard.PUT_BACK, RollbackGuard.DECIDE)) {
+        Optional<String> complaint = node.role() == Role.LOG ? node.logged(mark) : Optional.empty();
+        if (complaint.isPresent()) {
+          throw StartupException.passing(complaint.get().replace("STORE", options.storeLocation()));
+        }
       }
     }
   }
