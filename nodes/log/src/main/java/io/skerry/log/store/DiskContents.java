@@ -125,7 +125,7 @@ public final class DiskContents implements TopicLog.Recorder {
       return;
     }
     StoredFile newest = indexes.getLast();
-    Optional<Layout> layout = Layout.read(disk, newest.name());
+    Optional<Layout> layout = Layout.read(disk, newest);
     Optional<Image> found = layout.flatMap(Layout::image);
     if (found.isEmpty()) {
       LOG.warn("{} is damaged, so every topic will be fetched from its peers", newest.name());
@@ -252,7 +252,7 @@ public final class DiskContents implements TopicLog.Recorder {
       if (file.kind == StoredFile.Kind.JOURNAL) {
         continue;
       }
-      Optional<Layout> layout = Layout.read(disk, file.name());
+      Optional<Layout> layout = Layout.read(disk, file);
       if (layout.isEmpty()) {
         LOG.warn("{} is damaged; its entries will be fetched from a peer", file.name());
         damagedFiles++;

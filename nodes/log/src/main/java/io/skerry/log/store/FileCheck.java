@@ -134,7 +134,7 @@ final class FileCheck {
 
   private boolean framingIntact(DiskFile file) throws IOException {
     if (stored.kind != StoredFile.Kind.JOURNAL) {
-      byte[] header = Framed.read(file, Layout.FORMATS).orElse(new byte[0]);
+      byte[] header = Framed.read(file, Layout.FORMATS, stored.generation).orElse(new byte[0]);
       bytesRead += header.length;
       return header.length > 0;
     }

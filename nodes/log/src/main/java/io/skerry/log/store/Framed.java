@@ -30,6 +30,12 @@ final class Framed {
     return out;
   }
 
+  /** Mixes a file's generation into a value's checksum, so that it is damage in any other file. */
+  static void bind(Slice encoded, long generation) {
+    int at = encoded.end() - Integer.BYTES;
+    Bytes.putInt(encoded.array(), at, Bytes.getInt(encoded.array(), at) ^ (int) generation);
+  }
+
   static long sizeOf(Slice encoded) {
     return (long) Integer.BYTES + encoded.length();
   }
@@ -86,6 +92,12 @@ final class Framed {
    * another release can read.
    */
   static Optional<byte[]> read(DiskFile file, List<StoredFormat<?>> formats) throws IOException {
+    return read(file, formats, 0);
+  }
+
+  /** The same for a value that may be {@linkplain #bind bound} to this generation. */
+  static Optional<byte[]> read(DiskFile file, List<StoredFormat<?>> formats, long generation)
+      throws IOException {
     byte[] prefix = new byte[Integer.BYTES];
     if (file.size() < prefix.length) {
       return Optional.empty();
@@ -98,9 +110,12 @@ final class Framed {
     byte[] encoded = new byte[length];
     file.read(prefix.length, encoded, 0, length);
     int checked = length - Integer.BYTES;
-    if (Bytes.crc32c(encoded, 0, checked) != Bytes.getInt(encoded, checked)) {
+    int checksum = Bytes.crc32c(encoded, 0, checked);
+    int difference = checksum ^ Bytes.getInt(encoded, checked);
+    if (difference != 0 && difference != (int) generation) {
       return Optional.empty();
     }
+    Bytes.putInt(encoded, checked, checksum);
     String name = new ByteReader(Slice.of(encoded)).readString();
     boolean expected = formats.stream().anyMatch(format -> format.name().equals(name));
     return expected ? Optional.of(encoded) : Optional.empty();

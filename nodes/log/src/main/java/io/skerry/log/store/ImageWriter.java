@@ -127,7 +127,7 @@ final class ImageWriter {
             Loop.Pool.FLUSH,
             () -> {
               Optional<Layout> runs = write(task.regrouped);
-              Layout index = IndexFile.write(context.disk(), task.file.name(), header, slots);
+              Layout index = IndexFile.write(context, task.file, header, slots);
               return new Written(index, runs);
             },
             written -> finish(task, written),

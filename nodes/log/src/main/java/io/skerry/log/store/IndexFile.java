@@ -1,8 +1,8 @@
 package io.skerry.log.store;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.codec.StoredFormat;
-import io.skerry.base.env.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +15,9 @@ import java.util.Optional;
  */
 final class IndexFile {
   static final StoredFormat<Header> FORMAT = StoredFormat.of("skerry-log-index", 1, Header.class);
+
+  /** From this format level on, a header is valid only in a file of its own generation. */
+  private static final int BOUND_LEVEL = 4;
 
   record Header(Optional<Image> image, List<Run> runs) {}
 
@@ -41,10 +44,15 @@ final class IndexFile {
 
   private IndexFile() {}
 
-  static Layout write(Disk disk, String name, Header header, List<Slice> body) throws IOException {
+  static Layout write(NodeContext context, StoredFile file, Header header, List<Slice> body)
+      throws IOException {
     long entryBytes = header.image.map(Image::unappliedBytes).orElse(0L);
     Slice encoded = FORMAT.encode(header, Math.toIntExact(entryBytes + entryBytes / 8));
-    return layoutOf(header, Framed.sizeOf(encoded), Framed.write(disk, name, encoded, body));
+    if (context.formats().level() >= BOUND_LEVEL) {
+      Framed.bind(encoded, file.generation);
+    }
+    long size = Framed.write(context.disk(), file.name(), encoded, body);
+    return layoutOf(header, Framed.sizeOf(encoded), size);
   }
 
   static Layout layoutOf(Header header, long bodyStart, long size) {

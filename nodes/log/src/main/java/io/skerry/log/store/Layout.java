@@ -28,10 +28,11 @@ record Layout(Optional<Image> image, List<Placed> runs, long size) {
   }
 
   /** Reads a header, unless it is damaged. Blocks. */
-  static Optional<Layout> read(Disk disk, String name) throws IOException {
-    try (DiskFile file = disk.open(name)) {
+  static Optional<Layout> read(Disk disk, StoredFile stored) throws IOException {
+    try (DiskFile file = disk.open(stored.name())) {
       long size = file.size();
-      return Framed.read(file, FORMATS).map(header -> decode(Slice.of(header), size));
+      return Framed.read(file, FORMATS, stored.generation)
+          .map(header -> decode(Slice.of(header), size));
     }
   }
 

@@ -122,6 +122,14 @@ class DiskContentsTest implements LogStore.Listener {
   }
 
   @Test
+  void theHeaderOfAnEarlierIndexFileIsDamage() throws IOException {
+    ByteWriter stale = new ByteWriter();
+    stale.write(bytesOf("index-1"), 0, bytesOf("index-1").length);
+    write("index-2", 0, stale);
+    assertThat(load().damagedFiles).isPositive();
+  }
+
+  @Test
   void aLaterVersionOfTheRightFormatIsRefused() throws IOException {
     write("floors-0", 0, floorsOfVersion(99));
     assertThatThrownBy(this::load).hasMessageContaining("skerry-log-floors version 99");
