@@ -1,8 +1,8 @@
-"""Two log nodes are cut off and started again elsewhere from copies. The old two go on acknowledging writes, which are then lost.
+"""Two log nodes are cut off and started again elsewhere from copies. The operator wrongly says that the originals are stopped. They go on acknowledging writes, which are then lost.
 
 Promised: a process with the id of an unreachable one takes over, and the old one is ignored. A region has at most one leader (P2).
 Happens: a site with two voters, a storage node and a gateway loses its link, to the store too. Both sides then have a quorum.
-In the control the voters are not started elsewhere.
+Without --original-is-stopped the copies are refused. In the control the voters are not started elsewhere.
 """
 import subprocess, time
 from lib import CONTROL, Cluster, ms, until, verdict
@@ -35,6 +35,9 @@ if not CONTROL:
         c.pause(id)
         subprocess.run(['cp', '-a', f'{c.dir}/{id}', f'{c.dir}/{clone}'], check=True)
         c.resume(id)
+        c.start(clone)
+        assert until(lambda: not c.alive(clone)) and '--original-is-stopped' in c.log(clone), 'the copy was not refused'
+        c.opts[clone] = '--original-is-stopped'
         c.start(clone)
     print('the new side takes writes:', until(lambda: c.write(f'm v=2 {now + 1}', 'g2')[0] == 204, 60))
 status = c.write(f'm v=3 {now + 2}', 'g1')[0]

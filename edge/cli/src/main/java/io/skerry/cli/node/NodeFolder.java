@@ -14,7 +14,9 @@ import io.skerry.runtime.store.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -26,6 +28,8 @@ import java.util.regex.Pattern;
  */
 public final class NodeFolder implements Closeable {
   private static final String OWNER = "owner.";
+  private static final String CREATED = "created.";
+  private static final String LOCK = "lock";
 
   private static final Pattern START = Pattern.compile("start\\.(\\d{1,18})\\.(\\d{1,19})");
 
@@ -37,7 +41,7 @@ public final class NodeFolder implements Closeable {
   public NodeFolder(Path path) throws IOException {
     this.path = path;
     this.top = new LocalDisk(path);
-    this.lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    this.lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
     if (lock.tryLock() == null) {
       lock.close();
       throw StartupException.passing(path + " is in use by another Skerry process");
@@ -88,12 +92,33 @@ public final class NodeFolder implements Closeable {
 
   /** Notes a start, before it changes any data. */
   void recordStart(Incarnation start) throws IOException {
-    List<String> earlier = top.list().stream().filter(START.asMatchPredicate()).toList();
-    top.open("start." + start.number() + "." + start.token()).close();
-    top.syncDirectory();
-    for (String name : earlier) {
-      top.delete(name);
+    List<String> notes =
+        List.of("start." + start.number() + "." + start.token(), creationNote(path));
+    for (String name : notes) {
+      top.open(name).close();
     }
+    top.syncDirectory();
+    for (String name : top.list()) {
+      if ((START.matcher(name).matches() || name.startsWith(CREATED)) && !notes.contains(name)) {
+        top.delete(name);
+      }
+    }
+  }
+
+  /**
+   * Whether its files were copied since the last start. A disk that was moved keeps their times of
+   * creation. So does a snapshot of a whole volume, which therefore passes for the original.
+   */
+  static boolean isCopy(Path path) throws IOException {
+    List<String> notes =
+        new LocalDisk(path).list().stream().filter(name -> name.startsWith(CREATED)).toList();
+    return !notes.isEmpty() && !notes.contains(creationNote(path));
+  }
+
+  /** The lock's file is never written or replaced. */
+  private static String creationNote(Path path) throws IOException {
+    var lock = Files.readAttributes(path.resolve(LOCK), BasicFileAttributes.class);
+    return CREATED + lock.creationTime().toMillis();
   }
 
   /** Whether a node has ever run here. */

@@ -84,6 +84,22 @@ final class Registration {
     }
   }
 
+  /**
+   * For a copy of a log node's directory. Two voters that are cut off and still run would go on
+   * acknowledging writes beside their copies, and nobody on either side could tell.
+   */
+  static void refuseIfOriginalIsSilent(String id, ObjectStore store) throws IOException {
+    for (Incarnation last : NodeDirectory.namesakes(store, id)) {
+      if (Greeting.isSilent(last.node().address())) {
+        throw new StartupException(
+            ("--dir is a copy, and %s last ran at %s, which does not answer. If it is only cut off,"
+                    + " both could acknowledge writes, and some would be lost. Stop it for certain,"
+                    + " and then start this one with --original-is-stopped")
+                .formatted(name(last.node()), last.node().address()));
+      }
+    }
+  }
+
   /** Whether an address is this process's own socket, where no other can be running. */
   private static boolean leadsTo(InetSocketAddress bound, Address address) throws IOException {
     InetSocketAddress dialled = new InetSocketAddress(address.host(), address.port());

@@ -16,7 +16,11 @@ import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.env.Address;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.Sockets;
+import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +54,17 @@ public final class Greeting {
             .endpointIdentificationAlgorithm(null)
             .build();
     return greet(process, loop, tls).join() || plain.join();
+  }
+
+  /** Whether a connection to an address is neither accepted nor refused. Blocks. */
+  public static boolean isSilent(Address address) {
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(
+          new InetSocketAddress(address.host(), address.port()), (int) PATIENCE.toMillis());
+      return false;
+    } catch (IOException failure) {
+      return !(failure instanceof ConnectException);
+    }
   }
 
   private static CompletableFuture<Boolean> greet(
