@@ -1,6 +1,8 @@
 # Two InfluxDB series with one joined name overwrite each other
 
-**Open.** A fix was built (922bed33) and taken out again (710e6340). Admitted in the manual, and shown on real processes by an independent test. `grid_power max` and
+**Fixed** in 0.7.0, where [a region remembers spellings](names-that-clash.md). The rest describes 0.6.0.
+
+A fix was built (922bed33) and taken out again (710e6340). Admitted in the manual, and shown on real processes by an independent test. `grid_power max` and
 `grid power_max`, with the same tags and time in two requests, both got 204, and one value was left.
 
 **Cause.** Both are `grid_power_max`, and nothing that is stored says how a name was split. `Spellings`

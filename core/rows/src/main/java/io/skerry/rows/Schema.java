@@ -1,5 +1,7 @@
 package io.skerry.rows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * but one name may appear in any number of schemas.
  */
 public final class Schema {
+  /** A byte after the names, from format level 4: their prefix is a line's measurement. */
+  private static final int OF_LINE = 1;
+
   private final Slice bytes;
   private final int hash;
 
@@ -33,6 +38,27 @@ public final class Schema {
     out.writeString(prefix);
     suffixes.forEach(out::writeString);
     return new Schema(Slice.of(out.toArray()));
+  }
+
+  /** The names of a line's fields, which say where the measurement ends. See {@link Spellings}. */
+  public static Schema ofLine(String measurement, List<String> fields) {
+    ByteWriter out = new ByteWriter();
+    out.write(of(measurement + "_", fields).bytes);
+    out.writeByte(OF_LINE);
+    return new Schema(Slice.of(out.toArray()));
+  }
+
+  /** Null unless it was made by {@link #ofLine}. */
+  @Nullable String measurement() {
+    ByteReader in = new ByteReader(bytes);
+    int count = in.readCount();
+    Slice prefix = in.readSized();
+    for (int index = 0; index < count; index++) {
+      in.skip(in.readVarInt());
+    }
+    return in.hasRemaining()
+        ? new String(prefix.array(), prefix.offset(), prefix.length() - 1, UTF_8)
+        : null;
   }
 
   public Slice bytes() {
@@ -67,7 +93,8 @@ public final class Schema {
         suffixes.add(suffix);
       }
     }
-    return of(prefix, suffixes);
+    String measurement = measurement();
+    return measurement == null ? of(prefix, suffixes) : ofLine(measurement, suffixes);
   }
 
   @Override

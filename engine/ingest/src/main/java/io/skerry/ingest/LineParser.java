@@ -8,7 +8,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.rows.ValueReader;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -30,12 +30,12 @@ final class LineParser {
   private final Input input;
   private final Output output;
   private final TokenTree tokens = new TokenTree();
-  private final Spellings spellings = new Spellings();
   private final FieldParser fields = new FieldParser();
   private final ValueReader values = new ValueReader();
   private final int[] tagOffsets = new int[Limits.LABELS + Limits.REQUEST_LABELS];
   private final int[] tagLengths = new int[Limits.LABELS + Limits.REQUEST_LABELS];
   private byte[] text = Slice.EMPTY.array();
+  private boolean keepsNamesApart;
   private long unitNanos;
   private long defaultNanos;
 
@@ -55,17 +55,15 @@ final class LineParser {
     this.output = output;
   }
 
-  /**
-   * Returns false if the body must be parsed once more, because of what {@link Spellings} found.
-   */
-  boolean parse(Precision precision, long nowNanos) {
+  void parse(Precision precision, long nowNanos, boolean namesApart) {
     text = input.array();
     unitNanos = precision.nanos();
     defaultNanos = nowNanos;
     countedLine = 1;
     countedTo = 0;
     input.checkIsText();
-    if (spellings.beginRequest()) {
+    if (namesApart != keepsNamesApart) {
+      keepsNamesApart = namesApart;
       tokens.clear();
     }
     int place = KeyPlan.FIRST_REQUEST_LABEL;
@@ -82,7 +80,6 @@ final class LineParser {
       }
       position = next;
     }
-    return !spellings.newlyAmbiguous();
   }
 
   /** Steps over a blank, line end, comment or byte-order mark, if one is at a position. */
@@ -201,15 +198,12 @@ final class LineParser {
     output.effort().spell(count * measurement.length);
     Schema schema = last.schema == null ? makeSchema(measurement, last, count) : last.schema;
     if (last.replaced != null) {
-      to = dropFields(last.replaced, out, from);
+      to = dropFields(last.replaced, count, out, from);
       count = schema.size();
     }
     int body = output.end();
     Rows.putHeader(out, body, from - Rows.keyOffset(body), to - from, fields.timestamp);
-    String flaw = last.ambiguous == null ? null : spellings.addRow(last.ambiguous, out, body);
-    if (flaw != null) {
-      return flaw;
-    } else if (output.hasUntimely(schema, out, body, fields.timestamp)) {
+    if (output.hasUntimely(schema, out, body, fields.timestamp)) {
       return addUnexpired(schema, out, body);
     }
     output.addRow(schema, count, beforePartition);
@@ -219,27 +213,27 @@ final class LineParser {
   /** Adds a row's fields that are within retention. Returns why any was left out, or null. */
   private @Nullable String addUnexpired(Schema schema, byte[] out, int body) {
     List<String> names = schema.names();
-    List<String> kept = new ArrayList<>();
-    boolean[] expired = new boolean[names.size()];
+    BitSet expired = new BitSet();
     int keyLength = Rows.keyLength(out, body);
     String flaw = null;
-    for (int field = 0; field < expired.length; field++) {
+    for (int field = 0; field < names.size(); field++) {
       String why =
           output.whyUntimely(
               names.get(field), out, Rows.keyOffset(body), keyLength, fields.timestamp);
-      expired[field] = why != null;
-      if (why == null) {
-        kept.add(names.get(field));
-      } else if (flaw == null) {
-        flaw = why;
-      }
+      expired.set(field, why != null);
+      flaw = flaw == null ? why : flaw;
     }
     if (flaw == null) {
       output.addRow(schema, names.size());
-    } else if (!kept.isEmpty()) {
+    } else if (expired.cardinality() < names.size()) {
       int from = Rows.valuesOffset(out, body);
-      Rows.putHeader(out, body, keyLength, dropFields(expired, out, from) - from, fields.timestamp);
-      output.addRow(Schema.of("", kept), kept.size());
+      Rows.putHeader(
+          out,
+          body,
+          keyLength,
+          dropFields(expired, names.size(), out, from) - from,
+          fields.timestamp);
+      output.addRow(schema.without(expired), names.size() - expired.cardinality());
     }
     return flaw;
   }
@@ -390,27 +384,28 @@ final class LineParser {
   private Schema makeSchema(Token measurement, Token last, int count) {
     List<String> names = last.lastNames(count);
     SequencedSet<String> kept = new LinkedHashSet<>();
-    boolean[] replaced = new boolean[count];
+    BitSet replaced = new BitSet();
     for (int index = count - 1; index >= 0; index--) {
-      replaced[index] = !kept.add(names.get(index));
+      replaced.set(index, !kept.add(names.get(index)));
     }
     List<String> fieldNames = List.copyOf(kept.reversed());
-    Schema schema = Schema.of(measurement.name + "_", fieldNames);
-    last.ambiguous = spellings.addSchema(measurement.name, fieldNames);
+    Schema schema =
+        keepsNamesApart
+            ? Schema.ofLine(measurement.name, fieldNames)
+            : Schema.of(measurement.name + "_", fieldNames);
     last.schema = schema;
     last.replaced = kept.size() < count ? replaced : null;
-    int ambiguous = last.ambiguous == null ? 0 : last.ambiguous.size();
-    tokens.charge(schema.bytes().length() + count + ambiguous * 40);
+    tokens.charge(schema.bytes().length() + count);
     return schema;
   }
 
   /** Keeps the last value of a field that is given twice, and returns the new end. */
-  private int dropFields(boolean[] dropped, byte[] out, int at) {
+  private int dropFields(BitSet dropped, int count, byte[] out, int at) {
     values.reset(out, at);
-    for (boolean drop : dropped) {
+    for (int field = 0; field < count; field++) {
       int from = values.position();
       values.next();
-      if (!drop) {
+      if (!dropped.get(field)) {
         System.arraycopy(out, from, out, at, values.position() - from);
         at += values.position() - from;
       }

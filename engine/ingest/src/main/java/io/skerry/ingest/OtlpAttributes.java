@@ -46,6 +46,7 @@ final class OtlpAttributes {
 
   private final byte[] text;
   private final String prefix;
+  private final OtlpNames translation;
   private final Effort effort;
   private final StringBuilder spelled = new StringBuilder();
   private final Protobuf in = new Protobuf();
@@ -53,7 +54,8 @@ final class OtlpAttributes {
   private final List<Attribute> attributes = new ArrayList<>();
 
   /** The prefix goes before the name of each label. */
-  OtlpAttributes(byte[] text, String prefix, Effort effort) {
+  OtlpAttributes(byte[] text, String prefix, OtlpNames translation, Effort effort) {
+    this.translation = translation;
     this.effort = effort;
     this.text = text;
     this.prefix = prefix;
@@ -173,7 +175,7 @@ final class OtlpAttributes {
       if (key.length() > Limits.NAME_BYTES) {
         throw new Flaw(Output.NAME_TOO_LONG);
       }
-      String label = OtlpNames.label(prefix + checkedString(key));
+      String label = translation.label(prefix + checkedString(key));
       if (label.isEmpty() || label.equals("__name__")) {
         throw new Flaw("a label cannot have the name '" + label + "'");
       }

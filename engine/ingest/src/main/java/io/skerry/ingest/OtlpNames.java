@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Names OpenTelemetry's metrics and attributes as Prometheus does by default. */
+/**
+ * Names OpenTelemetry's metrics and attributes as Prometheus does by default, but for letters
+ * outside ASCII. Prometheus drops those, so that different names become one.
+ */
 final class OtlpNames {
   /** What decides a name's last word. */
   enum Kind {
@@ -47,10 +50,19 @@ final class OtlpNames {
           "s", "second", "m", "minute", "h", "hour", "d", "day", "w", "week", "mo", "month", "y",
           "year");
 
-  private OtlpNames() {}
+  /** Below format level 4. */
+  static final OtlpNames ASCII = new OtlpNames(false);
+
+  static final OtlpNames EVERY_LETTER = new OtlpNames(true);
+
+  private final boolean everyLetter;
+
+  private OtlpNames(boolean everyLetter) {
+    this.everyLetter = everyLetter;
+  }
 
   /** The counter {@code http.sent} in {@code By} is {@code http_sent_bytes_total}. */
-  static String metric(String name, String unit, Kind kind) {
+  String metric(String name, String unit, Kind kind) {
     List<String> words = words(name);
     if (words.isEmpty()) {
       return "";
@@ -74,11 +86,11 @@ final class OtlpNames {
     return Character.isDigit(joined.charAt(0)) ? "_" + joined : joined;
   }
 
-  static String label(String attribute) {
+  String label(String attribute) {
     StringBuilder replaced = new StringBuilder();
     attribute
         .codePoints()
-        .forEach(next -> replaced.append(isAlphanumeric(next) ? (char) next : '_'));
+        .forEach(next -> replaced.appendCodePoint(isAlphanumeric(next) ? next : '_'));
     String name = replaced.toString();
     if (!name.isEmpty() && Character.isDigit(name.charAt(0))) {
       return "key_" + name;
@@ -87,27 +99,41 @@ final class OtlpNames {
   }
 
   /** A unit in braces, such as {@code {request}}, is only a note. */
-  private static String unitWord(String unit, Map<String, String> known) {
+  private String unitWord(String unit, Map<String, String> known) {
     String code = unit.strip();
     return code.contains("{") || code.contains("}")
         ? ""
         : String.join("_", words(known.getOrDefault(code, code)));
   }
 
-  private static List<String> words(String text) {
+  private List<String> words(String text) {
     List<String> words = new ArrayList<>();
-    for (int start = 0, end = 0; end <= text.length(); end++) {
-      if (end == text.length() || !(isAlphanumeric(text.charAt(end)) || text.charAt(end) == ':')) {
+    for (int start = 0, end = 0, width; end <= text.length(); end += width) {
+      int next = end == text.length() ? ' ' : text.codePointAt(end);
+      width = Character.charCount(next);
+      if (!isAlphanumeric(next) && next != ':') {
         if (end > start) {
           words.add(text.substring(start, end));
         }
-        start = end + 1;
+        start = end + width;
       }
     }
     return words;
   }
 
-  private static boolean isAlphanumeric(int character) {
-    return character < 0x80 && Character.isLetterOrDigit(character);
+  /** Marks are the accents and vowels of many scripts, and the ₂ of CO₂ is an "other number". */
+  private boolean isAlphanumeric(int character) {
+    if (character < 0x80) {
+      return Character.isLetterOrDigit(character);
+    }
+    return everyLetter
+        && switch (Character.getType(character)) {
+          case Character.NON_SPACING_MARK,
+              Character.COMBINING_SPACING_MARK,
+              Character.LETTER_NUMBER,
+              Character.OTHER_NUMBER ->
+              true;
+          default -> Character.isLetterOrDigit(character);
+        };
   }
 }

@@ -64,6 +64,7 @@ final class OtlpParser {
   private static final int NAMES_KEPT = 10_000;
   private static final int NAME_SHOWN_BYTES = 100;
 
+  private final OtlpNames translation;
   private final Input input;
   private final PointWriter points;
   private final Protobuf in = new Protobuf();
@@ -77,12 +78,15 @@ final class OtlpParser {
   /** Why no point of the current resource and scope can be stored, if that is so. */
   private @Nullable String refusal;
 
-  OtlpParser(Input input, PointWriter points, OtlpRows rows, long lookbackNanos) {
+  OtlpParser(
+      Input input, PointWriter points, OtlpRows rows, OtlpNames translation, long lookbackNanos) {
+    this.translation = translation;
     this.input = input;
     this.points = points;
     in.reset(input.array());
-    attributes = new OtlpAttributes(input.array(), "", points.effort());
-    scopeAttributes = new OtlpAttributes(input.array(), "otel_scope_", points.effort());
+    attributes = new OtlpAttributes(input.array(), "", translation, points.effort());
+    scopeAttributes =
+        new OtlpAttributes(input.array(), "otel_scope_", translation, points.effort());
     point = new OtlpPoint(input.array());
     this.rows = rows;
     rows.clear();
@@ -236,11 +240,11 @@ final class OtlpParser {
       }
       known =
           new Names(
-              OtlpNames.metric(
+              translation.metric(
                   checkedString(naming.name), checkedString(naming.unit), naming.kind));
       if (known.plain().isEmpty()) {
         throw new Flaw("the series has no metric name");
-      } else if (known.bucket().length() > Limits.NAME_BYTES) {
+      } else if (PointWriter.utf8(known.bucket()).length > Limits.NAME_BYTES) {
         throw new Flaw(Output.NAME_TOO_LONG);
       }
       if (names.size() == NAMES_KEPT) {

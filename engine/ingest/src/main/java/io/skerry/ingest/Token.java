@@ -3,6 +3,7 @@ package io.skerry.ingest;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.rows.Schema;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +39,7 @@ final class Token {
   @Nullable Schema schema;
 
   /** With the schema: which values a later one of the same name replaces, if any. */
-  boolean @Nullable [] replaced;
-
-  /** With the schema: its names that another measurement and field also spell, if any. */
-  @Nullable List<Spellings.Ambiguous> ambiguous;
+  @Nullable BitSet replaced;
 
   Token(@Nullable Token parent, byte[] text, long hash, String name) {
     this.parent = parent;

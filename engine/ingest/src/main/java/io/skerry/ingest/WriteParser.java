@@ -14,11 +14,15 @@ public final class WriteParser {
   /** A body or its rows past this size make a request large. */
   public static final int LARGE_BYTES = 4 << 20;
 
+  /** From this format level lines say how they spell a name, and OTLP's names keep every letter. */
+  private static final int NAMES_APART_LEVEL = 4;
+
   private final Input input;
   private final Output output;
   private final OtlpRows otlpRows = new OtlpRows();
   private final LineParser lines;
   private final RemoteWriteParser remoteWrite;
+  private boolean keepsNamesApart = true;
   private int otlpRowsBytes = Limits.ROWS_BYTES;
 
   public WriteParser(Partitioner partitioner) {
@@ -48,6 +52,11 @@ public final class WriteParser {
     output.effort().setWatch(watch);
   }
 
+  /** Names series as a cluster at this format level does. It starts at the newest. */
+  public void setFormatLevel(int level) {
+    keepsNamesApart = level >= NAMES_APART_LEVEL;
+  }
+
   /** See {@link Limits#otlpRowsBytes}. */
   public void setOtlpRowsBytes(int bytes) {
     otlpRowsBytes = bytes;
@@ -56,10 +65,8 @@ public final class WriteParser {
   /** Parses InfluxDB line protocol. A line with no timestamp gets {@code nowNanos}. */
   public Parsed lineProtocol(
       Slice body, boolean gzip, Precision precision, RequestLabels labels, long nowNanos) {
-    // Parsing unescapes in place, so a second pass needs a fresh copy.
-    do {
-      load(body, gzip, labels);
-    } while (!lines.parse(precision, nowNanos));
+    load(body, gzip, labels);
+    lines.parse(precision, nowNanos, keepsNamesApart);
     return output.build();
   }
 
@@ -95,7 +102,12 @@ public final class WriteParser {
     }
     output.allowRows(otlpRowsBytes);
     var parser =
-        new OtlpParser(input, new PointWriter(output, labels), otlpRows, lookback.toNanos());
+        new OtlpParser(
+            input,
+            new PointWriter(output, labels),
+            otlpRows,
+            keepsNamesApart ? OtlpNames.EVERY_LETTER : OtlpNames.ASCII,
+            lookback.toNanos());
     parser.parse();
     return output.build().withAddedMetric(parser.addedMetric());
   }

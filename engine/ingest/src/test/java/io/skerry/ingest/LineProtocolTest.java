@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
+import io.skerry.rows.Schema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -183,40 +184,17 @@ class LineProtocolTest {
   }
 
   @Test
-  void twoSpellingsOfOnePointCostTheLaterLine() {
-    String body =
-        """
-        grid_power,k=a\\ b max=10 1
-        grid,k=a\\ b power_max=99,other=1 1
-        grid,k=a\\ b power_max=20 2
-        grid,k=c power_max=30 1
-        grid_power,k=a\\ b max=11 1
-        """;
-    // The first request finds the two spellings midway; the second knows them from the start.
-    for (int request = 0; request < 2; request++) {
-      Parsed parsed = parse(body);
-      assertThat(parsed.causes())
-          .singleElement()
-          .asString()
-          .contains("line 2", "'grid power_max'", "'grid_power max'");
-      assertThat(Point.all(parsed))
-          .extracting(Point::value)
-          .containsExactly(10.0, 20.0, 30.0, 11.0);
-    }
-  }
-
-  @Test
-  void twoSpellingsAreFoundAcrossMoreNamesThanTheCachesHold() {
-    String between =
-        IntStream.range(0, 100_000)
-            .mapToObj("m f%d=1 1\n"::formatted)
-            .collect(Collectors.joining());
-    for (int request = 0; request < 2; request++) {
-      assertThat(parse("a_b c=1 1\n" + between + "a b_c=2 1").causes())
-          .singleElement()
-          .asString()
-          .contains("line 100002");
-    }
+  void schemasSayWhereTheMeasurementEndsFromTheFinalizeOn() {
+    String body = "grid_power max=1 1\ngrid power_max=2 1";
+    parser.setFormatLevel(3);
+    assertThat(parse(body).rows().schemas())
+        .containsExactly(
+            Schema.of("grid_power_", List.of("max")), Schema.of("grid_", List.of("power_max")));
+    parser.setFormatLevel(4);
+    assertThat(parse(body).rows().schemas())
+        .containsExactly(
+            Schema.ofLine("grid_power", List.of("max")),
+            Schema.ofLine("grid", List.of("power_max")));
   }
 
   @ParameterizedTest

@@ -34,11 +34,27 @@ class OtlpTest {
     "wind, m/s, GAUGE, wind_meters_per_second",
     "arrivals, {packet}/s, GAUGE, arrivals_per_second",
     "sent.bytes, By, COUNTER, sent_bytes_total",
-    "3phase--load, kW.h, GAUGE, _3phase_load_kW_h"
+    "3phase--load, kW.h, GAUGE, _3phase_load_kW_h",
+    "sensor.температура, Cel, GAUGE, sensor_температура_celsius",
+    "größe.CO₂, '', GAUGE, größe_CO₂",
+    "मीटर.𠮷, '', GAUGE, मीटर_𠮷"
   })
   void namesMetricsAsPrometheusDoes(
       String name, String unit, OtlpNames.Kind kind, String expected) {
-    assertThat(OtlpNames.metric(name, unit, kind)).isEqualTo(expected);
+    assertThat(OtlpNames.EVERY_LETTER.metric(name, unit, kind)).isEqualTo(expected);
+  }
+
+  @Test
+  void lettersOutsideAsciiAreKeptFromTheFinalizeOn() {
+    String gauge =
+        "{'name':'zähler.stand','gauge':{'dataPoints':[{'timeUnixNano':'7','asInt':'1','attributes':["
+            + attribute("город.𠮷", "x")
+            + "]}]}}";
+    assertThat(Point.all(parse("", gauge)))
+        .containsExactly(new Point("zähler_stand", Map.of("город_𠮷", "x"), 7, 1L));
+    parser.setFormatLevel(3);
+    assertThat(Point.all(parse("", gauge)))
+        .containsExactly(new Point("z_hler_stand", Map.of("_______", "x"), 7, 1L));
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.Inbox;
 import io.skerry.rows.Definitions;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,15 +14,28 @@ import org.jspecify.annotations.Nullable;
 public final class WriteBuffer {
   private static final long FULL_BYTES = 256L << 20;
 
+  private final UnaryOperator<Slice> storedSchema;
   private @Nullable Inbox inbox;
   private @Nullable BufferSnapshot snapshot;
   private long memoryBytes;
   private boolean frozen;
 
+  public WriteBuffer() {
+    this(UnaryOperator.identity());
+  }
+
+  /**
+   * Makes a buffer that stores numbered rows under the schemas that a function gives. It is called
+   * in the order of the rows, on any thread, and for the last time by {@link #freeze}.
+   */
+  public WriteBuffer(UnaryOperator<Slice> storedSchema) {
+    this.storedSchema = storedSchema;
+  }
+
   /** Copies in {@link io.skerry.rows.NumberedRows}. Later rows win over earlier ones. */
   public void append(Definitions definitions, Slice rows) {
     Inbox open = openInbox();
-    open.add(definitions, rows);
+    open.add(definitions, storedSchema, rows);
     memoryBytes = open.heapBytes();
   }
 

@@ -27,6 +27,7 @@ import io.skerry.storage.region.Workers;
 import io.skerry.storage.region.WriteService;
 import io.skerry.storage.services.Lineage;
 import io.skerry.storage.services.MemoryBudget;
+import io.skerry.storage.services.NamesKeptApart;
 import io.skerry.storage.services.Removals;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
@@ -86,7 +87,8 @@ public final class StorageNode implements Node {
             new StorageMetrics(context.metrics()),
             new PartEntry(),
             new Removals(),
-            lineage);
+            lineage,
+            new NamesKeptApart(loop));
     regions = new Regions(lineage, context.self().address(), services.log());
     snapshots = new Snapshots(services);
     link = new StorageLink(context, store, new Orders());
@@ -263,6 +265,11 @@ public final class StorageNode implements Node {
     @Override
     public boolean missesLogLeader() {
       return services.log().missesLeader();
+    }
+
+    @Override
+    public String nameKeptApart() {
+      return services.namesKeptApart().latest();
     }
 
     @Override

@@ -74,7 +74,14 @@ class PurgeTest {
     Checkpoint checkpoint = rig.log.state(0).checkpoint();
     String key = checkpoint.key();
     new Manifest(
-            0, checkpoint.sequence(), files, List.of(), Slice.EMPTY, both, RulePurge.Progress.NONE)
+            0,
+            checkpoint.sequence(),
+            files,
+            List.of(),
+            Slice.EMPTY,
+            both,
+            RulePurge.Progress.NONE,
+            Slice.EMPTY)
         .save(store, key);
     StoredManifest.load(store, ManifestKey.parse(key).orElseThrow())
         .forNewCluster(Set.of(files.getFirst()))

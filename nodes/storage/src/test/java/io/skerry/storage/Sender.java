@@ -67,18 +67,24 @@ final class Sender {
 
   /** Writes a part whether or not there is room, with a string of this size to pad it. */
   void write(int region, int padding) {
-    Stream stream = stream(region);
-    long part = ++stream.written;
+    long part = written(region) + 1;
     Map<String, String> labels = Map.of("by", name());
     BatchBuilder batch = new BatchBuilder().point("left", labels, part, part);
     if (padding > 0) {
       batch.point("padding", labels, part, "x".repeat(padding));
     }
     batch.point("right", labels, part, part).point("last", labels, 0, part);
+    write(region, batch.build());
+  }
+
+  /** Writes any rows as the next part. */
+  void write(int region, Slice batch) {
+    Stream stream = stream(region);
+    long part = ++stream.written;
     if (stream.held.isEmpty()) {
       stream.waitingSinceNanos = context.loop().nowNanos();
     }
-    stream.held.put(part, batch.build());
+    stream.held.put(part, batch);
     send(region, stream, Map.of(part, stream.held.get(part)));
   }
 

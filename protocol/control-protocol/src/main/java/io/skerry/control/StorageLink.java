@@ -60,6 +60,11 @@ public final class StorageLink extends ControlLink {
       return false;
     }
 
+    /** See {@link NodeStatus.Storage#nameKeptApart}. */
+    default String nameKeptApart() {
+      return "";
+    }
+
     /** Whether work waits for a topic of which no leader answers. */
     default boolean missesLogLeader() {
       return false;
@@ -128,7 +133,8 @@ public final class StorageLink extends ControlLink {
         listener.logSilent(),
         store.troubled(),
         store.uploadMicros(),
-        meter.memoryBytes());
+        meter.memoryBytes(),
+        listener.nameKeptApart());
   }
 
   @Override

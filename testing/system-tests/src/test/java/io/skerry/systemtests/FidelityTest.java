@@ -3,7 +3,11 @@ package io.skerry.systemtests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.bench.store.StoreClient;
+import io.skerry.rows.Keys;
+import io.skerry.rows.Partitioner;
+import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Scale;
 import java.io.BufferedReader;
@@ -42,27 +46,21 @@ class FidelityTest {
   private final Random random = new Random(SEED);
   private final Map<Point, Object> model = new HashMap<>();
 
-  /** Of the request being made: each point's measurement, and how many lines must be refused. */
-  private final Map<Point, String> spellings = new HashMap<>();
+  /** The measurement that first gave each name in each region. */
+  private final Map<String, String> spellings = new HashMap<>();
 
-  private int refusedLines;
+  private final Partitioner partitioner = new Partitioner(3, List.of());
 
   @Test
   void everyPointReadsBackAsWritten(@TempDir Path dir) throws Exception {
     try (var cluster = LocalCluster.start(dir, "--storage 2 --regions 3 --balance off")) {
       for (int round = 0; round < ROUNDS; round++) {
         StringBuilder lines = new StringBuilder();
-        spellings.clear();
-        refusedLines = 0;
         for (int line = 1 << random.nextInt(12); line > 0; line--) {
           lines.append(line()).append(random.nextBoolean() ? "\n" : "\r\n");
         }
         var response = cluster.write(lines.toString());
-        assertThat(response.statusCode())
-            .as(response.body())
-            .isEqualTo(refusedLines == 0 ? 204 : 400);
-        String causes = JsonMapper.shared().readTree(response.body()).path("error").asString("");
-        assertThat(causes.split("both name m_f_g", -1)).hasSize(Math.min(refusedLines, 100) + 1);
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(204);
         int region = random.nextInt(3);
         for (var node : cluster.nodes("storage")) {
           if (!cluster.regionsLedBy(node).contains(region)) {
@@ -76,16 +74,16 @@ class FidelityTest {
         assertExport(cluster.client(), nanos(), nanos());
       }
       assertExport(cluster.client(), Long.MIN_VALUE, Long.MAX_VALUE);
+      Await.until(
+          "the clash is reported",
+          () -> cluster.client().get("/admin/problems").toString().contains("m_f_g::m"));
       cluster.killAll();
       cluster.reopen();
       assertExport(cluster.client(), Long.MIN_VALUE, Long.MAX_VALUE);
     }
   }
 
-  /**
-   * Measurement {@code m} with field {@code f_g} and {@code m_f} with {@code g} are one series.
-   * Across requests the later wins; within one, the later line is refused.
-   */
+  /** Measurement {@code m} with field {@code f_g} and {@code m_f} with {@code g} give one name. */
   private String line() {
     String measurement = pick(List.of("m", "m_f"));
     String place = pick(PLACES);
@@ -95,21 +93,19 @@ class FidelityTest {
     tags.add(unit.isEmpty() ? "" : ",unit=" + unit);
     Collections.shuffle(tags, random);
     List<String> fields = new ArrayList<>();
-    Map<Point, Object> points = new HashMap<>();
+    Slice key =
+        Keys.encode(unit.isEmpty() ? Map.of("place", place) : Map.of("place", place, "unit", unit));
+    int region = partitioner.regionOf(key.array(), key.offset(), key.length());
     for (int count = 1 + random.nextInt(6); count > 0; count--) {
       String field = pick(FIELDS);
       // Some series keep to one kind of value, so that each packed encoding gets its turn.
       int kind = unit.isEmpty() ? random.nextInt(8) : (FIELDS.indexOf(field) + place.length()) % 8;
       Object value = value(kind);
-      points.put(new Point(measurement + "_" + field, place, unit, nanos), value);
+      String name = measurement + "_" + field;
+      boolean first =
+          spellings.computeIfAbsent(region + name, _ -> measurement).equals(measurement);
+      model.put(new Point(first ? name : name + "::" + measurement, place, unit, nanos), value);
       fields.add(escape(field) + "=" + spell(value));
-    }
-    if (points.keySet().stream()
-        .allMatch(point -> spellings.getOrDefault(point, measurement).equals(measurement))) {
-      model.putAll(points);
-      points.keySet().forEach(point -> spellings.put(point, measurement));
-    } else {
-      refusedLines++;
     }
     return measurement + String.join("", tags) + " " + String.join(",", fields) + " " + nanos;
   }

@@ -95,17 +95,55 @@ class TokenSightTest {
         .contains("\"points\":2");
   }
 
+  @Test
+  void aTenantIsADbAndNeverWidensAToken() throws Exception {
+    String export = "/api/v1/export?match=tenant_v";
+    assertThat(post(WRITER, "a", "/write", "tenant v=1 1").statusCode()).isEqualTo(204);
+    assertThat(post(WRITER, "b", "/write", "tenant v=2 1").statusCode()).isEqualTo(204);
+    assertThat(post(ROOT, "", export, "").body().lines()).hasSize(2);
+    assertThat(post(ROOT, "a", export, "").body().lines())
+        .singleElement()
+        .asString()
+        .contains("\"db\":\"a\"", "[1]");
+    String count = "/api/v1/admin/tsdb/delete_series?dry_run=true&match=tenant_v";
+    assertThat(post(ROOT, "b", count, "").body()).contains("\"points\":1");
+
+    assertThat(post(GRID, "a", export, "").statusCode()).isEqualTo(403);
+    assertThat(post(GRID, "grid", export, "").statusCode()).isEqualTo(200);
+    assertThat(post(WRITER, "a", "/write?db=b", "tenant v=3 1").statusCode()).isEqualTo(400);
+    assertThat(post(ROOT, "a|b", export, "").statusCode()).isEqualTo(400);
+    assertThat(post(ROOT, "", count, "").statusCode()).isEqualTo(400);
+    assertThat(post(ROOT, "a", "/admin/flush", "").statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void anInfluxDeleteOfANameWithTwoSpellingsIsRefused() throws Exception {
+    post(WRITER, "spelled", "/write", "a_b c=1 1\na b_c=2 1");
+    String body =
+        "{'start':'1970-01-01T00:00:00Z','stop':'1971-01-01T00:00:00Z','predicate':'_measurement=a"
+            + " AND _field=b_c'}";
+    var answer = post(ROOT, null, "/api/v2/delete?db=spelled", body.replace('\'', '"'));
+    assertThat(answer.statusCode()).isEqualTo(400);
+    assertThat(answer.body()).contains("a_b_c::a");
+  }
+
   private static String asWest(String target, String body) throws Exception {
+    HttpResponse<String> answer = post(WEST, null, target, body);
+    assertThat(answer.statusCode()).as(answer.body()).isIn(200, 204);
+    return answer.body();
+  }
+
+  private static HttpResponse<String> post(String token, String tenant, String target, String body)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(cluster.url().resolve(target))
+            .header("Authorization", "Bearer " + token)
+            .POST(HttpRequest.BodyPublishers.ofString(body));
+    if (tenant != null) {
+      request.header("X-Scope-OrgID", tenant);
+    }
     try (HttpClient http = HttpClient.newHttpClient()) {
-      HttpResponse<String> answer =
-          http.send(
-              HttpRequest.newBuilder(cluster.url().resolve(target))
-                  .header("Authorization", "Bearer " + WEST)
-                  .POST(HttpRequest.BodyPublishers.ofString(body))
-                  .build(),
-              HttpResponse.BodyHandlers.ofString());
-      assertThat(answer.statusCode()).as(answer.body()).isIn(200, 204);
-      return answer.body();
+      return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
   }
 

@@ -135,6 +135,12 @@ record InfluxDelete(
     }
     refuseIfAny(
         points,
+        filters(place, predicate.keptApart()),
+        Labels.METRIC_NAME,
+        "lines have given one metric name in two ways, so both it and these may be meant: %s."
+            + " Select the series by name with skerry delete --match");
+    refuseIfAny(
+        points,
         ambiguous,
         Labels.METRIC_NAME,
         "a metric is named measurement_field, so these may be of another measurement or field: %s."

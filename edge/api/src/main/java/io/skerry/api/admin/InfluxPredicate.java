@@ -1,5 +1,6 @@
 package io.skerry.api.admin;
 
+import io.skerry.rows.Spellings;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.series.Condition;
 import io.skerry.series.Labels;
@@ -87,6 +88,16 @@ record InfluxPredicate(List<Condition> tags, @Nullable String measurement, @Null
     return (measurement == null) == (field == null)
         ? Optional.empty()
         : Optional.of(withName(Matcher.Type.REGEX, names(halfHasUnderscore() ? ".+" : ".*_.*")));
+  }
+
+  /**
+   * What the series meet that were kept apart from a name that may be meant. If there are any, that
+   * name has both spellings, and each region has given it to one of them.
+   */
+  Optional<List<Condition>> keptApart() {
+    return measurement == null && field == null
+        ? Optional.empty()
+        : Optional.of(withName(Matcher.Type.REGEX, names(".+") + Spellings.SEPARATOR + ".+"));
   }
 
   private boolean halfHasUnderscore() {

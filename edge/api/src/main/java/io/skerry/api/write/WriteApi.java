@@ -206,6 +206,7 @@ public final class WriteApi {
       String takenOff = keepsLabel ? "" : replicaLabel;
       parser.setExpiry(expiry.current(takenOff));
       parser.setOtlpRowsBytes(otlpRowsBytes);
+      parser.setFormatLevel(formatLevel.getAsInt());
       Parsed parsed = decoder.decode(parser, parameters, body);
       rejectedLines.add(parsed.rejected());
       Answer answer = new Answer(exchange, parsed, style, link);

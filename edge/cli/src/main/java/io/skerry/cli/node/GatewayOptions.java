@@ -5,6 +5,7 @@ import io.skerry.api.admin.LimitsApi;
 import io.skerry.api.admin.StoreApi;
 import io.skerry.api.admin.UpgradeApi;
 import io.skerry.api.console.ConsoleApi;
+import io.skerry.api.params.Tenants;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.write.WriteApi;
 import io.skerry.base.cluster.NodeContext;
@@ -115,6 +116,6 @@ public final class GatewayOptions implements RoleOptions {
     routes.addAll(new AdminApi(context, gateway.controlLink(), readApi).routes());
     routes.addAll(new UpgradeApi(context).routes());
     routes.addAll(ConsoleApi.routes());
-    return new Built(gateway, routes);
+    return new Built(gateway, Tenants.honouredBy(routes, context.formats()));
   }
 }

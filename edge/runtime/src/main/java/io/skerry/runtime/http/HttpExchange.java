@@ -318,7 +318,7 @@ public final class HttpExchange {
     heldNanos = Math.max(heldNanos, readNanos - arrivedNanos);
   }
 
-  void setCaller(Caller authorized) {
+  public void setCaller(Caller authorized) {
     caller = authorized;
   }
 

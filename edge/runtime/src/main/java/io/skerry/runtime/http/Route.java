@@ -65,6 +65,10 @@ public record Route(
     return new Route(methods, path, access, limit, form, handler, nextBatchNanos);
   }
 
+  public Route withHandler(HttpHandler other) {
+    return new Route(methods, path, access, maxBodyBytes, form, other, nextBatchNanos);
+  }
+
   public Route withBatches(LongSupplier nextNanos) {
     return new Route(methods, path, access, maxBodyBytes, form, handler, nextNanos);
   }

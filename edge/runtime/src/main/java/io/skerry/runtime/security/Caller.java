@@ -11,4 +11,8 @@ import org.jspecify.annotations.Nullable;
 public record Caller(String name, @Nullable String db) {
   /** Everyone, where no token is needed. */
   public static final Caller ANONYMOUS = new Caller("anonymous", null);
+
+  public Caller confinedTo(String onlyDb) {
+    return new Caller(name, onlyDb);
+  }
 }

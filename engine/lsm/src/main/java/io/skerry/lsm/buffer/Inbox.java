@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +60,9 @@ public final class Inbox {
   }
 
   /** For the writer, like all that follow. */
-  public void add(Definitions meanings, Slice rows) {
+  public void add(Definitions meanings, UnaryOperator<Slice> storedSchema, Slice rows) {
     if (!meanings.equals(definitions)) {
-      renumber(meanings);
+      renumber(meanings, new NumberedStreams(meanings, storedSchema));
     }
     int needed = LENGTH_BYTES_MAX + rows.length();
     if (array.length - size >= needed || makeRoom(needed)) {
@@ -101,14 +102,15 @@ public final class Inbox {
 
   /** Loads what is left and frees the array. */
   public synchronized void close() {
-    renumber(null);
+    renumber(null, null);
     array = Slice.EMPTY.array();
   }
 
-  private synchronized void renumber(@Nullable Definitions meanings) {
+  private synchronized void renumber(
+      @Nullable Definitions meanings, @Nullable NumberedStreams streams) {
     empty();
     definitions = meanings;
-    numbers = meanings == null ? null : new NumberedStreams(meanings);
+    numbers = streams;
     measure();
   }
 

@@ -3,6 +3,7 @@ package io.skerry.lsm.buffer;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Definitions;
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 
 /**
  * Finds a buffer's stream by the numbers that the log gives its key and schema, so that only a
@@ -20,6 +21,7 @@ final class NumberedStreams {
   private static final int STREAM = 2;
 
   private final Definitions definitions;
+  private final UnaryOperator<Slice> storedSchema;
 
   /**
    * By a key's number: its first stream's schema plus one, above that stream plus one. Either is
@@ -32,7 +34,8 @@ final class NumberedStreams {
 
   private int count;
 
-  NumberedStreams(Definitions definitions) {
+  NumberedStreams(Definitions definitions, UnaryOperator<Slice> storedSchema) {
+    this.storedSchema = storedSchema;
     this.definitions = definitions;
   }
 
@@ -79,7 +82,7 @@ final class NumberedStreams {
   int schemaIn(RowTable table, int schema) {
     int own = slots[find(NONE, schema) + STREAM] - 1;
     if (own == NONE) {
-      own = table.schemaNumber(text(schema));
+      own = table.schemaNumber(storedSchema.apply(text(schema)));
       put(NONE, schema, own);
     }
     return own;

@@ -107,6 +107,17 @@ public final class Problems {
             .formatted(names(down)));
   }
 
+  static Problem ofNameKeptApart(String name) {
+    return new Problem(
+        false,
+        "Some lines are stored as the metric %s, and not under the name before the colons."
+            .formatted(name),
+        "Another measurement and field already give that name, and the two would overwrite each"
+            + " other.",
+        "Rename one measurement or field at its sender. The selector {__name__=~\".+::.+\"} finds"
+            + " all such series.");
+  }
+
   static Problem ofUnstartedTopic(int topic, List<String> down) {
     return new Problem(
         false,

@@ -155,6 +155,12 @@ public final class Views {
         .filter(topic -> !topics.awaitedFounders(topic).isEmpty())
         .mapToObj(topic -> Problems.ofUnstartedTopic(topic, topics.awaitedFounders(topic)))
         .forEach(problems::add);
+    roster.withRole(Role.STORAGE).stream()
+        .map(node -> node.storage.nameKeptApart())
+        .filter(name -> !name.isEmpty())
+        .findFirst()
+        .map(Problems::ofNameKeptApart)
+        .ifPresent(problems::add);
     around.storeAccess().problem().ifPresent(problems::add);
     around.certificates().problem().ifPresent(problems::add);
     problems.sort(Comparator.comparing(problem -> !problem.blocking()));

@@ -5,6 +5,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.BufferSnapshot;
 import io.skerry.lsm.WriteBuffer;
 import io.skerry.rows.Definitions;
+import io.skerry.rows.Spellings;
 import io.skerry.storage.services.MemoryBudget;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** A write buffer that keeps the budget told of its size, until it and its readers are gone. */
 public final class Buffer {
   private final MemoryBudget memory;
-  private @Nullable WriteBuffer writable = new WriteBuffer();
+  private @Nullable WriteBuffer writable;
   private @Nullable BufferSnapshot frozen;
   private long bytes;
   private int readers;
   private boolean dropped;
 
-  Buffer(MemoryBudget memory) {
+  Buffer(MemoryBudget memory, Spellings spellings) {
     this.memory = memory;
+    writable = new WriteBuffer(spellings::stored);
   }
 
   long bytes() {

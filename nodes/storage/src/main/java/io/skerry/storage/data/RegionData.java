@@ -6,6 +6,7 @@ import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.TombstoneIndex;
 import io.skerry.lsm.Tombstones;
+import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.Mark;
@@ -31,9 +32,14 @@ public final class RegionData {
    * @param buffer null if all were repeats
    * @param marks as of the last of them
    * @param definitions those that later entries may still use
+   * @param spellings as of the last of them
    */
   public record Frozen(
-      @Nullable Buffer buffer, long lastSequence, List<Mark> marks, Slice definitions) {
+      @Nullable Buffer buffer,
+      long lastSequence,
+      List<Mark> marks,
+      Slice definitions,
+      Slice spellings) {
     public long bytes() {
       return buffer == null ? 0 : buffer.bytes();
     }
@@ -50,6 +56,7 @@ public final class RegionData {
   private TombstoneIndex tombstones;
   private Tombstones held = Tombstones.NONE;
   private Marks marks = new Marks(List.of());
+  private Spellings spellings;
   private @Nullable Buffer live;
   private @Nullable List<Runnable> waiters;
   private long frozenThrough;
@@ -68,6 +75,7 @@ public final class RegionData {
   public RegionData(int region, Services services) {
     this.services = services;
     manifest = Manifest.empty(region);
+    spellings = new Spellings(manifest.spellings(), services.namesKeptApart());
     tombstones = new TombstoneIndex(Tombstones.NONE, services.removals().selectors());
     child = services.lineage().isChild(region);
   }
@@ -216,7 +224,7 @@ public final class RegionData {
     if (rows.length() == 0) {
       return true;
     } else if (live == null) {
-      live = new Buffer(services.memory());
+      live = new Buffer(services.memory(), spellings);
     }
     return part.numbered() ? live.append(numbers.definitions(), rows) : live.append(rows);
   }
@@ -281,7 +289,7 @@ public final class RegionData {
       live.freeze();
       frozenBytes += live.bytes();
     }
-    frozen.add(new Frozen(live, applied, marks.toList(), numbers.save()));
+    frozen.add(new Frozen(live, applied, marks.toList(), numbers.save(), spellings.save()));
     frozenThrough = applied;
     live = null;
   }
@@ -370,6 +378,7 @@ public final class RegionData {
     applied = checkpoint.sequence();
     frozenThrough = applied;
     marks = new Marks(manifest.marks());
+    spellings = new Spellings(manifest.spellings(), services.namesKeptApart());
     numbers.load(manifest.definitions());
     chargeNumbers();
   }

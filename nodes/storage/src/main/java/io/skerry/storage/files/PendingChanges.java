@@ -97,6 +97,7 @@ final class PendingChanges {
     long sequence = current.sequence();
     List<Mark> marks = current.marks();
     Slice definitions = current.definitions();
+    Slice spellings = current.spellings();
     for (RegionData.Frozen frozen : data.frozen()) {
       if (!isFlushed(frozen)) {
         break;
@@ -104,6 +105,7 @@ final class PendingChanges {
       sequence = frozen.lastSequence();
       marks = frozen.marks();
       definitions = frozen.definitions();
+      spellings = frozen.spellings();
       Optional.ofNullable(flushed.get(sequence)).ifPresent(files::add);
     }
     Tombstones tombstones =
@@ -121,7 +123,8 @@ final class PendingChanges {
             marks,
             definitions,
             tombstones,
-            set.rules()),
+            set.rules(),
+            spellings),
         withRewrite,
         withRewrite || withDelete || dropsDefinitions || sequence > current.sequence());
   }

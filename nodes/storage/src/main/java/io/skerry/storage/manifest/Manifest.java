@@ -28,6 +28,7 @@ import java.util.Set;
  * @param definitions the numbers that later entries may use; none unless it was frozen in
  *     mid-replay
  * @param tombstones with {@code files} and {@code rules}, the region's {@link FileSet}
+ * @param spellings see {@link io.skerry.rows.Spellings}
  */
 public record Manifest(
     int region,
@@ -36,7 +37,8 @@ public record Manifest(
     List<Mark> marks,
     Slice definitions,
     Tombstones tombstones,
-    RulePurge.Progress rules) {
+    RulePurge.Progress rules,
+    @Since(4) Slice spellings) {
   private static final StoredFormat<Manifest> FORMAT =
       StoredFormat.of("skerry-manifest", 3, Manifest.class);
 
@@ -51,7 +53,15 @@ public record Manifest(
 
   /** A manifest with no deletes, after which the region's numbers start again. */
   public Manifest(int region, long sequence, List<FileInfo> files, List<Mark> marks) {
-    this(region, sequence, files, marks, Slice.EMPTY, Tombstones.NONE, RulePurge.Progress.NONE);
+    this(
+        region,
+        sequence,
+        files,
+        marks,
+        Slice.EMPTY,
+        Tombstones.NONE,
+        RulePurge.Progress.NONE,
+        Slice.EMPTY);
   }
 
   public FileSet fileSet() {
@@ -76,12 +86,12 @@ public record Manifest(
   }
 
   public Manifest withMarks(List<Mark> others) {
-    return new Manifest(region, sequence, files, others, definitions, tombstones, rules);
+    return new Manifest(region, sequence, files, others, definitions, tombstones, rules, spellings);
   }
 
   /** The first manifest of a child, given its parent's last. */
   public Manifest inheritedBy(int child) {
-    return new Manifest(child, 0, files, marks, Slice.EMPTY, tombstones, rules);
+    return new Manifest(child, 0, files, marks, Slice.EMPTY, tombstones, rules, spellings);
   }
 
   public static Manifest empty(int region) {
@@ -91,7 +101,7 @@ public record Manifest(
   /** An equal manifest, with the node's copies of its deletes. */
   public Manifest sharing(SharedSelectors shared) {
     return new Manifest(
-        region, sequence, files, marks, definitions, shared.share(tombstones), rules);
+        region, sequence, files, marks, definitions, shared.share(tombstones), rules, spellings);
   }
 
   /** Blocks. */
@@ -136,7 +146,7 @@ public record Manifest(
 
   /** The same as of a later entry, so that those up to there are never replayed. */
   Manifest skippingTo(long later) {
-    return new Manifest(region, later, files, marks, Slice.EMPTY, tombstones, rules);
+    return new Manifest(region, later, files, marks, Slice.EMPTY, tombstones, rules, spellings);
   }
 
   private static Slice fetch(ObjectStore store, Checkpoint checkpoint) throws IOException {

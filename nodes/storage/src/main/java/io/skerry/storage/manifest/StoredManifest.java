@@ -56,7 +56,8 @@ public final class StoredManifest {
             List.of(),
             Slice.EMPTY,
             kept.tombstones(),
-            kept.rules()));
+            kept.rules(),
+            manifest.spellings()));
   }
 
   public Tombstones tombstones() {
@@ -97,7 +98,8 @@ public final class StoredManifest {
             manifest.marks(),
             manifest.definitions(),
             tombstones,
-            manifest.rules()));
+            manifest.rules(),
+            manifest.spellings()));
   }
 
   public StoredManifest inheritedBy(int descendant) {

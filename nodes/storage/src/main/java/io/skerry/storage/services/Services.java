@@ -24,7 +24,8 @@ public record Services(
     StorageMetrics metrics,
     PartEntry scratchEntry,
     Removals removals,
-    Lineage lineage) {
+    Lineage lineage,
+    NamesKeptApart namesKeptApart) {
   public Loop loop() {
     return context.loop();
   }

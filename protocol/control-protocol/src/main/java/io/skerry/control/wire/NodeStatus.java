@@ -15,6 +15,7 @@ public sealed interface NodeStatus {
    * @param storeTroubled whether calls to the object store fail, or work waits long for it
    * @param uploadMicros while work waits, the time for each probe's worth of uploads; otherwise 0
    * @param memoryBytes the sum of the largest buffers that the regions it leads have had lately
+   * @param nameKeptApart a metric name that it has lately made for a second spelling, or empty
    */
   @Tag(2)
   record Storage(
@@ -25,9 +26,10 @@ public sealed interface NodeStatus {
       boolean logSilent,
       boolean storeTroubled,
       long uploadMicros,
-      long memoryBytes)
+      long memoryBytes,
+      String nameKeptApart)
       implements NodeStatus {
-    public static final Storage NOTHING = new Storage(0, 0, 0, 0, false, false, 0, 0);
+    public static final Storage NOTHING = new Storage(0, 0, 0, 0, false, false, 0, 0, "");
   }
 
   /**
