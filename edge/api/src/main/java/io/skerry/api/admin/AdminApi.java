@@ -49,7 +49,7 @@ public final class AdminApi {
   }
 
   public List<Route> routes() {
-    DeleteApi deletes = new DeleteApi(context, reads, this::call);
+    DeleteApi deletes = new DeleteApi(context, this::vouchedSettings, reads, this::call);
     return List.of(
         listing("/admin/regions", new AdminRequest.ListRegions()),
         listing("/admin/nodes", new AdminRequest.ListNodes()),

@@ -5,6 +5,7 @@ import io.skerry.api.read.PointCount;
 import io.skerry.api.read.PointSelection;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.StoredPoints;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.codec.Codec;
 import io.skerry.base.env.ObjectStore;
@@ -12,6 +13,7 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.query.protocol.Whereabouts;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
@@ -27,16 +29,21 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that delete points, and the listing of deletes.
  *
+ * @param settings gives those in force, or throws
  * @param controller sends a request to the controller, and answers with its reply
  */
 record DeleteApi(
-    NodeContext context, ReadApi reads, BiConsumer<AdminRequest, HttpExchange> controller) {
+    NodeContext context,
+    Supplier<ClusterSettings> settings,
+    ReadApi reads,
+    BiConsumer<AdminRequest, HttpExchange> controller) {
   private static final int REQUEST_IDS_LEVEL = 4;
 
   /**
@@ -122,7 +129,15 @@ record DeleteApi(
         exchange, filters.isEmpty() ? PointCount.NONE : points.count(filters, _ -> true));
   }
 
-  private AdminRequest request(List<ReadTask.Filter> filters, HttpExchange exchange) {
+  private AdminRequest request(List<ReadTask.Filter> asked, HttpExchange exchange) {
+    ReplicaFilters replicas = ReplicaFilters.of(settings.get());
+    if (replicas.isNamedBy(asked) && context.formats().level() < ReplicaFilters.LEVEL) {
+      throw new HttpException(
+          400,
+          "a delete by the replica label needs format level 4; run 'skerry upgrade --finalize'"
+              + " first");
+    }
+    List<ReadTask.Filter> filters = replicas.each(asked);
     Deletion deletion =
         new Deletion(
             filters.stream().map(filter -> Selector.of(filter.compile().matchers())).toList(),

@@ -10,6 +10,7 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.fanout.ClusterReader;
+import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.runtime.LowPriority;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
@@ -68,6 +69,7 @@ public final class ReadApi {
   private final Metrics.Durations inspections;
   private volatile long lookbackMillis;
   private volatile RetentionGaps gaps;
+  private volatile ReplicaFilters replicas;
   private volatile ClusterSettings clusterSettings;
   private final Semaphore queries = new Semaphore(QUERIES_MAX);
   private final Semaphore exports = new Semaphore(EXPORTS_MAX);
@@ -94,6 +96,8 @@ public final class ReadApi {
     link.watchSettings(changed -> lookbackMillis = changed.get(Lookback.SETTING));
     gaps = RetentionGaps.of(link.settings());
     link.watchSettings(changed -> gaps = RetentionGaps.of(changed));
+    replicas = ReplicaFilters.of(link.settings());
+    link.watchSettings(changed -> replicas = ReplicaFilters.of(changed));
     clusterSettings = link.settings();
     link.watchSettings(changed -> clusterSettings = changed);
     memory = new QueryMemory(settings.memoryBytes());
@@ -212,7 +216,15 @@ public final class ReadApi {
       return;
     }
     var request =
-        new Request(exchange, context, reader, limits, memory.newBudget(), lookbackMillis, gaps);
+        new Request(
+            exchange,
+            context,
+            reader,
+            limits,
+            memory.newBudget(),
+            lookbackMillis,
+            gaps,
+            replicas.atLevel(context.formats().level()));
     try (request;
         var _ = running.add(exchange, request, export)) {
       request.parameters().refuseUnsupported();

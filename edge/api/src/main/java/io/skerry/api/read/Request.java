@@ -9,6 +9,7 @@ import io.skerry.query.fanout.Read;
 import io.skerry.query.fanout.ReadListener;
 import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.retention.RetentionGaps;
 import java.io.IOException;
@@ -56,6 +57,7 @@ final class Request implements AutoCloseable {
   private final QueryProgress progress = new QueryProgress();
   private final long defaultLookbackMillis;
   private final RetentionGaps gaps;
+  private final ReplicaFilters replicas;
   private volatile @Nullable Future<?> deadline;
   private boolean reading;
 
@@ -69,7 +71,9 @@ final class Request implements AutoCloseable {
       ReadLimits limits,
       QueryBudget budget,
       long defaultLookbackMillis,
-      RetentionGaps gaps) {
+      RetentionGaps gaps,
+      ReplicaFilters replicas) {
+    this.replicas = replicas;
     this.gaps = gaps;
     this.defaultLookbackMillis = defaultLookbackMillis;
     parameters = new Parameters(exchange);
@@ -168,7 +172,9 @@ final class Request implements AutoCloseable {
    */
   void stream(ReadTask task, ChunkHandler handler) throws IOException {
     ReadRequest request =
-        limits.applyTo(ReadRequest.of(task, context.cluster(), parameters.fromFollowers()));
+        limits.applyTo(
+            ReadRequest.of(
+                replicas.translate(task), context.cluster(), parameters.fromFollowers()));
     budget.reserve(request.task().length());
     reading = true;
     context.loop().post(() -> read = reader.start(request, budget, listener()));

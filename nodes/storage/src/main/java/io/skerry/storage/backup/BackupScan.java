@@ -7,6 +7,9 @@ import io.skerry.lsm.Erasures;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.TombstoneIndex;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.ReplicaFilters;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -21,6 +24,7 @@ import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.services.Lineage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -87,8 +91,16 @@ public final class BackupScan {
   }
 
   /** Returns the number of series. The selections must all have one range of time. */
-  public long run(List<Selection> selections, Workforce workforce, Supplier<Sink> sinks)
+  public long run(List<Selection> asked, Workforce workforce, Supplier<Sink> sinks)
       throws IOException {
+    List<Selection> selections =
+        ReplicaFilters.of(catalog.settings())
+            .atLevel(catalog.formatLevel())
+            .together(asked.stream().map(ReadTask.Filter::of).toList())
+            .stream()
+            .map(ReadTask.Filter::compile)
+            .toList();
+    Duration pairInterval = Duration.ofMillis(catalog.settings().get(ReplicaMarks.INTERVAL));
     Map<Integer, ManifestKey> regions = Catalog.byLeaf(lineage.layout(), catalog.manifests());
     Deletes listed = catalog.settings().get(Deletes.SETTING);
     List<ManifestKey> manifests = regions.values().stream().distinct().toList();
@@ -108,7 +120,13 @@ public final class BackupScan {
                   lineage.ownership(region.getKey()),
                   lapses);
           try (SeriesSnapshot view =
-              files.view(manifest.files(), List.of(), visible.earliestNanos(), hidden, () -> {})) {
+              files.view(
+                  manifest.files(),
+                  List.of(),
+                  visible.earliestNanos(),
+                  pairInterval,
+                  hidden,
+                  () -> {})) {
             return series.addAndGet(scan(view, selections, sinks.get()));
           } catch (UncheckedIOException failure) {
             throw new IOException(failure.getMessage(), failure);

@@ -23,6 +23,11 @@ public record ReplicaFilters(String label) {
     return new ReplicaFilters(settings.get(ReplicaMarks.LABEL));
   }
 
+  /** Below the {@link #LEVEL} it changes no condition. */
+  public ReplicaFilters atLevel(int formatLevel) {
+    return formatLevel < LEVEL ? new ReplicaFilters("") : this;
+  }
+
   public boolean isNamedBy(List<Filter> filters) {
     return filters.stream()
         .flatMap(filter -> filter.conditions().stream())

@@ -1,0 +1,156 @@
+package io.skerry.systemtests;
+
+import static io.skerry.bench.store.StoreClient.escape;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.skerry.bench.check.ExportReader;
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A matcher on the replica label acts on a pair's copies, in a cluster that 0.6.0 has written. */
+class PairCopiesTest {
+  private static final long START_SECONDS = 1_704_153_600;
+  private static final List<Integer> OF_A = List.of(100, 101, 103, 104);
+  private static final List<Integer> OF_B = List.of(200, 201, 202, 203, 204);
+
+  @TempDir static Path dir;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startAndFinalize() throws Exception {
+    String saved = "src/test/resources/clusters/0.6.0/saved.tar.gz";
+    Programs.run("tar", "-xzf", saved, "-C", dir.toString());
+    cluster = LocalCluster.start(dir, "--small --auto-split off");
+    String ofB = "node_load{job='steady0',replica='b'}";
+    assertThat(export(ofB)).as("before the finalize").isEmpty();
+    assertThatIOException()
+        .isThrownBy(() -> delete("node_load{replica!='a'}"))
+        .withMessageContaining("--finalize");
+    cluster.client().post("/admin/upgrade/finalize");
+    Await.until("the gateway knows of the finalize", () -> !export(ofB).isEmpty());
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void everyKindOfReadCanTellTheCopiesApart() throws Exception {
+    scrape("read");
+    assertThat(export("read_v")).isEqualTo(Map.of("", List.of(100, 101, 202, 103, 104)));
+    assertThat(export("read_v{replica!='a'}")).isEqualTo(Map.of("b", OF_B));
+    assertThat(export("read_v{replica!='a'}", "read_v")).isEqualTo(Map.of("a", OF_A, "b", OF_B));
+    assertThat(data("/api/v1/label/replica/values?match[]=read_v")).hasToString("[\"a\",\"b\"]");
+    assertThat(data("/api/v1/series?match[]=" + escape("read_v{replica=~'.+'}"))).hasSize(2);
+    String lead =
+        "count_over_time(read_v[1h]) - ignoring(replica) count_over_time(read_v{replica='a'}[1h])";
+    assertThat(
+            data("/api/v1/query?query=" + escape(lead) + "&time=" + (START_SECONDS + 100))
+                .at("/result/0/value/1")
+                .asString())
+        .isEqualTo("1");
+  }
+
+  @Test
+  void whatTheLastReleaseVoidedIsInNoCopy() throws IOException {
+    assertThat(export("node_load{job='deleted0',replica='b'}").get("b"))
+        .contains(203, 206)
+        .doesNotContain(204, 205);
+  }
+
+  @Test
+  void aDeleteSparesOneReplicaAndARestoreKeepsToThat() throws Exception {
+    scrape("erased");
+    scrape("mistaken");
+    String backups = dir.resolve("later-backups").toString();
+    skerry("backup", "--to=" + backups);
+    skerry("delete", "--yes", "--purge", "--match=erased_v{replica='b'}");
+    delete("mistaken_v{replica!='a'}");
+    assertThat(export("erased_v")).isEqualTo(Map.of("", OF_A));
+    assertThat(export("mistaken_v")).isEqualTo(Map.of("", OF_A));
+
+    skerry(
+        "restore", "--from=" + backups, "--match={__name__=~'erased_v|mistaken_v',replica=~'.*'}");
+    assertThat(export("erased_v{replica=~'.*'}")).isEqualTo(Map.of("a", OF_A));
+    assertThat(export("mistaken_v{replica=~'.*'}")).isEqualTo(Map.of("a", OF_A, "b", OF_B));
+    assertThat(export("mistaken_v")).isEqualTo(Map.of("", List.of(100, 101, 202, 103, 104)));
+  }
+
+  @Test
+  void weeklyPollsThatAreDaysApartCountOnceWithADeclaredInterval() throws Exception {
+    for (int week = 0; week < 3; week++) {
+      write("weekly", "a", 604_800 * week, week);
+      write("weekly", "b", 604_800 * week + 172_800, week);
+    }
+    assertThat(export("weekly_v").get("")).hasSize(6);
+    assertThatIOException()
+        .isThrownBy(() -> skerry("replica-label", "--interval=1m"))
+        .withMessageContaining("from an hour to a year");
+    assertThat(skerry("replica-label", "--interval=7d")).contains("1w");
+    assertThat(export("weekly_v").get("")).containsExactly(0, 1, 2);
+  }
+
+  /** The first replica misses the third scrape. */
+  private static void scrape(String measurement) throws Exception {
+    for (int value : OF_A) {
+      write(measurement, "a", 15 * (value - 100), value);
+    }
+    for (int value : OF_B) {
+      write(measurement, "b", 15 * (value - 200) + 2, value);
+    }
+  }
+
+  private static void write(String measurement, String replica, int second, int value)
+      throws Exception {
+    String line =
+        "%s,job=j,replica=%s,zone=z v=%d %d000000000"
+            .formatted(measurement, replica, value, START_SECONDS + second);
+    assertThat(cluster.write(line).statusCode()).isEqualTo(204);
+  }
+
+  private static void delete(String selector) throws IOException {
+    cluster.client().post("/api/v1/admin/tsdb/delete_series?match[]=" + escape(selector));
+  }
+
+  private static JsonNode data(String path) throws IOException {
+    return cluster.client().get(path + "&start=0&end=4000000000").path("data");
+  }
+
+  /** The values of each series, by its replica. */
+  private static Map<String, List<Integer>> export(String... selectors) throws IOException {
+    StringBuilder path = new StringBuilder("/api/v1/export?start=0");
+    List.of(selectors).forEach(each -> path.append("&match[]=").append(escape(each)));
+    Map<String, List<Integer>> found = new TreeMap<>();
+    try (var lines = new ExportReader(cluster.client().download(path.toString()))) {
+      while (lines.next()) {
+        List<Integer> values = new ArrayList<>();
+        for (int at = 0; at < lines.size(); at++) {
+          values.add((int) lines.value(at));
+        }
+        assertThat(found.put(lines.labels().getOrDefault("replica", ""), values)).isNull();
+      }
+    }
+    return found;
+  }
+
+  private static String skerry(String... words) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(Programs.skerry()));
+    command.addAll(List.of(words));
+    command.add("--url=" + cluster.url());
+    return Programs.run(command.toArray(String[]::new));
+  }
+}
