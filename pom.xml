@@ -50,6 +50,11 @@
     <formatter.version>1.36.1</formatter.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
     <test.jvm.options>-Xmx2g</test.jvm.options>
+    <!-- testing/run runs one kind of test in each Maven, and skips the others with these. -->
+    <skip.unit>false</skip.unit>
+    <skip.sim>false</skip.sim>
+    <skip.system>false</skip.system>
+    <skipTests>${skip.unit}</skipTests>
   </properties>
 
   <dependencyManagement>

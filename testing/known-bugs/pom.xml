@@ -13,13 +13,17 @@
   <artifactId>skerry-known-bugs</artifactId>
   <description>The README's known issues, each shown on real processes and expected to fail</description>
 
+  <properties>
+    <skipTests>false</skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.skerry</groupId>
       <artifactId>skerry-testkit</artifactId>
       <scope>test</scope>
     </dependency>
-    <!-- The scripts fill heaps and cores, so they wait until these two modules' tests have ended. -->
+    <!-- The scripts fill heaps and cores, so `mvn verify` runs them after these two modules' tests. -->
     <dependency>
       <groupId>io.skerry</groupId>
       <artifactId>skerry-system-tests</artifactId>

@@ -13,6 +13,10 @@
   <artifactId>skerry-sim</artifactId>
   <description>The whole-cluster simulator and the promise checkers</description>
 
+  <properties>
+    <skipTests>${skip.sim}</skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.skerry</groupId>

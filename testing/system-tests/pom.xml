@@ -13,6 +13,10 @@
   <artifactId>skerry-system-tests</artifactId>
   <description>Tests on real processes with real clients</description>
 
+  <properties>
+    <skipTests>${skip.system}</skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.skerry</groupId>
