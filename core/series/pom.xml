@@ -21,6 +21,7 @@
     <dependency>
       <groupId>com.google.re2j</groupId>
       <artifactId>re2j</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -2,11 +2,9 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.skerry.series.regex.EarlierRegexes;
 import io.skerry.series.regex.Regex;
 import io.skerry.series.regex.RequiredTexts;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
@@ -147,13 +145,6 @@ public final class Matcher {
   /** Whether it has an expression that only {@link #accepted} takes. */
   public boolean isOverLimit() {
     return pattern instanceof ValuePattern.General general && general.regex().isOverLimit();
-  }
-
-  /** See {@link EarlierRegexes}. They too take lists and prefixes without an engine. */
-  public Optional<String> objectionOfEarlierReleases() {
-    return pattern instanceof ValuePattern.General
-        ? EarlierRegexes.objectionTo(value)
-        : Optional.empty();
   }
 
   /** Whether a series without this label matches. */

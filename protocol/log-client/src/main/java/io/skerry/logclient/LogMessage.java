@@ -54,7 +54,7 @@ public sealed interface LogMessage {
 
   /**
    * Small appends for the topics that one node leads, as if each had been sent alone. Their last
-   * field is empty here, and ignored: release 0.4.0 asked for receipts in it.
+   * field is empty here, and ignored, but 0.6.0 expects it.
    */
   @Tag(7)
   record Appends(Slice packed) implements LogMessage {
@@ -106,7 +106,6 @@ public sealed interface LogMessage {
    *
    * @param replay whether the entry is known to be committed, so that any replica that has reached
    *     {@code knownEpoch} may answer. One that does not do so at once sends {@link Unserved}.
-   *     Release 0.4.0 takes it for an ordinary read.
    */
   @Tag(5)
   record Read(
@@ -173,8 +172,7 @@ public sealed interface LogMessage {
    * Why a replay has no entries from this node.
    *
    * @param replicas every node that has a copy of the topic
-   * @param lacksThrough after a gap, the last of the entries in a row that it is known to lack; 0
-   *     from release 0.5.0
+   * @param lacksThrough after a gap, the last of the entries in a row that it is known to lack
    */
   @Tag(30)
   record Unserved(int topic, long id, Cause cause, List<Address> replicas, long lacksThrough)

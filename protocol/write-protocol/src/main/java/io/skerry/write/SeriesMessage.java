@@ -22,7 +22,7 @@ public sealed interface SeriesMessage {
   /**
    * Asks how many of the series in some {@link SeriesHashes} are new. It changes nothing.
    *
-   * @param oldestMillis the time of the write's oldest row; empty from earlier releases
+   * @param oldestMillis the time of the write's oldest row
    */
   @Tag(1)
   record Count(long id, Slice rows, Optional<Long> oldestMillis) implements SeriesMessage {}

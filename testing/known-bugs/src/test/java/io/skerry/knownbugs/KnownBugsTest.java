@@ -53,9 +53,6 @@ class KnownBugsTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("scripts")
   void stillShows(Script script, @TempDir Path dir) throws Exception {
-    assumeFalse(
-        script.lacksARelease(),
-        "SKERRY_OLD_BIN must name the launcher of 0.4.0, and SKERRY_LAST_BIN that of 0.5.0");
     Run run;
     int tries = 0;
     do {

@@ -40,13 +40,6 @@ record Script(String name) {
     }
   }
 
-  /** Whether it needs an earlier release's launcher, which the environment does not name. */
-  boolean lacksARelease() throws IOException {
-    String text = Files.readString(file());
-    return Stream.of("OLD_BIN", "LAST_BIN")
-        .anyMatch(name -> text.contains(name) && System.getenv("SKERRY_" + name) == null);
-  }
-
   /** Whether the bug shows only if a race is won, or only on a machine that is slow enough. */
   boolean dependsOnTiming() throws IOException {
     return Files.readAllLines(FOLDER.resolve("timing-decides.txt")).contains(name);

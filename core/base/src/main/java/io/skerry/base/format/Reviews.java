@@ -18,8 +18,8 @@ public final class Reviews {
       List.of(
           new Review(
               1,
-              "A bucket with a slash, such as grid/raw, was stored as db=\"grid/raw\". New points"
-                  + " get db=\"grid\",rp=\"raw\", so check which retention rule keeps them."),
+              "A bucket DB/RP was stored whole, in the label db. New points get the labels db and"
+                  + " rp, so check which retention rule keeps them."),
           new Review(
               1,
               "A delete under 0.4.0 could miss points if a split or a backup ran beside it. Repeat"

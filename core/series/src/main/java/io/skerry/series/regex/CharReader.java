@@ -14,7 +14,6 @@ final class CharReader {
   private final String text;
   private int position;
   private int unicodeClasses;
-  private boolean foldsOldCyrillic;
 
   CharReader(String text) {
     this.text = text;
@@ -27,15 +26,6 @@ final class CharReader {
   /** How many classes such as {@code \pL} it has read. */
   int unicodeClasses() {
     return unicodeClasses;
-  }
-
-  /** Whether it has read one of the letters that {@link EarlierRegexes} cannot fold. */
-  boolean foldsOldCyrillic() {
-    return foldsOldCyrillic;
-  }
-
-  void noteRange(int first, int last, boolean ignoresCase) {
-    foldsOldCyrillic |= ignoresCase && EarlierRegexes.hasUnfoldable(first, last);
   }
 
   void goBackTo(int earlier) {
@@ -181,7 +171,7 @@ final class CharReader {
       IntPredicate named = posixClass(ignoresCase);
       named = named != null ? named : escapedClass(ignoresCase);
       if (named == null) {
-        ranges.add(range(start, ignoresCase));
+        ranges.add(range(start));
       } else if (names.add(text.substring(from, position))) {
         members.add(named);
       }
@@ -194,7 +184,7 @@ final class CharReader {
         negated);
   }
 
-  private int[] range(int classStart, boolean ignoresCase) {
+  private int[] range(int classStart) {
     int start = position;
     int first = character();
     int last = !text.startsWith("-]", position) && accept("-") ? character() : first;
@@ -203,7 +193,6 @@ final class CharReader {
     } else if (last < first) {
       throw error("invalid character class range", start);
     }
-    noteRange(first, last, ignoresCase);
     return new int[] {first, last};
   }
 

@@ -31,12 +31,7 @@ final class RegexParser {
   private static final int UNGREEDY = 8;
 
   /** The outcome. {@code names} has the numbers of the groups that are named. */
-  record Parsed(
-      Node tree,
-      int groupCount,
-      Map<String, List<Integer>> names,
-      boolean overLimit,
-      boolean foldsOldCyrillic) {}
+  record Parsed(Node tree, int groupCount, Map<String, List<Integer>> names, boolean overLimit) {}
 
   /** Hears where the expression's text stands for plain characters, from left to right. */
   interface Listener {
@@ -133,7 +128,7 @@ final class RegexParser {
       throw in.error("missing closing )", 0);
     }
     names.replaceAll((_, numbers) -> List.copyOf(numbers));
-    return new Parsed(group.end(), groupCount, Map.copyOf(names), overLimit, in.foldsOldCyrillic());
+    return new Parsed(group.end(), groupCount, Map.copyOf(names), overLimit);
   }
 
   private void part() {
@@ -184,7 +179,6 @@ final class RegexParser {
   }
 
   private void addLiteral(int c, int start) {
-    in.noteRange(c, c, has(IGNORES_CASE));
     var literal = new Node.Literal(has(IGNORES_CASE) ? CaseFolding.fold(c) : c, has(IGNORES_CASE));
     listener.onLiteral(literal, start, in.position());
     add(literal, 1);

@@ -22,9 +22,6 @@ import java.util.stream.Collectors;
 public record AuditLine(long id, long askedAtMillis, String asker, Optional<Masked> deleted) {
   private static final int DIGEST_BYTES = 16;
 
-  /** A node of an earlier format level cannot read a {@link MaskedPattern}. */
-  public static final int PATTERNS_MASKED_LEVEL = 3;
-
   /**
    * A {@link Deletion} without its label values.
    *
@@ -34,11 +31,9 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
 
   /** Conditions that must all hold. */
   public record MaskedSelector(List<MaskedCondition> conditions) {
-    static MaskedSelector of(Selector clear, String salt, boolean masksPatterns) {
+    static MaskedSelector of(Selector clear, String salt) {
       return new MaskedSelector(
-          clear.conditions().stream()
-              .map(each -> MaskedCondition.of(each, salt, masksPatterns))
-              .toList());
+          clear.conditions().stream().map(each -> MaskedCondition.of(each, salt)).toList());
     }
 
     private MaskedSelector withPatternsMasked(String salt) {
@@ -58,7 +53,7 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
    * These have no digests.
    */
   public record MaskedCondition(Condition condition, List<String> digests) {
-    static MaskedCondition of(Condition clear, String salt, boolean masksPatterns) {
+    static MaskedCondition of(Condition clear, String salt) {
       if (clear.label().equals(Labels.METRIC_NAME)) {
         return new MaskedCondition(clear, List.of());
       }
@@ -74,7 +69,7 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
             clear.withValue(""), values.stream().map(value -> digest(salt, value)).toList());
       }
       // An equality comes here only with an empty value.
-      String pattern = masksPatterns ? MaskedPattern.mask(clear.value(), salt) : clear.value();
+      String pattern = MaskedPattern.mask(clear.value(), salt);
       return new MaskedCondition(clear.withValue(pattern), List.of());
     }
 
@@ -107,18 +102,9 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
   }
 
   public static AuditLine ofDelete(Deletes.Delete delete, String asker, String salt) {
-    return ofDelete(delete, asker, salt, PATTERNS_MASKED_LEVEL);
-  }
-
-  /** One that every node of a cluster at this format level can read. */
-  public static AuditLine ofDelete(
-      Deletes.Delete delete, String asker, String salt, int formatLevel) {
     Deletion clear = delete.deletion();
-    boolean masksPatterns = formatLevel >= PATTERNS_MASKED_LEVEL;
     List<MaskedSelector> selectors =
-        clear.selectors().stream()
-            .map(selector -> MaskedSelector.of(selector, salt, masksPatterns))
-            .toList();
+        clear.selectors().stream().map(selector -> MaskedSelector.of(selector, salt)).toList();
     return new AuditLine(
         delete.id(),
         delete.startedAtMillis(),
@@ -130,7 +116,7 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
     return new AuditLine(throughId, askedAtMillis, asker, Optional.empty());
   }
 
-  /** The line as it is from {@link #PATTERNS_MASKED_LEVEL} on, whichever level it was made at. */
+  /** Masks the patterns that releases before 0.6.0 left in clear. */
   public AuditLine withPatternsMasked() {
     return new AuditLine(
         id,

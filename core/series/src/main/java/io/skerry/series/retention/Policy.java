@@ -96,7 +96,7 @@ public record Policy(long periodMillis, List<Rule> rules) {
                 ", "
                     + describe(rule.periodMillis)
                     + " for "
-                    + AuditLine.MaskedSelector.of(rule.selector, salt, true))
+                    + AuditLine.MaskedSelector.of(rule.selector, salt))
         .collect(Collectors.joining("", describe(periodMillis), ""));
   }
 

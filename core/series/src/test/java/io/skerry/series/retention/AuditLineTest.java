@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import io.skerry.series.Matcher;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -64,11 +65,15 @@ class AuditLineTest {
   }
 
   @Test
-  void aPatternStaysReadableForANodeOfTheLastRelease() {
+  void aPatternThatAnEarlierReleaseLeftInClearIsRead() {
     Matcher pattern = new Matcher(Matcher.Type.REGEX, "customer", "jane\\\\.*");
     Deletion deletion = new Deletion(List.of(Selector.of(List.of(pattern))), 0, 1);
-    var delete = new Deletes.Delete(1, 1, 1, deletion, Deletes.Reach.EVERYWHERE);
-    AuditLine line = AuditLine.ofDelete(delete, "admin", "salt", 2);
+    var inClear =
+        new AuditLine.MaskedCondition(
+            deletion.selectors().getFirst().conditions().getFirst(), List.of());
+    var selectors = List.of(new AuditLine.MaskedSelector(List.of(inClear)));
+    var line =
+        new AuditLine(1, 1, "admin", Optional.of(new AuditLine.Masked("salt", selectors, 0, 1)));
     assertThat(line.toString()).contains(pattern.toString());
     assertThat(new Unmasker(List.of(line)).deletes().getFirst().deletion()).isEqualTo(deletion);
   }

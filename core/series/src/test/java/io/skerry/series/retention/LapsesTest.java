@@ -47,7 +47,7 @@ class LapsesTest {
       List<Policy> bare = new ArrayList<>();
       for (Policy policy : clear.policies()) {
         for (Policy.Rule rule : policy.rules()) {
-          var selector = AuditLine.MaskedSelector.of(rule.selector(), "salt", true);
+          var selector = AuditLine.MaskedSelector.of(rule.selector(), "salt");
           rules.add(new Lapses.MaskedRule(bare.size(), "salt", selector, rule.periodMillis()));
         }
         bare.add(new Policy(policy.periodMillis(), List.of()));

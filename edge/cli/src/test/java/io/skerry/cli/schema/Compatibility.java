@@ -13,22 +13,15 @@ final class Compatibility {
   private record Visit(String before, String after, boolean stored) {}
 
   /**
-   * What the last release can do without. Its gateways relayed only on request, and resent directly
-   * whatever a relay lost. Its appends need not get the receipts that they ask for. Its gateways
-   * store both replicas of an HA pair when their proposals go unanswered, and only they read their
-   * horizon. Its gateways ask for no fills. Only its backup command reads the starts that it noted.
+   * What the last release can do without. Its gateways ask for no fills. Only its backup command
+   * reads the starts that it noted.
    */
   private static final Set<String> RETIRED =
       Set.of(
-          "messages: 'protocol 14'",
-          "messages: 'protocol 22'",
           "stored formats: 'skerry-backup-starts 1'",
-          "stored formats: 'skerry-replica-horizon 1'",
-          "logclient.LogMessage.Append: '4 receipts'",
           "control.admin.AdminRequest: 'tag 35'",
           "control.admin.AdminRequest: 'tag 36'",
-          "stored formats: 'setting fills'",
-          "logclient.LogMessage: 'tag 15'");
+          "stored formats: 'setting fills'");
 
   private final Schema released;
   private final Schema current;

@@ -56,7 +56,7 @@ public final class LogLinks {
   private final Map<Address, List<Link>> answers = new HashMap<>();
   private final Map<Ends, Trouble> troubles = new LinkedHashMap<>();
 
-  /** The log nodes that answered the controller: no link explains a pause or an old release. */
+  /** The log nodes that answered the controller: no link explains a pause. */
   private final Set<Address> answering = new HashSet<>();
 
   private Set<Member> callers = Set.of();

@@ -18,7 +18,7 @@ public sealed interface PeerMessage {
    * A message with its ends named by id, since an address may pass to another node.
    *
    * @param storedVersion the topic's latest membership that the sender has read from the object
-   *     store; 0 if none, and from 0.4.0
+   *     store; 0 if none
    */
   record Envelope(String from, String to, int topic, PeerMessage body, long storedVersion) {}
 
@@ -110,7 +110,7 @@ public sealed interface PeerMessage {
    *
    * @param whole false if its disk is new or known to have lost entries
    * @param storedVersion the latest membership that it has seen in the object store
-   * @param outline absent until 0.5.0
+   * @param outline always present; a record that a message has gained is optional
    * @param remnant see {@link Salvage#reach}
    */
   @Tag(11)

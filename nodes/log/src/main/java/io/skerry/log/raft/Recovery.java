@@ -217,8 +217,8 @@ final class Recovery implements Phase {
 
   private Optional<Fork> fork() {
     Map<String, Outline> logs = new TreeMap<>(Map.of(replica.id(), Outline.of(log)));
-    responses.forEach((id, response) -> response.outline().ifPresent(it -> logs.put(id, it)));
-    return logs.size() > responses.size() ? Fork.among(logs) : Optional.empty();
+    responses.forEach((id, response) -> logs.put(id, response.outline().orElseThrow()));
+    return Fork.among(logs);
   }
 
   /** Each loser sees the same fork and gives way by itself. Nobody goes on until all have. */

@@ -6,7 +6,7 @@ import io.skerry.base.env.Network;
 import io.skerry.base.env.Protocol;
 import java.util.List;
 
-/** A node of 0.4.0 ignores all of these, and so is never found slow. An idle cluster sends none. */
+/** An idle cluster sends none. */
 public sealed interface TimingMessage {
   Protocol<TimingMessage> PROTOCOL = Protocol.of(21, TimingMessage.class);
 

@@ -30,9 +30,9 @@ public sealed interface ControlMessage {
    * @param leaving whether the process is about to stop and wants its work taken away
    * @param wallMillis the node's clock
    * @param knowsLeases always true, which controllers of 0.6.0 need
-   * @param certificateExpiryMillis when its TLS certificate expires; 0 without one, and from 0.5.0
+   * @param certificateExpiryMillis when its TLS certificate expires; 0 without one
    * @param refusedCertificate as {@link io.skerry.base.env.Network#refusedCertificate}
-   * @param connected whether it has lately heard its session's controller; false from 0.5.0
+   * @param connected whether it has lately heard its session's controller
    * @param starved whether its loop has lately waited long for a core
    */
   @Tag(1)
