@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -52,6 +53,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Null once the body is unwanted. */
     @Nullable BodyBuffer body;
 
+    /** Whether its client may send another after it, whatever the answer says. */
+    final boolean mayBeFollowed;
+
     boolean keepAlive;
     boolean received;
     boolean written;
@@ -59,7 +63,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Call(HttpExchange exchange, HttpRequest request) {
       this.exchange = exchange;
       this.version = request.protocolVersion();
-      this.keepAlive = HttpUtil.isKeepAlive(request);
+      this.mayBeFollowed = HttpUtil.isKeepAlive(request);
+      this.keepAlive = mayBeFollowed;
+    }
+
+    /**
+     * A client that ends its input may still wait, or may have left, and TCP does not say which.
+     * That is how a query or an operator's change is given up. The rest are harmless to finish.
+     */
+    boolean outlivesInput() {
+      return route == null || route.access() == Access.WRITE || route.access() == Access.OPEN;
     }
 
     void dropBody() {
@@ -88,6 +101,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long idleSinceNanos = System.nanoTime();
 
   private boolean moving;
+  private boolean inputEnded;
 
   HttpConnection(HttpServer server, SocketChannel channel) {
     this.server = server;
@@ -164,12 +178,34 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    stopWatching();
+  private void dropPipelined() {
+    overflowed = true;
     while (!pipelined.isEmpty()) {
       ReferenceCountUtil.release(unpark().part());
     }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      unread.stopReading();
+      closeIfDeserted();
+    }
+  }
+
+  /** Once the input has ended, only whole requests that outlive it keep the connection open. */
+  private void closeIfDeserted() {
+    boolean unanswerable = (call == null || !call.received) && pipelined.isEmpty();
+    if (inputEnded && (unanswerable || (call != null && !call.outlivesInput()))) {
+      close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    stopWatching();
+    dropPipelined();
     Call last = call;
     if (last != null) {
       call = null;
@@ -395,7 +431,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     call = null;
     server.requestEnded();
     allow(server.limits().idle());
-    if (!current.keepAlive) {
+    if (!current.keepAlive && current.mayBeFollowed && !inputEnded && channel.isActive()) {
+      dropPipelined();
+      allow(server.limits().transfer());
+      LingeringClose.begin(channel);
+    } else if (!current.keepAlive || (inputEnded && pipelined.isEmpty())) {
       close();
     } else if (!pipelined.isEmpty() && !resuming) {
       resuming = true;
@@ -445,9 +485,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         refuse(call, 503, BodyBuffer.NO_ROOM);
       }
       accept(next.part(), next.arrivedNanos());
+      closeIfDeserted();
     }
     resuming = false;
-    if (pipelined.isEmpty() && !overflowed) {
+    if (pipelined.isEmpty() && !overflowed && !inputEnded) {
       unread.resumeReading();
     }
   }

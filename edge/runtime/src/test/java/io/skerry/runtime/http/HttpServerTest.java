@@ -65,6 +65,7 @@ class HttpServerTest {
                 Access.OPEN,
                 exchange -> Thread.startVirtualThread(() -> exchange.respond(204))),
             Route.post("/upload", Access.OPEN, uploads::add),
+            Route.post("/write", Access.WRITE, uploads::add),
             Route.get("/slow", Access.OPEN, slow::complete),
             Route.get(
                 "/held",
@@ -75,7 +76,7 @@ class HttpServerTest {
                 }),
             Route.get(
                 "/never",
-                Access.OPEN,
+                Access.READ,
                 exchange -> exchange.onClientLeft(() -> event.complete("left"))),
             Route.get(
                 "/stream",
@@ -193,6 +194,46 @@ class HttpServerTest {
           .allSatisfy(
               age -> assertThat(age).isStrictlyBetween(waited, since(openedNanos).plusMillis(10)));
     }
+  }
+
+  @Test
+  void answersWholeWritesAfterItsClientHasEndedItsOutput() throws Exception {
+    String write = post("/write", 1) + "\r\nx";
+    try (Socket socket = send(server, write + write + post("/write", 2) + "\r\nx")) {
+      socket.shutdownOutput();
+      for (int turn = 0; turn < 2; turn++) {
+        HttpExchange exchange = uploads.take();
+        CompletableFuture<Boolean> open = new CompletableFuture<>();
+        exchange.checkClientWaits(open::complete);
+        assertThat(open.get()).isTrue();
+        exchange.respond(204);
+      }
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence(" 204 ", " 204 ");
+      assertThat(uploads).isEmpty();
+    }
+    await(() -> server.openConnections() == 0 && server.bodyBytes() == 0);
+  }
+
+  @Test
+  void aQueryBehindAWriteIsStillGivenUpByEndingTheOutput() throws Exception {
+    try (Socket socket = send(server, post("/write", 0) + "\r\nGET /never HTTP/1.1\r\n\r\n")) {
+      socket.shutdownOutput();
+      uploads.take().respond(204);
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains(" 204 ");
+    }
+  }
+
+  @Test
+  void anAnswerThatEndsItsConnectionSurvivesRequestsBehindIt() throws Exception {
+    String keepAlive = " HTTP/1.0\r\nConnection: keep-alive\r\n\r\n";
+    String behind = "GET /later" + keepAlive;
+    try (Socket socket = send(server, "GET /stream?kib=16384" + keepAlive + behind)) {
+      readUntil(socket, "\r\n\r\n");
+      socket.getOutputStream().write(behind.getBytes(UTF_8));
+      assertThat(socket.getInputStream().readAllBytes()).hasSize(16 << 20);
+    }
+    await(() -> server.openConnections() == 0);
   }
 
   @Test
