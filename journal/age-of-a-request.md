@@ -31,6 +31,8 @@ parts: the tail of a large body can look fresh only because the socket was full.
 The result is a bound, up to half a second too long. A write's deadlines count all of it but the first second. The parsers refuse what is 2 s old, so a write that lay unread for 3 s gets 503.
 That one second is also all that `NodeClock` must allow for after a suspension, which it used to assume.
 
+Operators' changes use the same bound. `AdminCalls` keeps only its own loop's latest pause, for changes that were read before it.
+
 ## Not chosen
 
 None of these was built.
@@ -64,6 +66,9 @@ One run each, on real processes and a busy machine.
 | Pauses of 1.2 s, 12 busy processes on the core, and a storm of connections | No steady write stored for 37 to 41 s | None of 1,035 refused; the longest gap was 1.8 s |
 | Two gateways restart in turn, with a store that takes 0.15 s a call | 10 of 10 writers got a 503 | None |
 | SIGTERM behind a balancer that does not retry | 44 of 300 failed | None |
+
+Ten nodes on S3 were then restarted in turn, behind a balancer that checked every 2 s, wanted two failures and never retried. None of 13,580 writes and 694 reads failed, and the longest write took 0.47 s.
+In the same run as an upgrade from 0.6.0, only the stops of the old gateways failed any, since they have no delay.
 
 ## Cost
 

@@ -132,13 +132,7 @@ class LateChangesTest {
   @Test
   void aChangeThatWaitedLongOnItsConnectionIsRefused() throws IOException {
     cluster.run(40_000);
-    var held =
-        new Requester(
-            "held",
-            Duration.ofSeconds(35),
-            Duration.ZERO,
-            Duration.ZERO,
-            onResult -> onResult.accept(true));
+    Requester held = Requester.PATIENT.heldFor(Duration.ofSeconds(35));
     ModelCluster.Pending late = sendThroughSecond(size(7), held);
     cluster.run(2_000);
     assertThat(late.reply).asString().contains("out of date");
@@ -146,41 +140,22 @@ class LateChangesTest {
   }
 
   @Test
-  void aWaitOnItsConnectionDoesNotHideThePauseBeforeIt() throws IOException {
-    second.pause();
-    cluster.run(35_000);
-    second.resume();
-    cluster.run(1_500);
-    var held =
-        new Requester(
-            "held",
-            Duration.ofMillis(1_500),
-            Duration.ZERO,
-            Duration.ZERO,
-            onResult -> onResult.accept(true));
-    ModelCluster.Pending late = sendThroughSecond(DELETE, held);
-    cluster.run(12_000);
-    assertThat(late.reply).asString().contains("out of date");
-    assertThat(stored().get(Deletes.SETTING).list()).isEmpty();
-  }
-
-  @Test
-  void aBacklogDoesNotHideThePauseBeforeIt() throws IOException {
+  void aDeleteThatWasReadBeforeAPauseIsNoYoungerForBeingHandledLongAfterIt() throws IOException {
     second.pause();
     cluster.run(35_000);
     second.resume();
     cluster.run(4_000);
-    ModelCluster.Pending late = sendThroughSecond(DELETE, unreadFor(Duration.ofSeconds(39)));
+    ModelCluster.Pending late = sendThroughSecond(DELETE, readBefore(Duration.ofSeconds(39)));
     cluster.run(12_000);
     assertThat(late.reply).asString().contains("out of date");
     assertThat(stored().get(Deletes.SETTING).list()).isEmpty();
 
-    sendThroughSecond(size(7), unreadFor(Duration.ofSeconds(10)));
+    sendThroughSecond(size(7), readBefore(Duration.ofSeconds(10)));
     cluster.run(2_000);
     assertThat(stored().get(SIZE)).isEqualTo(7);
   }
 
-  private static Requester unreadFor(Duration time) {
+  private static Requester readBefore(Duration time) {
     return new Requester(
         "late", Duration.ZERO, time, Duration.ZERO, onResult -> onResult.accept(true));
   }
@@ -382,8 +357,13 @@ class LateChangesTest {
 
   private ModelCluster.Pending sendThroughSecond(AdminRequest request, Requester requester) {
     var pending = new ModelCluster.Pending();
+    long sentNanos = cluster.world.nowNanos();
     second.post(
-        () -> cluster.gateways.get("g2").call(request, requester, reply -> pending.reply = reply));
+        () -> {
+          Requester held =
+              requester.heldFor(Duration.ofNanos(cluster.world.nowNanos() - sentNanos));
+          cluster.gateways.get("g2").call(request, held, reply -> pending.reply = reply);
+        });
     return pending;
   }
 

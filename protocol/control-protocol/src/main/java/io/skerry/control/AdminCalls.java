@@ -2,7 +2,6 @@ package io.skerry.control;
 
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
-import io.skerry.base.env.Standstills;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.admin.Problem;
@@ -33,6 +32,9 @@ final class AdminCalls {
 
   /** No requester gives a change up sooner. */
   private static final long PATIENCE_MILLIS = 1_000;
+
+  /** A longer gap between beats is a pause, and a longer wait to be read is as bad as one. */
+  private static final long PAUSE_NANOS = 1_000_000_000;
 
   private static final class Pending {
     final ControlMessage.Call message;
@@ -65,14 +67,19 @@ final class AdminCalls {
   private final long process;
   private long nextNumber;
   private long awakeNanos;
-  private Standstills pauses;
+
+  /** When the latest pause of this loop began and ended. */
+  private long pausedNanos;
+
+  private long wokeNanos;
 
   AdminCalls(Loop loop, long process, ControlLink link) {
     this.process = process;
     this.loop = loop;
     this.link = link;
     awakeNanos = loop.nowNanos();
-    pauses = new Standstills(awakeNanos);
+    pausedNanos = awakeNanos - PAUSE_NANOS;
+    wokeNanos = pausedNanos;
   }
 
   void call(AdminRequest request, Requester requester, Consumer<AdminReply> onReply) {
@@ -85,16 +92,19 @@ final class AdminCalls {
     var message =
         new ControlMessage.Call(
             loop.random().nextLong(), request, true, requester.name(), serialFor(request));
-    long heldNanos = requester.held().toNanos();
-    long nowNanos = loop.nowNanos();
-    long readNanos =
-        Standstills.countsAsRead(nowNanos - heldNanos, nowNanos - requester.unread().toNanos());
-    OptionalLong unreadSince =
-        heldNanos > Standstills.PAUSE_NANOS || pauses.stillNanos(readNanos) > 0
-            ? OptionalLong.of(pauses.earliestArrival(readNanos))
-            : OptionalLong.empty();
+    OptionalLong unreadSince = heldUpSince(requester);
     calls.put(message.id(), new Pending(message, requester, onReply, loop.nowNanos(), unreadSince));
     link.sendToActive(message);
+  }
+
+  private OptionalLong heldUpSince(Requester requester) {
+    long arrivedNanos = loop.nowNanos() - requester.age().toNanos();
+    if (wokeNanos - arrivedNanos >= 0) {
+      return OptionalLong.of(arrivedNanos + Math.min(0, pausedNanos - arrivedNanos));
+    }
+    return requester.held().toNanos() > PAUSE_NANOS
+        ? OptionalLong.of(arrivedNanos)
+        : OptionalLong.empty();
   }
 
   private Optional<ControlMessage.Serial> serialFor(AdminRequest request) {
@@ -122,7 +132,7 @@ final class AdminCalls {
       end(
           question.id(),
           unavailable(
-              "this gateway was paused, or the request waited behind others on its connection, so"
+              "this gateway was paused, or left the request unread for long, so"
                   + " it may be out of date; send it again if it is still wanted"));
       answer.accept(false);
     } else if (call != null
@@ -204,8 +214,9 @@ final class AdminCalls {
 
   private void noticePause() {
     long now = loop.nowNanos();
-    pauses = pauses.at(now);
-    if (now - awakeNanos > Standstills.PAUSE_NANOS) {
+    if (now - awakeNanos > PAUSE_NANOS) {
+      pausedNanos = awakeNanos;
+      wokeNanos = now;
       for (Pending call : calls.values()) {
         call.unreadSinceNanos = OptionalLong.of(call.unreadSinceNanos.orElse(awakeNanos));
       }

@@ -120,7 +120,12 @@ public final class ImpatientCaller {
           new Requester(
               "impatient", onResult -> onResult.accept(number == own || staysOpen.getAsBoolean()));
       GatewayNode node = (GatewayNode) cluster.node(gateway);
-      gateway.post(() -> node.controlLink().call(request, requester, onReply));
+      long sentNanos = world.nowNanos();
+      gateway.post(
+          () -> {
+            Duration held = Duration.ofNanos(world.nowNanos() - sentNanos);
+            node.controlLink().call(request, requester.heldFor(held), onReply);
+          });
       world.after(patience.compareTo(LONGEST_MISHAP) < 0 ? patience : LONGEST_MISHAP, giveUp);
     }
   }
