@@ -47,7 +47,8 @@ Only the last was built.
 - Beside nodes of 0.5.0 the lease first [stopped service in a store outage](bug-rollback_store_outage_stops_writes.md), and is now waived.
 - Two holes were closed later, at a further cost: [replaced witnesses](bug-replaced_witnesses_vouch_for_old_settings.md) and
   [forgotten nodes](bug-forgotten_gateway_misses_change.md).
-- `init --retention` on a running cluster writes to the store behind the controller, which spreads it within 10 s.
+- `init --retention` on a running cluster wrote to the store behind the controller, and returned up to 10 s before the nodes had the change. `init` now refuses to change
+  a cluster whose controller has ever started. `up` still writes the settings itself, since it holds the stopped cluster's directories.
 
 ## A bug that it uncovered
 

@@ -25,6 +25,7 @@ a2cadf26 had mended only the listings of a directory store.
 | Manifests | A replaced one stays for `--deletion-delay`, unless a purge hastens it, and the controller keeps two. An empty listing of a region is repeated, and a backup checks against its census and the log |
 | Holds | A file may go early, and the backup tries again or fails |
 
-**Left.** This is a bound and no proof: four listings in a row, each overtaken by a change of its own, still read as no settings. A lasting mark that settings exist would close that,
-but 0.5.0 would not write it, and it is a new key for restores and claims to handle. It was not tried. Processes of 0.5.0 still trust one listing.
-A listing that misses the latest version also shows a slow writer's put of a deleted number as the latest. That needs two writers, and was not reproduced.
+**Closed later.** Four listings in a row, each overtaken, still read as no settings. The lasting mark already existed: a store with a spec at format level 3 always has settings, so there an empty result is
+now an error. A raise of a stopped cluster first writes settings if it has none. `OvertakenListingTest` has the case, which failed before.
+
+**Left.** A listing that misses the latest version also shows a slow writer's put of a deleted number as the latest. That needs two writers, and was not reproduced.

@@ -16,4 +16,6 @@ not enough, since a node that is replaced while cut off never learns of it. The 
 
 **Dropped**, unbuilt: keeping the witnesses in the settings, with each change witnessed by the set before. A lost majority would block changes for good.
 
-**What is left**, by reading. A replica notices a lost leader by counting ticks, so one that wakes from a pause may answer for a few more.
+**Pauses.** A replica notices a lost leader by counting ticks, so two that were replaced while paused woke and renewed a lease on old settings
+(`norDoThoseThatWereReplacedWhileTheyWerePaused`). Timing the leader's last message by the clock would not do, since the messages that waited through the pause look fresh. A witness now
+answers only if its last eight heartbeats, due within 2 s, took under 3 s by the clock. That covers a starved process too. The cost is 2 s without its answers after a pause of over 1 s.

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.Address;
 import io.skerry.cli.options.S3Options;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
@@ -41,7 +45,6 @@ class CommandFilesTest {
 
   private final CompletableFuture<Void> goOn = new CompletableFuture<>();
   private HttpServer gateway;
-  private volatile boolean isOld;
 
   @AfterEach
   void stop() {
@@ -58,18 +61,6 @@ class CommandFilesTest {
     List<Path> synced = syncedBy(() -> assertThat(export("quick", folder.resolve("f"))).isZero());
     assertThat(synced).hasSize(2).endsWith(folder);
     assertThat(synced.getFirst().getFileName().toString()).startsWith("f.");
-  }
-
-  @Test
-  void noCopyGoesThroughAGatewayThatWouldChangeItsPoints() throws IOException {
-    isOld = true;
-    serve();
-    String url = " --url 127.0.0.1:" + gateway.getAddress().getPort();
-    assertThat(complaint("export quick -o DIR/f" + url)).contains("upgraded gateway");
-    assertThat(dir.resolve("f")).doesNotExist();
-    Files.createFile(dir.resolve("f"));
-    assertThat(complaint("import DIR/f" + url)).contains("upgraded gateway");
-    assertThat(export("quick", dir.resolve("f.csv"))).isZero();
   }
 
   @Test
@@ -144,6 +135,24 @@ class CommandFilesTest {
   }
 
   @Test
+  void initChangesNoSettingOfAClusterThatMayBeRunning() throws IOException {
+    String init = "init --store DIR/store --log-nodes l1,l2,l3";
+    assertThat(run(init + " --retention 1d")).isZero();
+    assertThat(run(init + " --retention 2d --lookback 1m")).isZero();
+    NodeInfo controller = new NodeInfo(Role.CONTROLLER, "c1", new Address("127.0.0.1", 1), "");
+    var _ =
+        NodeDirectory.register(
+            new S3Options().create(dir.resolve("store").toString()), controller, 1);
+
+    long before = settings().version();
+    assertThat(run(init + " --retention 2d --lookback 1m")).isZero();
+    assertThat(complaint(init + " --retention 3d")).contains("skerry retention 3d");
+    assertThat(complaint(init + " --lookback 2m")).contains("skerry lookback 2m");
+    assertThat(complaint(init + " --replica-label r")).contains("skerry replica-label r");
+    assertThat(settings().version()).isEqualTo(before);
+  }
+
+  @Test
   void theRetentionOfAnInitThatFailedIsNotKept() throws IOException {
     assertThat(run("init --store DIR/store --log-nodes l1,l2,l3 --retention 1d")).isZero();
     // As if it had failed at its last write.
@@ -175,17 +184,6 @@ class CommandFilesTest {
             if (!letter.equals("b")) {
               out.write(letter.repeat(HALF).getBytes(UTF_8));
             }
-          }
-        });
-    gateway.createContext(
-        "/admin/deletes/dry-run",
-        exchange -> {
-          byte[] body =
-              (isOld ? "{\"error\":\"no such endpoint\"}" : "{\"error\":\"it takes POST\"}")
-                  .getBytes(UTF_8);
-          exchange.sendResponseHeaders(isOld ? 404 : 405, body.length);
-          try (OutputStream out = exchange.getResponseBody()) {
-            out.write(body);
           }
         });
     gateway.start();

@@ -1,11 +1,14 @@
 package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelStore;
+import io.skerry.base.format.Levels;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
@@ -35,6 +38,20 @@ class OvertakenListingTest {
   private final SimStore source = rig.world.store();
   private final Queue<Callable<?>> duringListings = new ArrayDeque<>();
   private boolean showsWhatIsGone;
+
+  @Test
+  void aClusterWhoseSettingsNoListingShowsIsNotTakenToHaveNone() throws IOException {
+    ObjectStore store = overtaken(source, SettingsStore.PREFIX);
+    new LevelStore(source).format(Levels.OF_THIS_RELEASE);
+    rig.world.cluster().format(source);
+    for (int listing = 0; listing < 8; listing++) {
+      duringListings.add(this::grow);
+    }
+    assertThatThrownBy(() -> SettingsStore.load(store)).hasMessageContaining("lists no settings");
+    assertThatThrownBy(() -> SettingsStore.update(store, old -> old.with(SIZE, 0L)))
+        .hasMessageContaining("lists no settings");
+    assertThat(SettingsStore.load(store).get(SIZE)).isEqualTo(8);
+  }
 
   @Test
   void settingsThatAreReplacedDuringListingsAreFound() throws IOException {

@@ -9,13 +9,20 @@ import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.NodeStatus;
 import io.skerry.control.wire.RollCallMessage;
 import io.skerry.control.wire.TopicStatus;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 
 /** A log node's link: topic status goes out, and wishes about membership come in. */
 public final class LogLink extends ControlLink {
+  /** A witness's last beats, which are due within 2 s, must have taken less than this. */
+  private static final long STEADY_NANOS_MAX = Duration.ofSeconds(3).toNanos();
+
   private static final long RATE_WINDOW_MILLIS = 5_000;
 
   private final Listener listener;
+  private final long[] beatNanos = new long[8];
+  private int oldestBeat;
   private final Network.Channel<RollCallMessage> rollCall;
   private boolean sendScheduled;
   private long windowNanos;
@@ -60,6 +67,7 @@ public final class LogLink extends ControlLink {
     super(context);
     this.listener = listener;
     windowNanos = context.loop().nowNanos();
+    Arrays.fill(beatNanos, windowNanos);
     Responder.start(context, listener::diskNanos);
     rollCall = context.network().open(RollCallMessage.PROTOCOL, this::answerRollCall);
   }
@@ -86,10 +94,19 @@ public final class LogLink extends ControlLink {
 
   /**
    * A change waits only for topic 0's present replicas, and one that is cut off may be a past one.
+   * So may one that has been paused or starved. It counts its leader's silence in ticks, and the
+   * messages that waited for it look fresh, so it must first have run normally for a while.
    */
   @Override
   protected boolean isWitness() {
-    return listener.votesIn(0);
+    return listener.votesIn(0)
+        && context.loop().nowNanos() - beatNanos[oldestBeat] < STEADY_NANOS_MAX;
+  }
+
+  @Override
+  protected void beforeBeat(boolean withStatus) {
+    beatNanos[oldestBeat] = context.loop().nowNanos();
+    oldestBeat = (oldestBeat + 1) % beatNanos.length;
   }
 
   @Override

@@ -71,6 +71,24 @@ class RetentionGapsTest {
   }
 
   @Test
+  void upIsReadyOnlyOnceTheTimeThatItsOptionReopensTakesWrites(@TempDir Path dir) throws Exception {
+    String options = "--small --storage 1 --regions 1 --retention ";
+    long old = System.currentTimeMillis() / 1_000 - Duration.ofHours(2).toSeconds();
+    try (LocalCluster cluster = LocalCluster.start(dir, options + "1h")) {
+      cluster.client().post("/admin/retention?grace=1s&confirm=true");
+      Await.until(
+          "the grace has passed",
+          () -> cluster.client().get("/admin/retention").hasNonNull("recoverable_from"));
+    }
+    try (LocalCluster cluster = LocalCluster.start(dir, options + "1d")) {
+      assertThat(cluster.write(scrapes("backfill", old, 1)).statusCode()).isEqualTo(204);
+      assertThat(pointsOf(cluster, "backfill_v")).isOne();
+      assertThat(cluster.client().get("/admin/deletes").at("/0/state").asString())
+          .isEqualTo("hidden");
+    }
+  }
+
+  @Test
   void leftoversStayHiddenAndARestoreBringsThatTimeBack(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, "--small --storage 1 --regions 4")) {
       long now = System.currentTimeMillis() * 1_000_000;

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.FormatLevel;
+import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Since;
 import java.io.IOException;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class SettingsStore {
   private SettingsStore() {}
 
   public static ClusterSettings load(ObjectStore store) throws IOException {
-    return latest(store).settings;
+    return latest(store, false).settings;
   }
 
   private static String keyOf(long version) {
@@ -52,10 +53,14 @@ public final class SettingsStore {
     }
   }
 
-  private static Stored latest(ObjectStore store) throws IOException {
+  private static Stored latest(ObjectStore store, boolean founding) throws IOException {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       List<String> keys = versions(store);
       if (keys.isEmpty()) {
+        if (!founding && mustHaveSettings(store)) {
+          throw new IOException(
+              "the store lists no settings under " + PREFIX + ", though its cluster has some");
+        }
         return new Stored(ClusterSettings.NONE, false);
       }
       Optional<byte[]> latest = store.get(keys.getLast());
@@ -67,6 +72,12 @@ public final class SettingsStore {
       }
     }
     throw new IOException("the cluster's settings keep changing while they are read");
+  }
+
+  /** A cluster gets its first settings before its spec, and before it reaches that level. */
+  private static boolean mustHaveSettings(ObjectStore store) throws IOException {
+    return ClusterSpec.load(store).isPresent()
+        && new FormatLevel(new LevelStore(store).level()).allows(Barred.class);
   }
 
   /**
@@ -81,11 +92,13 @@ public final class SettingsStore {
   private static ClusterSettings update(
       ObjectStore store, UnaryOperator<ClusterSettings> change, boolean bar) throws IOException {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      Stored stored = latest(store);
+      Stored stored = latest(store, bar);
       boolean barred = bar || stored.barred;
       ClusterSettings current = stored.settings;
       ClusterSettings changed = change.apply(current);
-      if (changed.values().equals(current.values()) && barred == stored.barred) {
+      if (current.version() > 0
+          && changed.values().equals(current.values())
+          && barred == stored.barred) {
         deleteReplaced(store, versions(store));
         return current;
       }
@@ -113,7 +126,7 @@ public final class SettingsStore {
 
   /**
    * A listing that a change overtakes may show neither the old version nor the new. Each such
-   * listing takes a change of its own, so only several in a row mean that there are no settings.
+   * listing takes a change of its own, so it is tried a few times.
    */
   private static List<String> versions(ObjectStore store) throws IOException {
     List<String> keys = List.of();

@@ -184,6 +184,8 @@ public final class LevelStore {
     if (level() >= target) {
       return;
     }
+    // The earliest releases stored no settings, and a cluster at this level must have them.
+    SettingsStore.update(store, same -> same);
     for (String key : records(NODES)) {
       store.delete(key);
     }

@@ -2,6 +2,7 @@ package io.skerry.cli.local;
 
 import io.skerry.api.admin.ReplicaLabelRules;
 import io.skerry.api.read.Lookback;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
@@ -113,6 +114,24 @@ final class FormatOptions {
       SettingsStore.update(store, old -> old.with(Replicas.LABEL, label.get()));
     }
     return cluster;
+  }
+
+  /** Only a controller can see to it that every running node has a change. */
+  void refuseChanges(ClusterSettings settings, List<String> partitionLabels) {
+    if (retention != null && new RetentionFlag(retention).isLonger(settings)) {
+      throw refusalOf("retention", retention);
+    } else if (lookback != null && lookbackMillis(lookback) != settings.get(Lookback.SETTING)) {
+      throw refusalOf("lookback", lookback);
+    } else if (replicaLabel != null
+        && !labelOf(replicaLabel, partitionLabels).equals(settings.get(Replicas.LABEL))) {
+      throw refusalOf("replica-label", replicaLabel);
+    }
+  }
+
+  private static StartupException refusalOf(String setting, Object value) {
+    return new StartupException(
+        "--%1$s differs from the setting of a cluster that has already started. Leave it out, and run 'skerry %1$s %2$s'"
+            .formatted(setting, value));
   }
 
   private static String labelOf(String name, List<String> partitionBy) {

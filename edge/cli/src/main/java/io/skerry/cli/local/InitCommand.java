@@ -1,6 +1,9 @@
 package io.skerry.cli.local;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.NodeDirectory;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.cli.node.LogNodes;
@@ -43,6 +46,9 @@ public final class InitCommand implements Callable<Integer> {
             found -> {
               checkFounders(found, zones);
               var _ = new LevelStore(objects).writableLevel();
+              if (existed && !NodeDirectory.list(objects, Role.CONTROLLER).isEmpty()) {
+                format.refuseChanges(SettingsStore.load(objects), found.partitionBy());
+              }
             });
     System.out.printf(
         "%s cluster %s with %d regions on %d topics%n",

@@ -2,6 +2,7 @@ package io.skerry.cli.local;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.admin.ClusterClient;
 import io.skerry.cli.node.AotCache;
@@ -11,6 +12,7 @@ import io.skerry.log.ForcedRecovery;
 import io.skerry.log.raft.RollbackGuard;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.net.Ports;
+import io.skerry.series.retention.Deletes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +49,7 @@ final class LocalCluster implements Closeable {
   private final ClusterClient client;
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
   private final boolean founding;
+  private boolean reopening;
   private volatile boolean closed;
 
   /** Takes the directory, and formats the store if it is new. */
@@ -93,6 +96,7 @@ final class LocalCluster implements Closeable {
           StoppedUpgrade.run(store).ifPresent(System.err::println);
         };
     var _ = options.format.loadOrFormat(store, logZones, check);
+    reopening = !SettingsStore.load(store).get(Deletes.SETTING).reopening().isEmpty();
     return unused;
   }
 
@@ -119,8 +123,17 @@ final class LocalCluster implements Closeable {
     }
     writeClusterFile();
     awaitReady();
+    awaitReopening();
     if (founding) {
       awaitEvenShares();
+    }
+  }
+
+  /** The controller answers a repeat of {@code --retention} once earlier times take writes. */
+  private void awaitReopening() throws IOException {
+    if (reopening && options.format.retention != null) {
+      long millis = options.format.retention.duration().toMillis();
+      client.post(url() + "/admin/retention?period=" + millis + "ms");
     }
   }
 

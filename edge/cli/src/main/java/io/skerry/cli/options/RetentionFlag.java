@@ -50,7 +50,7 @@ public record RetentionFlag(TimeSpan period) {
     return period == null ? Policy.FOREVER : period.duration().toMillis();
   }
 
-  /** For {@code init} and {@code up}, which speak for the whole cluster. */
+  /** For {@code init} and {@code up}, while no node runs. */
   public void lengthen(ObjectStore store) throws IOException {
     if (isLonger(SettingsStore.load(store))) {
       FormatLevel formats = new FormatLevel(new LevelStore(store).readableLevel());
@@ -70,7 +70,7 @@ public record RetentionFlag(TimeSpan period) {
   }
 
   /** Refuses a period that is shorter than the cluster's. */
-  private boolean isLonger(ClusterSettings settings) {
+  public boolean isLonger(ClusterSettings settings) {
     if (!settings.has(Retention.SETTING)) {
       System.err.printf(
           "--retention %1$s has no effect: this cluster is older than 0.4.0, and keeps everything"

@@ -142,6 +142,25 @@ final class CutOffNodesTest {
     assertThat(gateway("g2").ready()).isTrue();
   }
 
+  @Test
+  void norDoThoseThatWereReplacedWhileTheyWerePaused() {
+    create(new Shape(5, 1, 2, 1, 1, 1, 0, 1 << 20, 0));
+    startAll();
+    cut("g2", "c1 l3 l4 l5 store");
+    for (String node : List.of("l1", "l2")) {
+      world.host(node).pause();
+      cut(node, "c1 l1 l2 l3 l4 l5 store");
+      world.runFor(Duration.ofSeconds(30));
+      assertThat(replicasOfTopic0()).doesNotContain(node);
+    }
+    assertThat(call(AdminRequest.Configure.of(SIZE, 7L))).isEqualTo(new AdminReply.Done());
+
+    world.host("l1").resume();
+    world.host("l2").resume();
+    assertThat(world.runUntil(Duration.ofSeconds(10), gateway("g2").controlLink().lease()::held))
+        .isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"leader", "leader c1", "c1 l1 l2 l3 store"})
   void aFollowerThatLacksAFinishedDeleteServesNoRead(String from) {
