@@ -70,6 +70,7 @@ public final class Balancer {
   private final Map<Member, Long> hotUntil = new HashMap<>();
 
   private long settledAt;
+  private long lookedAt = -SETTLE_TICKS;
   private boolean surveying;
 
   public Balancer(
@@ -84,9 +85,11 @@ public final class Balancer {
 
   public void everySecond(Supplier<Placer> placers) {
     long now = around.ticks().now();
-    if (!queue.isEmpty()) {
+    // It is not called during the first placement, a failover or a drain, which move regions too.
+    if (!queue.isEmpty() || now - lookedAt > Ticks.PER_SECOND) {
       settledAt = now + SETTLE_TICKS;
     }
+    lookedAt = now;
     if (!around.settings().balance()) {
       return;
     }
