@@ -290,7 +290,21 @@ final class BufferScan implements SourceScan {
 
   @Override
   public List<Stretch> split(long handle, int points) {
-    return longRows.split(headsOf(handle), minNanos, maxNanos, points);
+    int member = (int) handle;
+    if (points < contents.rowCount || members.get(member + NEXT) != NO_MEMBER) {
+      return longRows.split(headsOf(handle), minNanos, maxNanos, points);
+    }
+    // It cannot be too long, so only a read need walk it, and only as far back as its range.
+    int stream = members.get(member + STREAM);
+    int field = members.get(member + FIELD);
+    Stretch.Reader reader =
+        (fromNanos, toNanos, weightMax, into) -> {
+          found.clear();
+          walk(stream, field, fromNanos, toNanos, false, Integer.MAX_VALUE);
+          return found.appendTo(into, contents.rows.pages(), weightMax);
+        };
+    long latest = Math.min(maxNanos, Streams.maxNanos(contents.records, stream));
+    return List.of(new Stretch(minNanos, latest, reader));
   }
 
   /** The newest {@linkplain RowWalk#row row} of each chain of each of a piece's streams. */
@@ -321,6 +335,11 @@ final class BufferScan implements SourceScan {
 
   /** Notes a stream's rows in the time range, newest write first, until there are too many. */
   private void walk(int stream, int field, boolean latestOnly, int rowsMax) {
+    walk(stream, field, minNanos, maxNanos, latestOnly, rowsMax);
+  }
+
+  private void walk(
+      int stream, int field, long fromNanos, long toNanos, boolean latestOnly, int rowsMax) {
     findHeads(stream);
     byte[][] pages = contents.rows.pages();
     for (int step = 0; heads[step % Streams.CHAINS] != RowLog.NO_ROW; step++) {
@@ -329,13 +348,13 @@ final class BufferScan implements SourceScan {
       int offset = RowLog.offset(address);
       heads[step % Streams.CHAINS] = RowLog.previous(page, offset);
       long nanos = RowLog.timestamp(page, offset);
-      if (nanos >= minNanos && nanos <= maxNanos) {
+      if (nanos >= fromNanos && nanos <= toNanos) {
         found.add(address, field);
         if (found.count() > rowsMax) {
           return;
         }
       }
-      if ((nanos < minNanos || (latestOnly && nanos <= maxNanos)) && RowLog.isPeak(page, offset)) {
+      if ((nanos < fromNanos || (latestOnly && nanos <= toNanos)) && RowLog.isPeak(page, offset)) {
         return;
       }
     }

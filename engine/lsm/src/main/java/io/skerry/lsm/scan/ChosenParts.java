@@ -86,6 +86,27 @@ final class ChosenParts implements Parts {
     return into.size() > 0;
   }
 
+  /** Whether a part, which it has just given, has nothing but the first sender's samples. */
+  boolean isFirstSendersAlone(Points part) {
+    Points first =
+        copies.stream()
+            .map(copy -> copy.held)
+            .filter(held -> held.size() > 0)
+            .findFirst()
+            .orElse(part);
+    for (int at = 0, own = 0; at < part.size(); at++, own++) {
+      while (own < first.size() && first.timestamps()[own] < part.timestamps()[at]) {
+        own++;
+      }
+      if (own == first.size()
+          || first.timestamps()[own] != part.timestamps()[at]
+          || first.values()[own] != part.values()[at]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Reads until some time can be judged, and returns the last such time. */
   private long readAhead() {
     boolean wantsAll = guard.partPoints() == Integer.MAX_VALUE;

@@ -22,15 +22,13 @@ final class Margins {
   private static final long TOO_HEAVY = -1;
 
   private final ScanGuard guard;
-  private final ReplicaChoice choice;
   private final Column column = new Column();
 
-  Margins(ScanGuard guard, ReplicaChoice choice) {
+  Margins(ScanGuard guard) {
     this.guard = guard;
-    this.choice = choice;
   }
 
-  List<Stretch> narrow(List<Stretch> copy, long minNanos, long maxNanos) {
+  List<Stretch> narrow(List<Stretch> copy, ReplicaChoice choice, long minNanos, long maxNanos) {
     long first = minNanos;
     long last = maxNanos;
     for (Stretch stretch : copy) {
@@ -41,15 +39,23 @@ final class Margins {
     long after = Math.min(last, Timelines.after(maxNanos, choice.reachNanos())) - maxNanos;
     return Stretch.within(
         copy,
-        minNanos - width(before, (near, far) -> samples(copy, minNanos - far, minNanos - near)),
-        maxNanos + width(after, (near, far) -> samples(copy, maxNanos + near, maxNanos + far)));
+        minNanos
+            - width(
+                before,
+                choice.neighbours(),
+                (near, far) -> samples(copy, minNanos - far, minNanos - near)),
+        maxNanos
+            + width(
+                after,
+                choice.neighbours(),
+                (near, far) -> samples(copy, maxNanos + near, maxNanos + far)));
   }
 
   /** Widens a margin until it has enough samples. A slice that proves too heavy is halved. */
-  private long width(long widest, LongBinaryOperator samplesAtDistances) {
+  private long width(long widest, int samplesWanted, LongBinaryOperator samplesAtDistances) {
     long width = 0;
     long step = FIRST_STEP_NANOS;
-    for (long samples = 0; width < widest && samples < choice.neighbours(); ) {
+    for (long samples = 0; width < widest && samples < samplesWanted; ) {
       step = Math.min(step, widest - width);
       long found = samplesAtDistances.applyAsLong(width + 1, width + step);
       if (found == TOO_HEAVY) {

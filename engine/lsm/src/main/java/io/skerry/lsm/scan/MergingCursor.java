@@ -184,7 +184,7 @@ public final class MergingCursor implements SeriesCursor {
     markMemory = new Reservation(guard);
     column = new Column(guard.wantsText());
     choice = new ReplicaChoice(reachNanos, selection.use());
-    margins = new Margins(guard, choice);
+    margins = new Margins(guard);
     this.guard = guard;
     batches = new KeyBatches(scans, hasCopies, guard);
     nextMetrics = new Slice[scans.size()];
@@ -266,8 +266,7 @@ public final class MergingCursor implements SeriesCursor {
     points.clear();
     parts = null;
     if (hasCopies && need != Selection.Need.LABELS) {
-      parts = join(copiesOf(series).bySender());
-      return nextPart();
+      return loadJoined(copiesOf(series).bySender());
     }
     switch (need) {
       case ALL_POINTS -> loadAll(series, guard.partPoints());
@@ -314,16 +313,31 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   /** A series of a scan that has copies, though this one may have none. */
-  private Parts join(NavigableMap<Slice, List<Stretch>> copies) {
+  private boolean loadJoined(NavigableMap<Slice, List<Stretch>> copies) {
     if (copies.size() == 1) {
-      return partsOf(inRange(copies.firstEntry().getValue()));
+      parts = partsOf(inRange(copies.firstEntry().getValue()));
+      return nextPart();
     }
+    if (choice.use() == Selection.Use.COUNTERS && guard.partPoints() == Integer.MAX_VALUE) {
+      // Skew takes many neighbours to judge, and bears only on a change of replica.
+      ChosenParts plain =
+          chosen(copies, new ReplicaChoice(choice.reachNanos(), Selection.Use.POINTS));
+      parts = plain;
+      if (!nextPart() || plain.isFirstSendersAlone(points)) {
+        return points.size() > 0;
+      }
+    }
+    parts = chosen(copies, choice);
+    return nextPart();
+  }
+
+  private ChosenParts chosen(NavigableMap<Slice, List<Stretch>> copies, ReplicaChoice by) {
     List<Parts> each = new ArrayList<>();
     for (List<Stretch> copy : copies.values()) {
-      each.add(partsOf(margins.narrow(copy, asked.minNanos(), asked.maxNanos())));
+      each.add(partsOf(margins.narrow(copy, by, asked.minNanos(), asked.maxNanos())));
     }
     return new ChosenParts(
-        List.copyOf(copies.keySet()), each, choice, asked.minNanos(), asked.maxNanos(), guard);
+        List.copyOf(copies.keySet()), each, by, asked.minNanos(), asked.maxNanos(), guard);
   }
 
   private List<Stretch> inRange(List<Stretch> copy) {

@@ -121,17 +121,22 @@ record ReplicaChoice(long reachNanos, Selection.Use use) {
     long shortest = reachNanos;
     long second = reachNanos;
     long third = reachNanos;
-    int count = 0;
-    for (int at = first; at < last; at++) {
-      if (isInReach(points, at, nanos) && isInReach(points, at + 1, nanos)) {
-        long step = points.timestamps()[at + 1] - points.timestamps()[at];
-        third = Math.min(third, Math.max(second, step));
-        second = Math.min(second, Math.max(shortest, step));
-        shortest = Math.min(shortest, step);
-        count++;
-      }
+    int from = Math.max(first, 0);
+    int to = Math.min(last, points.size() - 1);
+    while (from < to && !isInReach(points, from, nanos)) {
+      from++;
     }
-    return count < 3 ? shortest : count < 5 ? second : third;
+    while (from < to && !isInReach(points, to, nanos)) {
+      to--;
+    }
+    long[] times = points.timestamps();
+    for (int at = from; at < to; at++) {
+      long step = times[at + 1] - times[at];
+      third = Math.min(third, Math.max(second, step));
+      second = Math.min(second, Math.max(shortest, step));
+      shortest = Math.min(shortest, step);
+    }
+    return to - from < 3 ? shortest : to - from < 5 ? second : third;
   }
 
   boolean isInReach(Points points, int at, long nanos) {

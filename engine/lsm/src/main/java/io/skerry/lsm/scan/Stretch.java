@@ -1,6 +1,7 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.lsm.coding.Column;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,6 +26,10 @@ public record Stretch(long minNanos, long maxNanos, Reader reader) {
 
   /** What several stretches have within a range, in the same order. */
   static List<Stretch> within(List<Stretch> stretches, long fromNanos, long toNanos) {
-    return stretches.stream().flatMap(each -> each.within(fromNanos, toNanos).stream()).toList();
+    List<Stretch> parts = new ArrayList<>(stretches.size());
+    for (Stretch stretch : stretches) {
+      stretch.within(fromNanos, toNanos).ifPresent(parts::add);
+    }
+    return parts;
   }
 }
