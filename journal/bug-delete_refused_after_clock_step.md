@@ -1,5 +1,7 @@
 # A delete was refused as a late copy after a controller's clock was ahead
 
+What happens after a takeover is superseded by [changes-run-once.md](changes-run-once.md).
+
 Found by an independent test of 9f422525. No release had it.
 
 **How it showed.** A controller whose clock was 120 s ahead recorded a delete. Under its successor, the same delete on a kept-alive connection got 503 at 6 tries of 6.

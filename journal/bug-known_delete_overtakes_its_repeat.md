@@ -1,5 +1,7 @@
 # A delete that was held up on the network followed its repeat
 
+What happens after a takeover is superseded by [changes-run-once.md](changes-run-once.md).
+
 Admitted in the journal or the manual, and shown on real processes by an independent test.
 
 **How it showed.** Packets to one gateway were lost for 3 s, on a connection that stayed open. The delete was repeated through another, and a point was written. The first copy then arrived and took it.

@@ -24,6 +24,13 @@ Nothing says that a process has ended for good, so the 256 that made a change mo
 selectors too means that an id which is reused by mistake still deletes. The alternative, a silent 204 that erases nothing, is the worse error. A delete with an id skips `Rivals`,
 the guess by a connection's silence. `Rivals` stays for stock clients, whose delayed copy cannot be told from a new request.
 
+**Late copies after a takeover.** `Rivals` looked for an earlier controller's deletes in the listing, and dated them by that controller's wall clock. So a late copy passed if its repeat had been purged or had left
+the listing, or if that clock was behind, and a late shorter period always passed. That search is gone. A new controller takes its own claim for a rival of every delete and shorter period. The cost is one 503 on a
+connection that has been idle since before the takeover. Three cases in `LateChangesTest` failed before.
+
+**What cannot be fixed.** A proxy that holds a delete without an id, and sends it later on a new connection, delivers the same bytes at the same time as a client that means to delete again
+(`proxy_delays_delete_without_id`).
+
 **Before the finalize** the old lists are all there is, since a controller of 0.6.0 may take over.
 
 **Tests.** The simulator's crossed chores send 130 deletes, lose the answers, and kill the controller once they are applied (`DeleteBurst`). The planted bug

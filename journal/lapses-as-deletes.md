@@ -46,9 +46,10 @@ In 0.6.0 the read failed after the purge. The 5.4 s is the price of 60 tombstone
 
 **Cost.** A lengthening flushes every region, waits for one that has no leader, and holds later deletes up meanwhile. A purge follows within the hour.
 
-**Tests.** `LENGTHENED_RETENTION` now leaves points in buffers through the grace, purges, and in half its runs begins at level 3 and is finalized with back-fills in buffers. It catches the planted bugs
+**Tests.** `LENGTHENED_RETENTION` now leaves points in buffers through the grace, purges, and in a third of its runs begins at level 3 and is finalized with back-fills in buffers. It catches the planted bugs
 `tombstone-ignores-lapses`, `reopening-answered-early` and `old-lapse-takes-backfill`. `CutOffNodesTest` and `RetentionGapsTest` have a region that is cut off or down for the whole grace.
 `SavedClusterTest` opens lapses that the real 0.6.0 stored.
 
 **What is left,** by reading. The delete has no audit line. A backup that copies a region before a lengthening, and reads the settings only after that delete is purged or 100 later ones have finished,
-does not have it. Its restore then shows that region's leftovers, with the warning.
+does not have it. Its restore then shows that region's leftovers, with the warning. This is why `ExpiryOrder` stays: those leftovers may be incomplete, but none is a value that was corrected. A third of the
+simulator's runs lengthen retention with no lapse, to check that.

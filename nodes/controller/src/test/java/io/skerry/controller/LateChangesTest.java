@@ -190,6 +190,46 @@ class LateChangesTest {
   }
 
   @Test
+  void norAfterATakeoverWhenTheEarlierControllersClockWasBehind() throws IOException {
+    cluster.activeController().jumpClock(Duration.ofMinutes(-2));
+    sendThroughSecond(DELETE, impatient);
+    cluster.run(2_000);
+    waiting.set(false);
+    cluster.activeController().kill();
+    cluster.run(5_000);
+    assertRefusedAsLate(DELETE);
+    assertThat(stored().get(Deletes.SETTING).list()).hasSize(1);
+  }
+
+  @Test
+  void aDeleteThatTheLastControllerStoredIsNotTakenForItsOwnLateCopy() {
+    ModelCluster.Pending stored = sendThroughSecond(DELETE, silentFor(Duration.ofSeconds(3)));
+    cluster.run(1_000);
+    cluster.activeController().kill();
+    cluster.run(5_000);
+    assertThat(stored.reply).as("the model's storage nodes never finish a delete").isNull();
+  }
+
+  @Test
+  void aLateDeleteDoesNotFollowARepeatThatHasBeenPurged() throws IOException {
+    Deletes first = Deletes.NONE.with(1, 1, DELETE.deletion(), DELETE.reach());
+    cluster.call(AdminRequest.Configure.of(Deletes.SETTING, first.reached(1, 1)));
+    cluster.activeController().kill();
+    cluster.run(5_000);
+    assertRefusedAsLate(DELETE);
+    assertThat(stored().get(Deletes.SETTING).list()).hasSize(1);
+  }
+
+  @Test
+  void aShorterRetentionDoesNotFollowItsOppositeUnderTheNextController() throws IOException {
+    cluster.call(retention(Policy.FOREVER));
+    cluster.activeController().kill();
+    cluster.run(5_000);
+    assertRefusedAsLate(retention(Duration.ofDays(30).toMillis()));
+    assertThat(stored().get(Retention.SETTING).policy().keepsAll()).isTrue();
+  }
+
+  @Test
   void aDeleteOfAControllerWhoseClockWasAheadIsNoYoungerThanTheTakeover() throws IOException {
     sendThroughSecond(DELETE, impatient);
     cluster.run(2_000);

@@ -140,9 +140,9 @@ final class AdminCalls {
       end(
           question.id(),
           unavailable(
-              "the same delete, or a change to a longer period, was made while this request's"
-                  + " connection was silent, so it may be a late copy; send it again if it is still"
-                  + " wanted"));
+              "the same delete, or a change to a longer period, may have been made while this"
+                  + " request's connection was silent, so it may be a late copy; send it again if"
+                  + " it is still wanted"));
       answer.accept(false);
     } else if (call != null) {
       call.requester

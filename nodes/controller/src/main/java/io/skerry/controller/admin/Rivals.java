@@ -5,6 +5,7 @@ import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
+import io.skerry.controller.settings.SettingsClaim;
 import io.skerry.controller.settings.SettingsKeeper;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
@@ -15,6 +16,7 @@ import io.skerry.series.retention.Selector;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -75,7 +77,7 @@ final class Rivals {
         .map(begun::get)
         .filter(latest -> undoes(late, latest.periodMillis))
         .map(latest -> millisSinceTick(latest.tick))
-        .or(() -> millisSinceStored(call));
+        .or(() -> millisSinceUnknown(late).filter(_ -> !settings.wasInherited(call)));
   }
 
   private long millisSinceTick(long tick) {
@@ -94,22 +96,24 @@ final class Rivals {
   }
 
   /**
-   * The deletes of earlier controllers have only their wall clocks' times, which may be wrong, but
-   * each was stored before this one's claim.
+   * Any change of an earlier controller may be a rival. Each was stored before this one's claim.
    */
-  private Optional<Long> millisSinceStored(Call call) {
-    if (!(call.request() instanceof AdminRequest.Delete delete)) {
-      return Optional.empty();
-    }
-    return settings.current().get(Deletes.SETTING).list().reversed().stream()
-        .filter(
-            stored -> stored.callId() != call.id() && stored.deletion().equals(delete.deletion()))
-        .findFirst()
-        .map(
-            stored ->
-                Math.max(
-                    millisSinceTick(settings.claimedAt()),
-                    around.loop().wallMillis() - stored.startedAtMillis()));
+  private Optional<Long> millisSinceUnknown(AdminRequest late) {
+    boolean possible =
+        late instanceof AdminRequest.ChangeRetention(RetentionChange change, _, _)
+            ? settings.inherited().has(SettingsClaim.SETTING)
+                && undoes(late, inheritedPeriodOf(change))
+            : settings.inherited().get(Deletes.SETTING).lastId() > 0;
+    return possible ? Optional.of(millisSinceTick(settings.claimedAt())) : Optional.empty();
+  }
+
+  private long inheritedPeriodOf(RetentionChange change) {
+    Policy policy = settings.inherited().get(Retention.SETTING).policy();
+    return change
+        .selector()
+        .map(policy::periodOf)
+        .orElse(OptionalLong.empty())
+        .orElse(policy.periodMillis());
   }
 
   /** The removal of a rule leaves its series to the default period. */

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -98,6 +99,7 @@ public final class SettingsKeeper {
   private boolean loaded;
   private boolean claimed;
   private long claimedAt;
+  private ClusterSettings inherited = ClusterSettings.NONE;
   private boolean superseded;
   private boolean stopped;
 
@@ -125,6 +127,18 @@ public final class SettingsKeeper {
   /** The tick at which they were {@link #claimed}. */
   public long claimedAt() {
     return claimedAt;
+  }
+
+  /** The settings as they were just before they were {@link #claimed}. */
+  public ClusterSettings inherited() {
+    return inherited;
+  }
+
+  /**
+   * Whether an earlier controller is known to have stored a call, so that its repeat does nothing.
+   */
+  public boolean wasInherited(ControlMessage.Call call) {
+    return new StoredCalls(inherited, around.context().formats()).has(call);
   }
 
   /** Why the settings are not {@link #claimed}; empty if the first attempt is still under way. */
@@ -278,6 +292,7 @@ public final class SettingsKeeper {
     updates.clear();
     AdminReply[] replies = new AdminReply[batch.size()];
     boolean claiming = !claimed;
+    var found = new AtomicReference<>(ClusterSettings.NONE);
     around
         .loop()
         .offload(
@@ -287,11 +302,15 @@ public final class SettingsKeeper {
               int _ = around.context().formats().refresh(around.context().store());
               return SettingsStore.update(
                   around.context().store(),
-                  stored -> apply(batch, underClaim(stored, claiming), replies));
+                  stored -> {
+                    found.set(stored);
+                    return apply(batch, underClaim(stored, claiming), replies);
+                  });
             },
             stored -> {
               if (claiming) {
                 claimedAt = around.ticks().now();
+                inherited = found.get();
               }
               claimed = true;
               adopt(stored);

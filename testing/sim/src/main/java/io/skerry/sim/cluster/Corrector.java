@@ -4,6 +4,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.series.Matcher;
+import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.Selector;
 import io.skerry.sim.history.Cell;
@@ -24,7 +25,9 @@ import java.util.stream.IntStream;
  * lengthens retention again. None of them may show, since some may be gone. Those that are then
  * written again must, through flushes, merges and moves, until they too have lapsed.
  *
- * <p>Half the runs begin at format level 3, where lapses are numbered, and are then finalized.
+ * <p>A third of the runs begin at format level 3, where lapses are numbered, and are then
+ * finalized. Another third lengthen retention with no lapse, as in the restore of a backup that
+ * missed one. Each point may then be gone, but none may show a value that was corrected.
  */
 public final class Corrector {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
@@ -52,6 +55,10 @@ public final class Corrector {
   public void run() {
     Optional<Selector> rule =
         Optional.of(Selector.of(List.of(Matcher.metric("c_old")))).filter(_ -> world.chance(0.5));
+    if (world.chance(1 / 3.0)) {
+      runWithoutLapses(rule);
+      return;
+    }
     boolean finalized = world.chance(0.5);
     if (!finalized) {
       restartAt(3);
@@ -79,6 +86,28 @@ public final class Corrector {
     }
     writeOld();
     check();
+  }
+
+  private void runWithoutLapses(Optional<Selector> rule) {
+    retain(Optional.empty(), LONG_PERIOD);
+    for (int flushes = world.random().nextInt(2, 6); flushes > 0; flushes--) {
+      write(true);
+      operator.flush(PATIENCE);
+    }
+    retain(rule, SHORT_PERIOD);
+    world.runFor(Duration.ofSeconds(3));
+    for (int flushes = world.random().nextInt(1, 4); flushes > 0; flushes--) {
+      write(false);
+      operator.flush(PATIENCE);
+    }
+    world.runFor(Duration.ofMillis(world.random().nextInt(2_000)));
+    operator.await(
+        AdminRequest.Configure.of(Retention.SETTING, Retention.KEEP_ALL),
+        PATIENCE,
+        AdminReply.Done.class::isInstance);
+    Map<Cell, Integer> shown = read();
+    latest.keySet().removeIf(cell -> cell.metric().equals("c_old") && !shown.containsKey(cell));
+    check(shown);
   }
 
   private void restartAt(int formatLevel) {
