@@ -110,6 +110,7 @@ class WriteEndpointsTest {
     assertProblem(post("/write?precision=days", lines), 400, 0, "precision");
     assertProblem(post("/api/v1/write", lines), 400, 0, "snappy");
     assertProblem(post("/api/v1/write", lines, "Content-Encoding", "zstd"), 415, 0, "snappy");
+    assertProblem(post("/api/v1/write", lines, "Content-Type", "text/plain"), 415, 0, "x-protobuf");
     assertThat(export("undecodable_f")).isEmpty();
     assertThat(post("/write", packed, GZIP).statusCode()).isEqualTo(204);
     assertThat(export("undecodable_f")).hasSize(1);
@@ -147,7 +148,10 @@ class WriteEndpointsTest {
       body.write(Slice.of("large f=1,s=\"%s\" %d\n".formatted(padding, lines).getBytes(UTF_8)));
     }
     body.write(Slice.of("\n".repeat(Limits.BODY_BYTES + 1 - body.size()).getBytes(UTF_8)));
-    assertThat(post("/write", body.toArray()).statusCode()).isEqualTo(413);
+    assertProblem(post("/write", body.toArray()), 413, 0, "unable to parse");
+    var otlp = post("/v1/metrics", body.toArray(), "Content-Type", "application/x-protobuf");
+    assertThat(otlp.statusCode()).isEqualTo(413);
+    assertThat(otlp.headers().firstValue("Content-Type")).hasValue("application/x-protobuf");
     assertProblem(post("/write", gzip(body.toArray()), GZIP), 413, 0, "" + Limits.BODY_BYTES);
     assertThat(export("large_f")).isEmpty();
     body.setSize(Limits.BODY_BYTES);

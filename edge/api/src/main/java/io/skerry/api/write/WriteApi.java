@@ -32,6 +32,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,19 +94,22 @@ public final class WriteApi {
   public List<Route> routes() {
     HttpHandler lines = lines(Precision.NANOSECONDS);
     List<Route> routes = new ArrayList<>(InfluxHandshake.routes());
-    routes.add(route("/write", lines));
-    routes.add(route("/api/v2/write", lines));
-    routes.add(route("/api/v3/write_lp", lines(Precision.AUTO)));
-    routes.add(route("/api/v1/write", this::remoteWrite));
-    routes.add(route(IMPORT, this::jsonLines));
-    routes.add(route("/v1/metrics", this::otlp));
-    routes.add(route("/api/v1/otlp/v1/metrics", this::otlp));
+    routes.add(route("/write", lines, _ -> Style.LINES));
+    routes.add(route("/api/v2/write", lines, _ -> Style.LINES));
+    routes.add(route("/api/v3/write_lp", lines(Precision.AUTO), _ -> Style.LINES));
+    routes.add(route("/api/v1/write", this::remoteWrite, WriteParameters::remoteWriteStyle));
+    routes.add(route(IMPORT, this::jsonLines, _ -> Style.PLAIN));
+    routes.add(route("/v1/metrics", this::otlp, WriteParameters::otlpStyle));
+    routes.add(route("/api/v1/otlp/v1/metrics", this::otlp, WriteParameters::otlpStyle));
     return routes;
   }
 
-  private Route route(String path, HttpHandler handler) {
+  private Route route(String path, HttpHandler handler, Function<WriteParameters, Style> style) {
     return Route.post(path, Access.WRITE, handler)
         .withMaxBodyBytes(Limits.BODY_BYTES)
+        .withRefusal(
+            (exchange, status, cause) ->
+                style.apply(new WriteParameters(exchange)).failed(exchange, status, cause))
         .withBatches(mailbox::nextTickNanos);
   }
 
@@ -123,10 +127,17 @@ public final class WriteApi {
 
   private void remoteWrite(HttpExchange exchange) {
     Decoder decoder =
-        (parser, parameters, body) ->
-            parser.remoteWrite(body, parameters.isRemoteWrite2(), parameters.labels());
-    boolean version2 = new WriteParameters(exchange).namesRemoteWrite2();
-    write(exchange, decoder, version2 ? Style.REMOTE_WRITE_2 : Style.PLAIN);
+        (parser, parameters, body) -> {
+          try {
+            return parser.remoteWrite(body, parameters.isRemoteWrite2(), parameters.labels());
+          } catch (BodyException bad) {
+            if (!bad.tooLarge()) {
+              parameters.checkIsProtobuf();
+            }
+            throw bad;
+          }
+        };
+    write(exchange, decoder, new WriteParameters(exchange).remoteWriteStyle());
   }
 
   private void jsonLines(HttpExchange exchange) {

@@ -11,10 +11,12 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Reads the parameters and headers that decide what a write stores. */
 record WriteParameters(HttpExchange exchange) {
+  private static final String PROTOBUF = "application/x-protobuf";
   private static final String PROTO_1 = "prometheus.writerequest";
   private static final String PROTO_2 = "io.prometheus.write.v2.request";
 
@@ -63,14 +65,26 @@ record WriteParameters(HttpExchange exchange) {
   }
 
   OtlpEncoding otlpEncoding() {
-    String type = header("content-type");
+    return namedOtlpEncoding()
+        .orElseThrow(() -> unsupportedType("application/x-protobuf or application/json"));
+  }
+
+  Style otlpStyle() {
+    return namedOtlpEncoding().<Style>map(Style.Otlp::new).orElse(Style.PLAIN);
+  }
+
+  private Optional<OtlpEncoding> namedOtlpEncoding() {
     return Stream.of(OtlpEncoding.values())
-        .filter(encoding -> type.startsWith(encoding.contentType()))
-        .findAny()
-        .orElseThrow(
-            () ->
-                unsupported(
-                    "Content-Type '" + type + "'", "application/x-protobuf or application/json"));
+        .filter(encoding -> header("content-type").startsWith(encoding.contentType()))
+        .findAny();
+  }
+
+  /** Some senders mislabel a good remote write, so this is asked only of one that is not. */
+  void checkIsProtobuf() {
+    String type = header("content-type");
+    if (!type.isEmpty() && !type.startsWith(PROTOBUF)) {
+      throw unsupportedType(PROTOBUF);
+    }
   }
 
   /** Whether a remote write is of version 2.0 rather than 1.0. */
@@ -86,9 +100,9 @@ record WriteParameters(HttpExchange exchange) {
     return proto.equals(PROTO_2);
   }
 
-  /** Whether the sender expects remote write 2.0's answer, however the request ends. */
-  boolean namesRemoteWrite2() {
-    return proto().equals(PROTO_2);
+  /** The answer that the sender expects, however the request ends. */
+  Style remoteWriteStyle() {
+    return proto().equals(PROTO_2) ? Style.REMOTE_WRITE_2 : Style.PLAIN;
   }
 
   private String proto() {
@@ -116,6 +130,10 @@ record WriteParameters(HttpExchange exchange) {
 
   private String header(String name) {
     return Objects.requireNonNullElse(exchange.header(name), "").strip().toLowerCase(Locale.ROOT);
+  }
+
+  private HttpException unsupportedType(String wanted) {
+    return unsupported("Content-Type '" + header("content-type") + "'", wanted);
   }
 
   private static HttpException unsupported(String what, String wanted) {

@@ -279,13 +279,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     current.keepAlive = keepAlive && !waitsForLeave;
 
     Route route = server.admit(current.exchange);
+    current.route = route;
     loops.noteRequest(route);
     long announced = HttpUtil.getContentLength(request, -1L);
     if (announced > route.maxBodyBytes()) {
       throw BodyBuffer.tooLarge(route.maxBodyBytes());
     }
     current.keepAlive = keepAlive;
-    current.route = route;
     current.body =
         new BodyBuffer(
             server.bodyBudget(),
@@ -330,7 +330,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private static void refuse(Call current, int status, String message) {
     current.dropBody();
-    current.exchange.fail(status, message);
+    if (current.route == null || status == 500) {
+      current.exchange.fail(status, message);
+    } else if (!current.exchange.answered()) {
+      current.route.refusal().send(current.exchange, status, message);
+    }
   }
 
   /** Null if the client left before it could be asked. */

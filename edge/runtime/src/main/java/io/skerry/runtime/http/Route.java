@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextBatchNanos if the handler only gathers requests for batches: when, by {@link
  *     System#nanoTime}, the next is made. The server may put off reading requests until shortly
  *     before. A time that has passed means at once. Asked from any thread
+ * @param refusal words what the server itself refuses once it has accepted the token
  */
 public record Route(
     List<String> methods,
@@ -23,7 +24,13 @@ public record Route(
     int maxBodyBytes,
     boolean form,
     HttpHandler handler,
-    @Nullable LongSupplier nextBatchNanos) {
+    @Nullable LongSupplier nextBatchNanos,
+    Refusal refusal) {
+  /** Answers with an error. */
+  public interface Refusal {
+    void send(HttpExchange exchange, int status, String cause);
+  }
+
   private static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
 
   /** Serves GET and HEAD. */
@@ -58,18 +65,23 @@ public record Route(
 
   private static Route of(
       List<String> methods, String path, Access access, boolean form, HttpHandler handler) {
-    return new Route(methods, path, access, DEFAULT_MAX_BODY_BYTES, form, handler, null);
+    return new Route(
+        methods, path, access, DEFAULT_MAX_BODY_BYTES, form, handler, null, HttpExchange::fail);
   }
 
   public Route withMaxBodyBytes(int limit) {
-    return new Route(methods, path, access, limit, form, handler, nextBatchNanos);
+    return new Route(methods, path, access, limit, form, handler, nextBatchNanos, refusal);
   }
 
   public Route withHandler(HttpHandler other) {
-    return new Route(methods, path, access, maxBodyBytes, form, other, nextBatchNanos);
+    return new Route(methods, path, access, maxBodyBytes, form, other, nextBatchNanos, refusal);
   }
 
   public Route withBatches(LongSupplier nextNanos) {
-    return new Route(methods, path, access, maxBodyBytes, form, handler, nextNanos);
+    return new Route(methods, path, access, maxBodyBytes, form, handler, nextNanos, refusal);
+  }
+
+  public Route withRefusal(Refusal other) {
+    return new Route(methods, path, access, maxBodyBytes, form, handler, nextBatchNanos, other);
   }
 }
