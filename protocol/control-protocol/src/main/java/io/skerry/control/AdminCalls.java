@@ -4,7 +4,6 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
-import io.skerry.control.admin.Problem;
 import io.skerry.control.wire.ControlMessage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -62,7 +61,7 @@ final class AdminCalls {
   }
 
   private final Loop loop;
-  private final ControlLink link;
+  private final GatewayLink link;
   private final Map<Long, Pending> calls = new LinkedHashMap<>();
   private final long process;
   private long nextNumber;
@@ -73,7 +72,7 @@ final class AdminCalls {
 
   private long wokeNanos;
 
-  AdminCalls(Loop loop, long process, ControlLink link) {
+  AdminCalls(Loop loop, long process, GatewayLink link) {
     this.process = process;
     this.loop = loop;
     this.link = link;
@@ -187,9 +186,9 @@ final class AdminCalls {
             call.message.id(),
             unavailable(
                 "no active controller has answered for 10 s. "
-                    + Problem.NO_CONTROLLER.why()
+                    + link.noController().why()
                     + " "
-                    + Problem.NO_CONTROLLER.remedy()));
+                    + link.noController().remedy()));
       } else if (call.silentBeats % BEATS_PER_RESEND == 0) {
         link.sendToActive(call.message);
       }

@@ -86,12 +86,21 @@ public final class GatewayLink extends ControlLink {
   /** Drives a request to exactly one reply, across changes of controller. */
   public void call(AdminRequest request, Requester requester, Consumer<AdminReply> onReply) {
     if (request instanceof AdminRequest.ListProblems && !connected()) {
-      context
-          .loop()
-          .post(() -> onReply.accept(new AdminReply.Problems(List.of(Problem.NO_CONTROLLER))));
+      context.loop().post(() -> onReply.accept(new AdminReply.Problems(List.of(noController()))));
       return;
     }
     calls.call(request, requester, onReply);
+  }
+
+  Problem noController() {
+    String name = context.network().unresolvedName();
+    return name.isEmpty()
+        ? Problem.NO_CONTROLLER
+        : new Problem(
+            true,
+            Problem.NO_CONTROLLER.what(),
+            "This gateway cannot resolve the name " + name + ".",
+            "Check that node's --advertise, and DNS. Names must resolve before nodes are ready.");
   }
 
   /** Whether the controller holds that clients would be better off with another gateway. */
@@ -149,7 +158,7 @@ public final class GatewayLink extends ControlLink {
     }
     beatsAlone = connected() ? 0 : beatsAlone + 1;
     if (beatsAlone > BEATS_UNTIL_ALONE) {
-      outage = new ControlMessage.Outage(Problem.NO_CONTROLLER.text(), false);
+      outage = new ControlMessage.Outage(noController().text(), false);
       outageBeatsLeft = 1;
     }
     Address controller = active();

@@ -37,6 +37,11 @@ public interface Network {
     return "";
   }
 
+  /** A peer whose name this process has failed to resolve in the last seconds; else empty. */
+  default String unresolvedName() {
+    return "";
+  }
+
   /** What is arriving from the peer. */
   Inflow inflowFrom(Address peer);
 

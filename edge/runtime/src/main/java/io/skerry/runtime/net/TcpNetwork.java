@@ -76,6 +76,8 @@ public final class TcpNetwork implements Network {
   private long nextWarningNanos = System.nanoTime();
   private String refusedCertificate = "";
   private long refusedCertificateNanos;
+  private String unresolvedName = "";
+  private long unresolvedNanos;
 
   /**
    * Takes the port, but no connection until {@link #start}. Called off the loop.
@@ -177,6 +179,11 @@ public final class TcpNetwork implements Network {
         : "";
   }
 
+  @Override
+  public String unresolvedName() {
+    return System.nanoTime() - unresolvedNanos < REFUSAL_MEMORY.toNanos() ? unresolvedName : "";
+  }
+
   void onCertificateRefused(io.netty.channel.Channel channel, String reason) {
     String peer =
         channel.remoteAddress() instanceof InetSocketAddress remote
@@ -269,6 +276,8 @@ public final class TcpNetwork implements Network {
 
   private void connect(Peer peer, InetSocketAddress to) {
     if (to.isUnresolved()) {
+      unresolvedName = to.getHostString();
+      unresolvedNanos = System.nanoTime();
       warn(
           "cannot reach %s: the name does not resolve. Check that node's --advertise, and DNS"
               .formatted(peer.address()));

@@ -276,6 +276,16 @@ class TcpNetworkTest {
   }
 
   @Test
+  void tellsOfANameThatDoesNotResolve() throws Exception {
+    End caller = new End(free());
+    // So malformed that no name server is asked.
+    Address nowhere = new Address("[nowhere", 1);
+    caller.send(nowhere, HELLO);
+    assertThat(caller.next()).isEqualTo(new Lost(nowhere));
+    assertThat(caller.network.unresolvedName()).isEqualTo(nowhere.host());
+  }
+
+  @Test
   void strangersAreTurnedAway() throws Exception {
     End member = new End(free());
     for (End stranger :
