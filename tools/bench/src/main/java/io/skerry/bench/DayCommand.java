@@ -103,7 +103,7 @@ public final class DayCommand implements Callable<Integer> {
     if (json) {
       ObjectNode results = BenchCommand.newMapper().valueToTree(report);
       results.put("points_per_cpu_second", report.pointsPerCpuSecond());
-      System.out.println(results.put("passed", report.passed()));
+      System.out.println(results.put("served", report.served()).put("passed", report.passed()));
     } else {
       System.out.println(report.timelineText() + "\n\n" + report.text());
     }

@@ -56,7 +56,9 @@ record Answer(Map<String, String> labels, Map<Long, Double> valueAtMillis) {
     long millis = Math.round(json.getDoubleValue() * 1000);
     json.nextToken();
     if (timesMillis.contains(millis)
-        && valueAtMillis.put(millis, Double.parseDouble(json.getString())) != null) {
+        && valueAtMillis.put(
+                millis, Double.parseDouble(json.getString().replace("Inf", "Infinity")))
+            != null) {
       throw new IOException(labels + " has two values at " + millis);
     }
     json.nextToken();

@@ -31,6 +31,9 @@ public final class Day {
   private static final int PERIOD_SECONDS = 5;
   private static final int CHECK_THREADS = 4;
 
+  /** VictoriaMetrics shows its newest points and series only some seconds after a flush. */
+  private static final Duration PEER_SETTLING = Duration.ofSeconds(15);
+
   /** The running totals at the start of a second. */
   private record Totals(
       long nanos, long points, Map<String, Double> cpuSeconds, double generatorCpu, long moves) {}
@@ -78,6 +81,9 @@ public final class Day {
     String unchecked = "";
     try {
       flushCpuSeconds = flush();
+      if (store.kind() == StoreKind.VICTORIA_METRICS) {
+        Thread.sleep(PEER_SETTLING);
+      }
       points = checkPoints();
     } catch (IOException failure) {
       unchecked = String.valueOf(failure.getMessage());

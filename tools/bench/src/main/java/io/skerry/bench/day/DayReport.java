@@ -91,6 +91,14 @@ public record DayReport(
     return answers.wrong() == 0 && unchecked.isEmpty() && points.passed() && points.points() > 0;
   }
 
+  /**
+   * Whether every class met its target. If not, the cost flatters: a backlog is written in larger
+   * batches, and leaves reads less to read.
+   */
+  public boolean served() {
+    return Stream.concat(writes.stream(), reads.stream()).allMatch(Summary::meetsTarget);
+  }
+
   /** Reads, moves and the last flush are included. It is 0 if no process was watched. */
   public double pointsPerCpuSecond() {
     double cpuSeconds = cost.totalCpuSeconds();
@@ -142,8 +150,11 @@ public record DayReport(
                     .map(role -> "%s %.1f".formatted(role.getKey(), role.getValue() / cost.seconds))
                     .collect(joining(", ")),
                 peakResidentBytes.values().stream().mapToDouble(bytes -> bytes / 0x1p30).sum()),
-        "cost       %.3fM points per CPU-second (%.3fM without the last flush)"
-            .formatted(pointsPerCpuSecond() / 1e6, cost.points / cost.totalCpuSeconds() / 1e6));
+        "cost       %.3fM points per CPU-second (%.3fM without the last flush)%s"
+            .formatted(
+                pointsPerCpuSecond() / 1e6,
+                cost.points / cost.totalCpuSeconds() / 1e6,
+                served() ? "" : ", but the load was not served in time"));
   }
 
   private static String error(String request, String status, String text) {

@@ -126,7 +126,7 @@ final class Readers implements AutoCloseable {
     long ruleDueNanos = dueNanos;
     for (Query rule : group) {
       Outcome outcome = vmalert.send(Request.ofRule(rule, start.millisAt(dueNanos)));
-      waits.read(ruleDueNanos, outcome);
+      waits.read(dueNanos, ruleDueNanos, outcome);
       ruleDueNanos = System.nanoTime();
       worst = worst.worse(outcome);
     }

@@ -47,20 +47,28 @@ public final class Waits {
 
   /** Counts a request that has just ended, with its wait. */
   synchronized void waited(long dueNanos, int refusals, int failures) {
-    Second second = count(dueNanos, refusals, failures);
+    addWait(count(dueNanos, refusals, failures), dueNanos);
+  }
+
+  private static void addWait(Second second, long sinceNanos) {
     if (second.waited == second.waitMicros.length) {
       second.waitMicros = Arrays.copyOf(second.waitMicros, 2 * second.waited);
     }
     second.waitMicros[second.waited++] =
-        Math.clamp((System.nanoTime() - dueNanos) / 1000, 0, Integer.MAX_VALUE);
+        Math.clamp((System.nanoTime() - sinceNanos) / 1000, 0, Integer.MAX_VALUE);
   }
 
   /** Counts a read that has just ended. A quick error must not shorten the waits. */
-  synchronized void read(long dueNanos, Outcome outcome) {
+  void read(long dueNanos, Outcome outcome) {
+    read(dueNanos, dueNanos, outcome);
+  }
+
+  /** Counts a read whose turn came later than that of its group. */
+  synchronized void read(long groupDueNanos, long dueNanos, Outcome outcome) {
     switch (outcome) {
-      case ANSWERED -> waited(dueNanos, 0, 0);
-      case REFUSED -> count(dueNanos, 1, 0);
-      case FAILED -> count(dueNanos, 0, 1);
+      case ANSWERED -> addWait(count(groupDueNanos, 0, 0), dueNanos);
+      case REFUSED -> count(groupDueNanos, 1, 0);
+      case FAILED -> count(groupDueNanos, 0, 1);
     }
   }
 
