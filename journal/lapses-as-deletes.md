@@ -44,6 +44,11 @@ Two things that were meant to go had to stay:
 **Measured** once, with `sum(count_over_time(m_v[1d]))` over 400,000 series after 60 rules with expressions had been removed one by one, on a busy machine: 5.4 s before the purge and 0.5 s after it.
 In 0.6.0 the read failed after the purge. The 5.4 s is the price of 60 tombstones with up to 60 rules each, and lasts until their purge, an hour at most.
 
+A real 0.6.0 cluster with 20 masked rules and 100,000 series took 15 s for that read. After its upgrade it took 17 s, and 0.5 s once the finalize's delete was purged.
+
+Lengthening took 0.9 to 1.1 s with 24 regions, and 1.4, 2.0 and 12.9 s with 2,000, the last for the first flush of every region. An ordinary delete then took 0.3 to 0.5 s and 1.3 to 2.5 s.
+These are three runs each, on a machine with three times as many busy threads as cores.
+
 **Cost.** A lengthening flushes every region, waits for one that has no leader, and holds later deletes up meanwhile. A purge follows within the hour.
 
 **Tests.** `LENGTHENED_RETENTION` now leaves points in buffers through the grace, purges, and in a third of its runs begins at level 3 and is finalized with back-fills in buffers. It catches the planted bugs

@@ -159,7 +159,9 @@ record DeleteApi(
       return 0;
     } else if (context.formats().level() < REQUEST_IDS_LEVEL) {
       throw new HttpException(
-          400, "request_id needs format level 4; run 'skerry upgrade --finalize' first");
+          503,
+          "request_id needs format level 4, which a gateway has within 5 s of 'skerry upgrade"
+              + " --finalize'");
     }
     byte[] coded = Codec.of(Deletion.class).encode(deletion);
     return Hashing.xxh3_64().hashStream().putString(id).putByteArray(coded).getAsLong() | 1;
