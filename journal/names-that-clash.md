@@ -20,7 +20,9 @@ prefix is a measurement. A buffer looks at each schema once, as it first loads a
 no acknowledgement waits. The manifest keeps 12 bytes for each name with two underscores or more, so a move, a replay, a split or a restore decides the same way.
 
 **The new name is `grid_power_max::grid`.** The first plan was `grid.power_max`. But that is also the name of the measurement `grid.power` with the field `max`, it needs quotes in PromQL,
-and a retention rule for `{__name__=~"grid_.+"}` would miss it and let it expire early. A suffix has none of those faults. A rule for the exact name still misses it.
+and a retention rule for `{__name__=~"grid_.+"}` would miss it and let it expire early. A suffix has none of those faults.
+I accepted that a rule for the exact name would still miss it, and that was wrong. An independent test set `forever` for `grid_power_max` under a default of 30 days. The gateway took a
+back-fill by that rule, and no read ever showed it. `Cutoffs` now gives such a series the longer of its two names' periods.
 An InfluxDB delete that could mean such a series is refused, and names it.
 
 **What went.** The parser's own check, which refused a second spelling within one request, and could parse a body twice to do so: 150 lines.
@@ -49,7 +51,7 @@ come in one request, and `partialSuccess` counts the point that was replaced.
 ## Tenants
 
 From the finalize, `X-Scope-OrgID` confines a request to a db, by the code that confines a token. So writes get the label, and reads and deletes are narrowed. It cannot widen a token.
-A call that changes the whole cluster refuses the header, since its sender believes that it acts on one tenant.
+A call that changes the whole cluster refuses the header, since its sender believes that it acts on one tenant. Before the finalize, so does a delete.
 
 ## Tests
 

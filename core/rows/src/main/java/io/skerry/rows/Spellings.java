@@ -2,6 +2,7 @@ package io.skerry.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.NameKeptApart;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
@@ -16,9 +17,6 @@ import java.util.function.Consumer;
  * region decides alike. Any thread may call it.
  */
 public final class Spellings {
-  /** What stands between a name that is kept apart and its measurement. */
-  public static final String SEPARATOR = "::";
-
   /** Further names are not remembered, and their spellings share a series. */
   static final int NAMES_MAX = 16_384;
 
@@ -53,7 +51,7 @@ public final class Spellings {
       if (name.indexOf('_') == name.lastIndexOf('_') || isFirst(name, measurement.length())) {
         names.add(name);
       } else {
-        names.add(name + SEPARATOR + measurement);
+        names.add(NameKeptApart.of(name, measurement));
         onKeptApart.accept(names.getLast());
         renamed = true;
       }

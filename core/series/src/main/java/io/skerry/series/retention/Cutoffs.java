@@ -1,5 +1,6 @@
 package io.skerry.series.retention;
 
+import io.skerry.base.NameKeptApart;
 import io.skerry.base.codec.Codec;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Lapses.MaskedRule;
@@ -119,7 +120,22 @@ public final class Cutoffs {
         : Math.min(clockMillis - periodMillis, Long.MAX_VALUE / NANOS_PER_MILLI) * NANOS_PER_MILLI;
   }
 
+  /**
+   * A second spelling is kept for as long as its gateway, which knew only its name as sent, said.
+   */
   public long of(SeriesKey key) {
+    if (latestNanos == earliestNanos) {
+      return latestNanos;
+    }
+    String sent = NameKeptApart.asSent(key.metric());
+    return sent.equals(key.metric())
+        ? byName(key)
+        : Math.min(
+            byName(key),
+            byName(new SeriesKey().set(sent, key.bytes(), key.offset(), key.length())));
+  }
+
+  private long byName(SeriesKey key) {
     long cutoff = latestNanos;
     List<CompiledPolicy> all = compiled();
     for (int index = 0; index < all.size() && cutoff > earliestNanos; index++) {

@@ -1,6 +1,6 @@
 package io.skerry.api.admin;
 
-import io.skerry.rows.Spellings;
+import io.skerry.base.NameKeptApart;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.series.Condition;
 import io.skerry.series.Labels;
@@ -97,7 +97,7 @@ record InfluxPredicate(List<Condition> tags, @Nullable String measurement, @Null
   Optional<List<Condition>> keptApart() {
     return measurement == null && field == null
         ? Optional.empty()
-        : Optional.of(withName(Matcher.Type.REGEX, names(".+") + Spellings.SEPARATOR + ".+"));
+        : Optional.of(withName(Matcher.Type.REGEX, names(".+") + NameKeptApart.SEPARATOR + ".+"));
   }
 
   private boolean halfHasUnderscore() {

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 public final class Tenants {
   private static final String HEADER = "X-Scope-OrgID";
 
-  /** Below this format level some gateway may ignore the header, so all do. */
+  /** Below this format level some gateway may ignore the header, so all do, but for deletes. */
   private static final int LEVEL = 4;
 
   /** In Mimir a bar joins several tenants. */
@@ -31,6 +31,12 @@ public final class Tenants {
                       String tenant = exchange.header(HEADER);
                       if (tenant != null && formats.level() >= LEVEL) {
                         confine(exchange, route.access(), tenant);
+                      } else if (tenant != null && route.access() == Access.DELETE) {
+                        throw new HttpException(
+                            400,
+                            HEADER
+                                + " counts only once the upgrade is finalized, so this would reach"
+                                + " every db");
                       }
                       route.handler().handle(exchange);
                     }))
