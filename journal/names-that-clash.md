@@ -22,7 +22,7 @@ no acknowledgement waits. The manifest keeps 12 bytes for each name with two und
 **The new name is `grid_power_max::grid`.** The first plan was `grid.power_max`. But that is also the name of the measurement `grid.power` with the field `max`, it needs quotes in PromQL,
 and a retention rule for `{__name__=~"grid_.+"}` would miss it and let it expire early. A suffix has none of those faults.
 I accepted that a rule for the exact name would still miss it, and that was wrong. An independent test set `forever` for `grid_power_max` under a default of 30 days. The gateway took a
-back-fill by that rule, and no read ever showed it. `Cutoffs` now gives such a series the longer of its two names' periods.
+back-fill by that rule, and no read ever showed it. `Cutoffs` now gives such a series the longer of its two names' periods. The first fix passed its unit test and not the script, since a scan first asks whether any rule names the metric.
 An InfluxDB delete that could mean such a series is refused, and names it.
 
 **What went.** The parser's own check, which refused a second spelling within one request, and could parse a body twice to do so: 150 lines.

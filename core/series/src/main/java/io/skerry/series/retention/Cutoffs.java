@@ -163,6 +163,11 @@ public final class Cutoffs {
   }
 
   public boolean singlesOutMetric(String metric) {
+    String sent = NameKeptApart.asSent(metric);
+    return singlesOutName(metric) || (!sent.equals(metric) && singlesOutName(sent));
+  }
+
+  private boolean singlesOutName(String metric) {
     List<CompiledPolicy> all = compiled();
     for (int index = 0; index < all.size(); index++) {
       if (all.get(index).rules.singlesOutMetric(metric)) {

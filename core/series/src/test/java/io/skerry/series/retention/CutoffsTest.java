@@ -26,5 +26,7 @@ class CutoffsTest {
     Cutoffs cutoffs = new Cutoffs(List.of(policy), 1_000);
     assertThat(cutoffs.of(new SeriesKey().set(stored, new byte[0], 0, 0)))
         .isEqualTo(cutoffs.nanosFor(expectedMillis));
+    // A scan asks for a series' own cutoff only if this holds.
+    assertThat(cutoffs.singlesOutMetric(stored)).isEqualTo(!stored.endsWith("other"));
   }
 }
