@@ -18,7 +18,9 @@ class ScriptsTest {
   @Test
   void theKnownIssuesNameEveryScriptAndNoOther() throws IOException {
     String readme = Files.readString(Script.ROOT.resolve("README.md"));
-    String issues = readme.substring(readme.indexOf("## Known issues"));
+    String issues =
+        readme.substring(readme.indexOf("## Known issues"))
+            + Files.readString(Script.ROOT.resolve("docs/known-issues.md"));
     assertThat(
             ISSUE
                 .matcher(issues)
