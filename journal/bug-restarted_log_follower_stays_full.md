@@ -1,12 +1,13 @@
-# A log follower that restarts on a full disk stays full
+# A log follower that restarted on a full disk stayed full
 
-Open. **Found by** the author of [an earlier fix](bug-shed_append_leaves_log_full.md). An independent test showed it on real processes.
+**Found by** the author of [an earlier fix](bug-shed_append_leaves_log_full.md). An independent test showed it on real processes.
 
-**How it shows.** The leader has logged one large append when other files fill both followers' disks, and one restarts. Writes come back on two replicas. The third has no byte free, and recovers only once an operator makes room.
-`status` says to wait for it, and does not name the disk.
+**How it showed.** The leader had logged one large append when other files filled both followers' disks, and one restarted. Writes came back on two replicas. The third had no byte free until an operator made room.
 
-**Cause,** by reading. A recovery copies the uncommitted append whether or not it fits.
+**Cause.** A recovery copied an uncommitted append whether or not it fitted. The journal then failed for good. The old segment could go only after a new index file, and that waits for the journal.
 
-**Not tried.** A recovery could wait while the append exceeds the free space, since the leader soon sheds it.
+**Fix.** The recovery waits while the append would leave no room for checkpoints, as it does for committed ones. It stays in recovery meanwhile, so it has promised nothing. The leader soon sheds the append, or snapshots tell of flushes that free the disk.
 
-**Test.** The script of this name.
+**Not chosen.** The limit that a follower has, which keeps a sixteenth of the reserve. With the default reserve, two restarted followers with under 16 MiB free would then wait for ever over a few bytes. So half of what is free may always be used.
+
+**Test.** `FullDisksTest.aRecoveryDoesNotCopy…` failed without the fix. A first version passed on the old code, because its small segments could be freed one by one.

@@ -418,6 +418,63 @@ class FullDisksTest {
     assertThat(other.readAll(0, 1 << 20)).isEqualTo(40);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void disksThatOtherFilesFillAreFreedThoughTheirSmallEntriesCannotBeRegrouped(boolean inFlight) {
+    var roomy = new LogCluster(4, 4, 1, LogSettings.tiny().withTopicBudgetBytes(1 << 30));
+    roomy.awaitReady();
+    Client writer = new Client(roomy, new History(roomy.world), "s1");
+    Client.Lease lease = writer.takeOver(0);
+    writer.write(lease, 400, 500);
+    lease.flushesWhenAsked = true;
+    if (inFlight) {
+      roomy.followers(0).forEach(roomy.world.network()::isolate);
+      writer.run(() -> lease.append(500));
+      roomy.world.runFor(LogCluster.MOMENT);
+    }
+    for (String id : roomy.ids()) {
+      SimDisk disk = roomy.host(id).disk();
+      disk.setCapacity(disk.usedBytes() + 48_000);
+    }
+    roomy.world.runFor(Duration.ofMillis(700));
+    roomy.world.network().heal();
+    roomy.await(
+        "the disks to be freed",
+        () -> roomy.ids().stream().allMatch(id -> roomy.host(id).disk().usedBytes() < 50_000));
+    writer.write(lease, 10, 500);
+    roomy.ids().forEach(roomy::restart);
+    roomy.awaitReady();
+    assertThat(writer.takeOver(0).committed).isEqualTo(inFlight ? 411 : 410);
+  }
+
+  /** Its one segment can be deleted only after a later write, which a full disk refuses. */
+  @Test
+  void aRecoveryDoesNotCopyAnUncommittedAppendThatWouldFillItsDisk() {
+    var roomy = new LogCluster(4, 4, 1, LogSettings.tiny().withTopicBudgetBytes(1 << 30));
+    roomy.awaitReady();
+    Client writer = new Client(roomy, new History(roomy.world), "s1");
+    Client.Lease large = writer.takeOver(0);
+    Client.Lease small = writer.takeOver(1);
+    writer.write(small, 100, 1500);
+    List<String> followers = roomy.followers(0);
+    followers.forEach(roomy.world.network()::isolate);
+    writer.run(() -> large.append(14_000));
+    roomy.world.runFor(LogCluster.MOMENT);
+    String restarted = followers.getFirst();
+    roomy.host(restarted).kill();
+    for (String id : followers) {
+      roomy.host(id).disk().setCapacity(roomy.host(id).disk().usedBytes() + 12_000);
+    }
+    roomy.world.runFor(Duration.ofSeconds(2));
+    roomy.world.network().heal();
+    roomy.start(restarted);
+
+    small.flushesWhenAsked = true;
+    writer.settle();
+    roomy.awaitReady();
+    assertThat(roomy.host(restarted).disk().usedBytes()).isLessThan(50_000);
+  }
+
   private void leaveFree(String id, long bytes) {
     SimDisk disk = cluster.host(id).disk();
     disk.setCapacity(disk.usedBytes() + bytes);

@@ -106,19 +106,23 @@ final class Adoption {
   }
 
   /**
-   * Only committed appends wait for room, since their regions can be flushed without this replica.
-   * An uncommitted one may need this replica to commit, and then no checkpoint could follow it.
+   * Committed appends wait for ample room, since their regions can be flushed without this replica.
+   * An uncommitted one may need this replica to commit, and then no checkpoint could follow it. So
+   * it waits only if it would fill the disk, until its leader sheds it or flushes make room.
    */
   private boolean fits(PeerMessage.PullEntriesResponse pulled) {
+    long committedBytes = 0;
     long bytes = 0;
     long index = agreed.index();
     for (Entry entry : pulled.entries()) {
-      if (++index <= pulled.committed()
-          && !DiskSpace.mayUseReserve(entry.command(), replica.cluster())
-          && !log.contains(new Position(entry.term(), index))) {
+      if (!log.contains(new Position(entry.term(), ++index))
+          && !DiskSpace.mayUseReserve(entry.command(), replica.cluster())) {
         bytes += entry.weight();
+        committedBytes += index <= pulled.committed() ? entry.weight() : 0;
       }
     }
-    return bytes == 0 || bytes <= replica.host().store().exactRoom().forAppends();
+    DiskSpace room = replica.host().store().exactRoom();
+    return (committedBytes == 0 || committedBytes <= room.forAppends())
+        && room.leavesRoomForCheckpoints(bytes);
   }
 }

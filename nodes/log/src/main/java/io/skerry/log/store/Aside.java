@@ -73,6 +73,23 @@ public final class Aside {
     return List.copyOf(names);
   }
 
+  /** Notices the copies that an operator has deleted. */
+  void lookAgain() {
+    if (!names.isEmpty() && !busy) {
+      busy = true;
+      context
+          .loop()
+          .offload(
+              Loop.Pool.BACKGROUND,
+              () -> find(context.disk()),
+              found -> {
+                names.retainAll(found);
+                busy = false;
+              },
+              failure -> retryLater("cannot list the files that were set aside: " + failure));
+    }
+  }
+
   /** Takes a step, and says whether a log that no longer changes may be dropped. */
   public boolean keep(TopicLog log) {
     if (log.lastIndex() == 0 || log.last().equals(copied.get(log.topic()))) {

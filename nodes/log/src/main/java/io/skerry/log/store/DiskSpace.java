@@ -16,7 +16,7 @@ import io.skerry.logclient.AppendRecords;
  *   <caption>Free space in reserves, and what stops below it
  *   <tr><td>2<td>admitting new writes; see {@link #plenty}
  *   <tr><td>1<td>a leader's logging of appends; see {@link #leaderMayLog}
- *   <tr><td>1/2<td>side files
+ *   <tr><td>1/2<td>side files, and room kept for regrouping
  *   <tr><td>1/4<td>taking appends from a peer
  *   <tr><td>1/16<td>taking even those that nothing commits without
  * </table>
@@ -64,6 +64,15 @@ public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes
       }
     }
     return true;
+  }
+
+  /**
+   * What is left beside entries that are yet to be regrouped. They can wait for their regions to
+   * flush, so they do not hold the room that checkpoints and the appends before those need.
+   */
+  DiskSpace lessRuns(long bytes) {
+    long kept = Math.min(bytes, Math.max(0, forSideFiles()));
+    return new DiskSpace(reserveBytes, freeBytes - kept, uncommittedBytes);
   }
 
   /** Whether new writes may be admitted. Those in flight when this ends must fit in one reserve. */
@@ -121,7 +130,11 @@ public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes
 
   /** Whether an index file could repeat what is uncommitted, and leave room for checkpoints. */
   public boolean indexFileFits() {
-    return uncommittedBytes <= Math.max(forBlockingAppends(), Math.max(0, freeBytes / 2));
+    return leavesRoomForCheckpoints(uncommittedBytes);
+  }
+
+  public boolean leavesRoomForCheckpoints(long bytes) {
+    return bytes <= Math.max(forBlockingAppends(), Math.max(0, freeBytes / 2));
   }
 
   /**
@@ -140,8 +153,8 @@ public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes
   }
 
   /**
-   * A restarted member must copy the backlog whether or not it has room. So the backlog has to fit
-   * in an eighth of the reserve, unless every disk has 64 times its size to spare.
+   * A restarted member must copy the backlog before it takes part. So the backlog has to fit in an
+   * eighth of the reserve, unless every disk has 64 times its size to spare.
    */
   private long mostBacklogBytes(Members members) {
     return Math.max(reserveBytes / 8, members.leastSpareBytes() / 64);

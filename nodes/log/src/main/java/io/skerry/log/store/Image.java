@@ -18,7 +18,11 @@ record Image(long nextBatch, List<Topic> topics) {
    * @param unapplied the entries after the snapshot
    */
   record Topic(
-      Floors floors, long term, boolean whole, Snapshot snapshot, List<Located> unapplied) {}
+      Floors floors, long term, boolean whole, Snapshot snapshot, List<Located> unapplied) {
+    Topic withFloors(Floors higher) {
+      return new Topic(higher, term, whole, snapshot, unapplied);
+    }
+  }
 
   /** An entry, and the offset at which its record ends in its segment. */
   record Located(long segment, int end, Entry entry) {}

@@ -9,9 +9,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,13 +25,23 @@ final class ImageWriter {
   private static final Logger LOG = LoggerFactory.getLogger(ImageWriter.class);
   private static final Duration RETRY = Duration.ofMillis(200);
 
-  private record Task(StoredFile file, Image image, List<Extent> extents, Regrouped regrouped) {}
+  /** The logs are those of the image's topics, in their order. */
+  private record Task(
+      StoredFile file,
+      List<TopicLog> logs,
+      Image image,
+      List<Extent> extents,
+      Regrouped regrouped) {}
 
   private record Regrouped(
       StoredFile file,
       List<MemoryExtent> extents,
       List<RunFile.Content> contents,
-      RunMemory.Lease memory) {}
+      RunMemory.Lease memory) {
+    Regrouped(StoredFile file, List<MemoryExtent> extents, RunMemory.Lease memory) {
+      this(file, extents, extents.stream().map(MemoryExtent::close).toList(), memory);
+    }
+  }
 
   private record Written(Layout index, Optional<Layout> runs) {}
 
@@ -38,9 +50,14 @@ final class ImageWriter {
   private final RunMemory memory;
   private final Catalog catalog;
   private final Journal journal;
+  private final FreeSpace space;
   private final Runnable onWritten;
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
   private long pendingBytes;
+
+  /** The size of the runs that are being written. */
+  private long runBytes;
+
   private boolean writing;
   private boolean failing;
 
@@ -50,12 +67,14 @@ final class ImageWriter {
       RunMemory memory,
       Catalog catalog,
       Journal journal,
+      FreeSpace space,
       Runnable onWritten) {
     this.settings = settings;
     this.memory = memory;
     this.context = context;
     this.catalog = catalog;
     this.journal = journal;
+    this.space = space;
     this.onWritten = onWritten;
   }
 
@@ -63,9 +82,14 @@ final class ImageWriter {
     return failing;
   }
 
-  /** About how much the images that are not written yet will take. */
-  long pendingBytes() {
-    return pendingBytes + memory.bytes();
+  /** What will be free once the images, and the runs that are under way, are written. */
+  long freeBytes() {
+    return space.bytes() - pendingBytes - runBytes;
+  }
+
+  /** About how much is held for runs that are yet to be begun. They wait if they do not fit. */
+  long heldBytes() {
+    return memory.bytes() - runBytes;
   }
 
   /** The weight of the entries in the images that are not written yet. */
@@ -97,12 +121,11 @@ final class ImageWriter {
         }
       }
     }
-    List<RunFile.Content> contents = unwritten.stream().map(MemoryExtent::close).toList();
-    var regrouped = new Regrouped(catalog.describeRegrouped(), unwritten, contents, memory.close());
+    var regrouped = new Regrouped(catalog.describeRegrouped(), unwritten, memory.close());
     StoredFile file = catalog.describe(StoredFile.Kind.INDEX);
     catalog.onImageTaken(file.generation, image);
     pendingBytes += image.unappliedBytes();
-    tasks.addLast(new Task(file, image, extents, regrouped));
+    tasks.addLast(new Task(file, List.copyOf(topics), image, extents, regrouped));
     proceed();
   }
 
@@ -116,6 +139,14 @@ final class ImageWriter {
   }
 
   private void write(Task task) {
+    long bytes = task.regrouped.extents.stream().mapToLong(extent -> extent.bytes).sum();
+    if (!new DiskSpace(settings.diskReserveBytes(), space.bytes(), 0)
+        .leavesRoomForCheckpoints(bytes)) {
+      failing = journal.awaitsImage();
+      retry(task);
+      return;
+    }
+    runBytes = bytes;
     var header =
         new IndexFile.Header(
             Optional.of(task.image), task.extents.stream().map(IndexFile.Run::of).toList());
@@ -136,8 +167,37 @@ final class ImageWriter {
                 LOG.warn("cannot write {}: {}", task.file.name(), failure.toString());
               }
               failing = true;
-              context.loop().after(RETRY, () -> write(task));
+              retry(task);
             });
+  }
+
+  private void retry(Task task) {
+    runBytes = 0;
+    context.loop().after(RETRY, () -> write(withoutFlushed(task)));
+  }
+
+  /**
+   * Leaves out the entries that have been flushed since the image was taken, so that a disk with no
+   * room to regroup a segment can still be freed. The image's floors rise, or a start would miss
+   * those entries.
+   */
+  private Task withoutFlushed(Task task) {
+    List<Image.Topic> topics = new ArrayList<>(task.image.topics());
+    Set<Extent> flushed = new HashSet<>();
+    for (int i = 0; i < topics.size(); i++) {
+      TopicLog log = task.logs.get(i);
+      if (!log.dropped()) {
+        topics.set(i, topics.get(i).withFloors(Floors.of(log)));
+        task.regrouped.extents.stream()
+            .filter(it -> it.region.topic() == log.topic() && it.last() <= it.region.floor())
+            .forEach(flushed::add);
+      }
+    }
+    List<MemoryExtent> left =
+        task.regrouped.extents.stream().filter(extent -> !flushed.contains(extent)).toList();
+    var regrouped = new Regrouped(task.regrouped.file, left, task.regrouped.memory);
+    return new Task(
+        task.file, task.logs, new Image(task.image.nextBatch(), topics), task.extents, regrouped);
   }
 
   private Optional<Layout> write(Regrouped regrouped) throws IOException {
@@ -169,6 +229,7 @@ final class ImageWriter {
     journal.onImageDurable(task.file.generation);
     tasks.removeFirst();
     pendingBytes -= task.image.unappliedBytes();
+    runBytes = 0;
     writing = false;
     failing = false;
     proceed();

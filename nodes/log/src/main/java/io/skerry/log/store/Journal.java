@@ -177,6 +177,11 @@ final class Journal {
     }
   }
 
+  /** Whether nothing more is written until an image is durable. */
+  boolean awaitsImage() {
+    return imageRequired > imageDurable;
+  }
+
   void onImageDurable(long generation) {
     imageDurable = generation;
   }
@@ -186,7 +191,7 @@ final class Journal {
     if (times.writing()) {
       return;
     }
-    if (closed.isEmpty() && imageRequired <= imageDurable) {
+    if (closed.isEmpty() && !awaitsImage()) {
       closeBatch();
     }
     Batch batch = closed.peekFirst();

@@ -80,7 +80,8 @@ public final class LogStore {
     copies = new CopyWriter(context, settings, catalog);
     fetchBudget = new FetchBudget(settings.heapShareBytes(), copies);
     trimmer = new Trimmer(this, catalog, copies, settings, context.metrics());
-    images = new ImageWriter(context, settings, memory, catalog, journal, this::onImageWritten);
+    images =
+        new ImageWriter(context, settings, memory, catalog, journal, space, this::onImageWritten);
     scrubber = new Scrubber(context, catalog, damage, this::holdsUnapplied, () -> roll(false));
     cuts = new Cuts(context);
     aside = new Aside(context, this, catalog, contents.aside);
@@ -120,7 +121,7 @@ public final class LogStore {
   public void drop(int topic) {
     TopicLog log = topics.remove(topic);
     if (log != null) {
-      log.regions().forEach(region -> region.raiseFloor(Long.MAX_VALUE - 1));
+      log.drop();
       roll(true);
     }
   }
@@ -157,8 +158,9 @@ public final class LogStore {
 
   /** The disk's room, with what was uncommitted at the last batch. */
   public DiskSpace room() {
-    long freeBytes = failing() ? 0 : space.bytes() - images.pendingBytes();
-    return new DiskSpace(settings.diskReserveBytes(), freeBytes, uncommittedBytes);
+    long freeBytes = failing() ? 0 : images.freeBytes();
+    return new DiskSpace(settings.diskReserveBytes(), freeBytes, uncommittedBytes)
+        .lessRuns(images.heldBytes());
   }
 
   /** As {@link #room}, but counted afresh over all topics, which is too slow for each entry. */
@@ -255,6 +257,7 @@ public final class LogStore {
     releases.expectCrowd(appenders > CROWD);
     if (ticks++ % TICKS_PER_SPACE_CHECK == 0) {
       space.measure();
+      aside.lookAgain();
       topics.values().forEach(TopicLog::sortOutIndex);
       if (catalog.imageOutdated(settings.segmentBytes()) || rollWouldFreeRoom()) {
         rollIfImageFits();
@@ -329,6 +332,8 @@ public final class LogStore {
     next.regroupedIn = worthRegrouping() ? memory : null;
     journal.roll(next, afterImage);
     images.capture(topics.values());
+    // Until the next write the closed segment stays open, so deleting it would free nothing.
+    topics.values().stream().findFirst().ifPresent(log -> recorder.record(log.hardState(), false));
     requestSync();
   }
 

@@ -54,6 +54,7 @@ public final class TopicLog {
   private Membership membership;
   private long term;
   private boolean whole;
+  private boolean dropped;
   private long termBatch;
   private long wholeBatch;
   private long durableIndex;
@@ -292,6 +293,16 @@ public final class TopicLog {
     state = new TopicState(regions, snapshot);
     tail = new Tail(snapshot.position(), batch);
     membership = snapshot.membership();
+  }
+
+  /** Lets go of all its entries, flushed or not. */
+  void drop() {
+    dropped = true;
+    regions().forEach(region -> region.raiseFloor(Long.MAX_VALUE - 1));
+  }
+
+  boolean dropped() {
+    return dropped;
   }
 
   void restore(long storedTerm, boolean storedWhole) {
