@@ -272,13 +272,15 @@ final class ActiveController implements ControllerNode.Duty {
       case NodeStatus.Topics(
               List<TopicStatus> replicas,
               long bytesPerSecond,
-              boolean lowOnDisk) -> {
+              boolean lowOnDisk,
+              List<String> logsAside) -> {
         process.replicas = replicas;
         node.journalBytesPerSecond = bytesPerSecond;
         if (lowOnDisk && !node.lowOnDisk) {
           node.lowOnDiskSince = around.ticks().now();
         }
         node.lowOnDisk = lowOnDisk;
+        node.logsAside = logsAside;
       }
       case NodeStatus.Gateway(boolean needsIdentity) when needsIdentity ->
           identities.give(node, process, () -> acknowledge(node, process));

@@ -316,6 +316,11 @@ public final class LogNode implements Node {
     }
 
     @Override
+    public List<String> logsAside() {
+      return host == null ? List.of() : host.store().aside().names();
+    }
+
+    @Override
     public boolean lowOnDisk() {
       return host != null && !takesWrites(host.store());
     }

@@ -154,6 +154,18 @@ class RollbackTest {
     assertThat(state().nextSequence()).isEqualTo(6);
   }
 
+  /** A known limit: no note was due, and the only witness is gone. */
+  @Test
+  void aShortRollbackThatNobodyWitnessedPassesUnseen() {
+    client.write(lease, 5, 10);
+    var old = images();
+    client.write(lease, 1, 10);
+    world.host("s1").kill();
+    world.store().list("log/progress/").forEach(world.store()::delete);
+    restartOn(old);
+    assertThat(new Client(cluster, new History(world), "s2").claim(0).committed).isEqualTo(5);
+  }
+
   @Test
   void aLogThatLacksAnEpochIsHeld() {
     client.write(lease, 5, 10);

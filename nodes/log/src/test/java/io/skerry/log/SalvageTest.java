@@ -3,12 +3,16 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Disk;
+import io.skerry.log.store.UnflushedEntries;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.Waiver;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -16,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Regions 0 and 1 have ten entries each, in the newest segment of the journal. */
 class SalvageTest {
@@ -90,6 +95,48 @@ class SalvageTest {
     assertThat(world.store().list("log/waivers/")).contains("log/waivers/0/200");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anExportReadsEverySoundEntryOfOneDisk(boolean startedSince) throws IOException {
+    damage("l3", 3);
+    if (startedSince) {
+      cluster.start("l3");
+      world.runFor(Duration.ofSeconds(1));
+      cluster.host("l3").losePower();
+    }
+    assertThat(exported("l3")).containsExactly(1L, 2L, 4L, 5L, 6L, 7L, 8L, 9L, 10L);
+    assertThat(exported("l2")).hasSize(10);
+  }
+
+  /** A known limit: only a later batch tells damage from a write that a crash has torn. */
+  @Test
+  void aDamagedLastBatchIsLostWithoutASign() throws IOException {
+    cluster.ids().forEach(cluster::start);
+    Client.Lease lease = client.claim(0);
+    client.write(lease, 1, 10);
+    world.runFor(Duration.ofSeconds(1));
+    cluster.ids().forEach(id -> cluster.host(id).losePower());
+    Slice last = History.entry(0, 2, 11, 10);
+    assertThat(cluster.host("l3").disk().corruptEvery(last.toArray())).isEqualTo(1);
+    force(List.of("l3"));
+    cluster.ids().forEach(cluster::start);
+    assertThat(new Client(cluster, new History(world), "s2").claim(0).committed).isEqualTo(10);
+    assertThat(world.store().list("log/lost/")).isEmpty();
+  }
+
+  private List<Long> exported(String id) throws IOException {
+    List<Long> sequences = new ArrayList<>();
+    Disk disk = cluster.host(id).start(NodeContext::disk);
+    UnflushedEntries.load(disk, world.cluster())
+        .getFirst()
+        .forEach(
+            (entry, sequence) -> {
+              assertThat(entry).isEqualTo(entry(sequence));
+              sequences.add(sequence);
+            });
+    return sequences;
+  }
+
   @Test
   void aReplicaWithSoundPeersTakesTheirLog() {
     damage("l3", 3);
@@ -100,7 +147,7 @@ class SalvageTest {
   }
 
   @Test
-  void aRemnantHasANameThatAnEarlierReleaseDeletes() {
+  void aRemnantKeepsTheNameThatTheLastReleaseReads() {
     damage("l3", 3);
     cluster.start("l3");
     world.runFor(Duration.ofSeconds(1));

@@ -49,6 +49,11 @@ public final class LogLink extends ControlLink {
     /** Whether the disk has too little room to admit new writes, or refuses them. */
     boolean lowOnDisk();
 
+    /** The names of the logs of other histories that the disk keeps. */
+    default List<String> logsAside() {
+      return List.of();
+    }
+
     /**
      * Take the next step toward exactly these voters: drop a learner that is not among them, add a
      * missing node as a learner, promote it once it has caught up, and then remove a voter that is
@@ -118,7 +123,8 @@ public final class LogLink extends ControlLink {
       windowBytes = bytes;
       windowNanos = context.loop().nowNanos();
     }
-    return new NodeStatus.Topics(listener.topics(), bytesPerSecond, listener.lowOnDisk());
+    return new NodeStatus.Topics(
+        listener.topics(), bytesPerSecond, listener.lowOnDisk(), listener.logsAside());
   }
 
   @Override

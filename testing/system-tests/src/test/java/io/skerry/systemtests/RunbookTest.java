@@ -8,10 +8,13 @@ import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -150,7 +153,30 @@ class RunbookTest {
       assertThat(Programs.run(export))
           .contains(Files.readAllLines(held))
           .contains("[2]", "[3]", "[4]", "{\"text\":\"7\"}", "[0.0015]");
+
+      NodeProcess found = cluster.node("l1");
+      found.kill();
+      Programs.run("rm", "-rf", found.dir().toString());
+      Programs.run("mv", found.dir() + ".latest", found.dir().toString());
+      found.start();
+      found.awaitReady();
+      Await.until("the old log is reported", () -> !logAside(cluster).isEmpty());
+      String aside = "--aside=" + logAside(cluster);
+      found.kill();
+      Path again = dir.resolve("again.jsonl");
+      Programs.run(skerry, "unflushed", at, "--export=" + again, "--dir=" + found.dir(), aside);
+      assertThat(again).hasSameTextualContentAs(held);
+      found.start();
+      found.awaitReady();
+      Programs.run("find", found.dir().toString(), "-name", "aside-*", "-delete");
+      Await.until("the problem has ended", () -> logAside(cluster).isEmpty());
     }
+  }
+
+  private static String logAside(LocalCluster cluster) throws IOException {
+    String problems = cluster.client().get("/admin/problems").toString();
+    Matcher name = Pattern.compile("aside-\\d+-\\d+-\\d+").matcher(problems);
+    return name.find() ? name.group() : "";
   }
 
   private static void copyLogs(LocalCluster cluster, String from, String to) throws Exception {

@@ -127,6 +127,15 @@ public final class Problems {
             .formatted(names(down)));
   }
 
+  static Problem ofLogsAside(String node, List<String> logs) {
+    return new Problem(
+        false,
+        "Log node " + node + " keeps points that retention and earlier purges do not reach.",
+        "It has set aside " + names(logs) + ", of a history that its topic gave up.",
+        "Export what you need with skerry unflushed --aside, and delete data/aside-* in its"
+            + " directory.");
+  }
+
   /** Whether a topic serves, but has no quorum of disks that admit new writes. */
   private boolean outOfRoom(TopicView topic) {
     long low = topic.replicas().stream().filter(lowOnDisk::contains).count();

@@ -145,6 +145,9 @@ public final class Views {
     List<Problem> problems =
         new ArrayList<>(
             new Problems(nodeViews(topics), topicViews(topics), lowOnDisk).all(suspects));
+    roster.withRole(Role.LOG).stream()
+        .filter(node -> !node.logsAside.isEmpty())
+        .forEach(node -> problems.add(Problems.ofLogsAside(node.id(), node.logsAside)));
     regions.all().stream()
         .filter(SplitPolicy::hasHotKey)
         .limit(HOT_KEYS_TOLD)

@@ -101,6 +101,9 @@ public final class Member {
   public boolean lowOnDisk;
   public long lowOnDiskSince;
 
+  /** The logs of other histories that a log node keeps. */
+  public List<String> logsAside = List.of();
+
   /** How many more reports come too soon to show the traffic of regions that have just arrived. */
   private int reportsTooEarly;
 

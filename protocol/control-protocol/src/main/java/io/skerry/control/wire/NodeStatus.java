@@ -36,9 +36,11 @@ public sealed interface NodeStatus {
    * Every replica on a log node, and the rate at which it journals them all.
    *
    * @param lowOnDisk whether it has too little room to admit new writes
+   * @param logsAside the names of the logs of other histories that its disk keeps
    */
   @Tag(3)
-  record Topics(List<TopicStatus> replicas, long bytesPerSecond, boolean lowOnDisk)
+  record Topics(
+      List<TopicStatus> replicas, long bytesPerSecond, boolean lowOnDisk, List<String> logsAside)
       implements NodeStatus {}
 
   /** Whether a gateway still lacks its {@link GatewayIdentity}. */
