@@ -65,6 +65,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Log recovery: every start, both peers, the best whole log](log-recovery.md)
 - [Scrubbing the log](log-scrub.md)
 - [A log that is behind the store](log-behind-the-store.md)
+- [A forced recovery asks instead of guessing](forced-recovery-asks.md)
 - [Writers as witnesses of a rollback](rollback-witnesses.md)
 - [Closing the door before the log's disks are full](full-log-disks.md)
 - [Pruning a topic's members](pruning-members.md)

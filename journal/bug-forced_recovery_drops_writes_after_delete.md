@@ -1,3 +1,5 @@
+Superseded by [a forced recovery that asks](forced-recovery-asks.md).
+
 # A lost manifest of a delete cost the writes after that delete
 
 Admitted in the manual, and shown on real processes by an independent test.

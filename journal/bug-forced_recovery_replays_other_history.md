@@ -1,3 +1,5 @@
+Superseded by [a forced recovery that asks](forced-recovery-asks.md).
+
 # A forced recovery replayed one history's entries over another's manifest
 
 Suspected from reading by the developer who told the log's histories apart, and shown on real processes before this fix.

@@ -1,3 +1,5 @@
+Superseded by [a forced recovery that asks](forced-recovery-asks.md).
+
 # A forced recovery replayed another history's entry after a finished delete
 
 Admitted in the manual, and shown on real processes by an independent test of 36216920. 0.5.0 has it too.

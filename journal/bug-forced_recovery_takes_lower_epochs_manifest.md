@@ -1,6 +1,8 @@
+Superseded by [a forced recovery that asks](forced-recovery-asks.md).
+
 # Open: a forced recovery takes a lower epoch's manifest for one of its own history
 
-**Found by.** Reading, as what [an earlier fix](bug-forced_recovery_replays_other_history.md) had left. The author of a fix to backups showed it on real processes, with [this script](../testing/known-bugs/scripts/forced_recovery_takes_lower_epochs_manifest.py).
+**Found by.** Reading, as what [an earlier fix](bug-forced_recovery_replays_other_history.md) had left. The author of a fix to backups showed it on real processes, with a script.
 
 **How it showed.** Every log disk went back by a few writes and a restart, unnoticed. The cluster overwrote one of those points and flushed. Then the latest disks were put back and forced on, and the old value returned.
 

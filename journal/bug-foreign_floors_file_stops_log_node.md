@@ -12,4 +12,4 @@ Found by an independent test of the log and the write path.
 
 **Cost.** None.
 
-**Left.** Nothing binds an index file's header to its generation, so that of an older index file would still pass.
+**Later.** The header of an older index file still passed. From format level 4 its checksum is mixed with the file's generation, so it is damage in any other. `DiskContentsTest` failed without that.

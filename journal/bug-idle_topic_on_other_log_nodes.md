@@ -1,3 +1,5 @@
+Still open. [A later record](forced-recovery-asks.md#two-cases-that-cannot-be-mended) has what was done about it.
+
 # Open: `idle_topic_on_other_log_nodes`
 
 Suspected in [an earlier fix](bug-known_idle_topic_serves_from_old_disks.md), and since shown on real processes. No fix has been built.

@@ -1,3 +1,5 @@
+Still open. [A later record](forced-recovery-asks.md#two-cases-that-cannot-be-mended) has what was done about it.
+
 # Open: two cloned voters make two quorums
 
 Admitted in the manual, and shown on real processes by an independent test. The loss is now noticed, but not prevented, so [its script](../testing/known-bugs/scripts/known_two_cloned_voters.py) still shows it.

@@ -1,7 +1,9 @@
+Superseded by [a forced recovery that asks](forced-recovery-asks.md).
+
 # Open: a salvage replays over another history's delete if the log's checkpoint has no origin
 
 **Found by.** The author of [the fix for old deletes](bug-salvage_drops_writes_after_restore_and_old_delete.md), as what that leaves, with
-[this script](../testing/known-bugs/scripts/salvage_after_restore_replays_over_delete.py).
+a script.
 
 **How it shows.** As [`salvage_replays_over_purged_delete`](bug-salvage_replays_over_purged_delete.md) did, in a restored cluster whose region has not flushed since. The erased series is back. One flush after the restore prevents it.
 From reading, the same goes for a checkpoint from before `upgrade --finalize`, and for a delete that is not purged.

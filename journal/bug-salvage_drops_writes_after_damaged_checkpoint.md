@@ -1,7 +1,9 @@
+Superseded by [a forced recovery that asks](forced-recovery-asks.md).
+
 # Open: a salvage drops a region's writes if the damage takes its last checkpoint
 
 **Found by.** The author of [the fix for checkpoints behind the damage](bug-salvage_drops_writes_after_two_flushes_and_move.md), as what that leaves, with
-[this script](../testing/known-bugs/scripts/salvage_drops_writes_after_damaged_checkpoint.py).
+a script.
 
 **How it shows.** A region finishes a delete, moves and takes 20 writes. Two log disks are lost, and the survivor has a bad byte in the delete's checkpoint. None of the 20 is left.
 From reading, the same can happen without a delete, if the damage takes the last checkpoint together with its writer's claim or the last entry that it flushed.

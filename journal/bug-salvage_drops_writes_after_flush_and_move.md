@@ -1,3 +1,5 @@
+Superseded by [a forced recovery that asks](forced-recovery-asks.md).
+
 # A salvage dropped the writes after a flush and a move
 
 **Found by.** An independent test of aa85dc69, on real processes. That commit caused it, and no release has it.

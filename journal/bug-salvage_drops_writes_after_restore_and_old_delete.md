@@ -1,3 +1,5 @@
+Superseded by [a forced recovery that asks](forced-recovery-asks.md).
+
 # A salvage dropped a region's writes after a restore or an upgrade, if it ever had a delete
 
 **Found by.** An independent test of [the fix for purged deletes](bug-salvage_replays_over_purged_delete.md), on real processes. That fix (80e84610) had caused it, and no release has it.

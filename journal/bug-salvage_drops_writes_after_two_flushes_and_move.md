@@ -1,3 +1,5 @@
+Superseded by [a forced recovery that asks](forced-recovery-asks.md).
+
 # A salvage dropped the writes after two flushes and a move
 
 **Found by.** The author of [the fix for one flush](bug-salvage_drops_writes_after_flush_and_move.md), on real processes.

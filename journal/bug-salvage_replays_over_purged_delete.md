@@ -1,3 +1,5 @@
+Superseded by [a forced recovery that asks](forced-recovery-asks.md).
+
 # A salvage replayed another history's entries over a purged delete
 
 **Found by.** An independent test of [the fix for checkpoints behind the damage](bug-salvage_drops_writes_after_two_flushes_and_move.md), on real processes. That fix (ffd8dec7) had caused it.

@@ -1,0 +1,82 @@
+# A forced recovery asks instead of guessing
+
+## The problem
+
+After a forced recovery each region goes on from its newest manifest. If the surviving log's checkpoint is another one, its unflushed
+entries may or may not belong on top of that manifest. They do if the log merely missed a flush. They do not if other disks served
+meanwhile, because two histories use the same epochs and sequences.
+
+0.6.0 inferred the answer from each manifest's origin, in `HighWaterMark.fits` and again in `Graft`. Each fix of one case opened another.
+Four stayed open, each shown on real processes: [two](bug-forced_recovery_takes_lower_epochs_manifest.md)
+[that](bug-forced_recovery_before_finalize_takes_other_manifest.md) undid a flushed write,
+[one](bug-salvage_after_restore_replays_over_delete.md) that brought back a purged series, and
+[one](bug-salvage_drops_writes_after_damaged_checkpoint.md) that dropped 20 of 20 sound writes. In the last two the disks look alike and
+the right answers are opposite, so no rule could have mended both. The operator knows whether other disks have served.
+
+## The decision
+
+A region replays unasked only if it goes on from its own checkpoint. Otherwise, if it has unflushed entries, the topic's leader stores a
+question and serves nothing until `skerry unflushed` has stored an answer: replay or discard. The same command exports the unflushed points
+of any stopped log directory as JSON lines.
+
+- **The whole topic waits,** not only the region. It already waits at that point for its baseline, so no storage node, gateway or controller
+  needed a new state. The price is that sound regions wait too, while an operator is at the keyboard anyway.
+- **An answer repeats its question,** so it cannot apply to other disks that were put in meanwhile.
+- **The controller's own entries are discarded unasked** when they are in doubt. They hold no points and cannot be imported, and losing them is
+  what losing the disks would have cost.
+- **One replay is refused.** If the store lost the manifest of a finished delete, and the log's checkpoint lacks that delete, a replay brings
+  points back even in one history. The operator's knowledge does not help there.
+- **A later manifest of the same version counts too.** The old rule looked only at versions, and kept the log's checkpoint in that case.
+
+## Options that were not built
+
+| Option | Why not |
+| --- | --- |
+| Go on at once, and keep doubtful entries in the store for a later import | Reads would be short without a sign, and an import after new writes undoes them. A replay has to come first |
+| The leader uploads the entries, and the export reads the store | Points would lie in the store where no purge looks. It would not reach a disk that was left out or set aside, which the export of a directory does for the same code |
+| A random generation id in every message, disk and manifest | It tells forced histories apart, which terms already do. An unnoticed rollback keeps its id, and that is the hard case |
+| Delete the salvage, and export what lies behind damage | About 230 lines less. But one bad byte would then turn every later write into an import, which ignores deletes |
+| Keep `fits` for the cases that it gets right, and ask in the rest | It is the rules that cost. A harmless question costs one command |
+
+## Cost
+
+Harmless cases ask too: a survivor that missed the last checkpoint, a flush that was uploaded as the disks died, a salvage past a flush, and
+old disks whose entries are all in the newest manifest. A leader of 0.6.0 still guesses, so manifests keep their origins.
+
+## Tests
+
+`BaselineTest` has eight manifests that must ask, and `RunbookTest` takes one history's writes through the export and an import. The four scripts
+held with and without their controls once they answered the question. In the simulator an operator replays or discards at random.
+
+## What a forced recovery still loses or repeats
+
+These follow damage on top of a lost quorum, and the runbook lists them.
+
+- A damaged batch is lost whole. A damaged last batch looks like a torn write, so nothing reports it.
+- Only the entries behind one voter's damage are joined to the log. Another's can be exported before the start.
+- If the damage takes a claim, the earlier leader's entries behind it may have been fenced, and are dropped.
+- If the store lost a manifest, the one before has older resend marks, so a batch that was logged twice can be applied again.
+
+## Two cases that cannot be mended
+
+**An idle topic on old disks.** Its old disks equal its latest, so it is right to serve, and
+[to stop it would stop healthy topics](bug-idle_topic_on_other_log_nodes.md). If its disks are then swapped again it is blocked, as before.
+What changed is that its writes can be exported from the directories that took them, and the complaint says so. A mark in the store at each
+start would expose a copy of a stopped node, but no live snapshot, and was not built.
+
+**Two cloned voters.** [Neither side can tell](bug-known_two_cloned_voters.md) them from faults that it must survive, so only the one who starts
+the copy can be asked. The question is when.
+
+| Ask when a log node starts | Verdict |
+| --- | --- |
+| At a new address, while the last is silent | That is every pod that is rescheduled, and every cluster that gets new addresses after a power cut. Both must come back unaided |
+| As the second such voter of a topic | The power cut again |
+| From a copied directory, at a new address | Built first. It refused a staging copy of a whole stopped cluster, which the manual allows, and `up` needed an exception |
+| From a copied directory, while the last address neither accepts nor refuses a connection | Chosen. Someone made that copy, so someone is there to answer |
+
+A directory notes when its lock file was created, and a copy of its files has another time. Inode numbers were passed over because some sandboxes and network
+file systems renumber them, and the time of the last change because Kubernetes changes the owner of a volume's files as it mounts it. Either would stop a pod.
+
+The check errs toward starting. A snapshot of a whole volume keeps the times, and so does `cp -a` where the file system has no time of creation. A
+firewall that rejects looks like a stopped process. In those cases, and if the operator's word is wrong, the topic stops once the two sides meet, and the
+originals' writes can be exported.
