@@ -34,6 +34,15 @@ Nodes of 0.3.0 and earlier leave no record, so they can be neither greeted nor f
 it, and that node is the old release of the next finalize. So it stays, for every release. The price is that a node which starts in the very moment of a finalize, or was
 forgotten and came back without a restart, ends and must be started again.
 
+## When the finalize is answered
+
+Nodes used to learn the level only by asking the store every 5 s. That was harmless while a level only chose between encodings. Level 4 also changes meanings, and an
+independent test found that for seconds after `finalized`, a gateway still ignored `X-Scope-OrgID`, so one tenant's delete took another's points.
+
+Waiting out the poll would have been a guess, since the store can fail one gateway for longer. So the finalize now also stores the level as a setting, and is answered when that
+change is in force. The settings' lease already ensures that no node then serves on older ones. The price is that a finalize needs a controller, and takes 5 s while a
+gateway or storage node is down. The poll stays for a finalize that dies between the two steps.
+
 ## What no code can repair
 
 | Left behind | Why it stays |

@@ -9,6 +9,7 @@ import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.ControlMessage.Ack;
 import io.skerry.control.wire.ControlMessage.Heartbeat;
@@ -152,6 +153,7 @@ public abstract class ControlLink {
   public final void adopt(ClusterSettings stored) {
     settingsLoaded = true;
     if (stored.version() > settings.version()) {
+      context.formats().raiseTo(stored.get(FormatLevel.SETTING));
       settings = stored;
       settingsWatchers.forEach(watcher -> watcher.accept(stored));
     }

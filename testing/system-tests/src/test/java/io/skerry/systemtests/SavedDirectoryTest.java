@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
 import java.io.InputStream;
@@ -120,6 +121,11 @@ class SavedDirectoryTest {
       assertThat(points(cluster)).containsExactlyInAnyOrderElementsOf(POINTS);
       String[] finish = {Programs.skerry(), "upgrade", "--finalize", "--url=" + cluster.url()};
       assertThat(Programs.run(finish)).contains("level 4", "HA pairs");
+      for (NodeProcess node : cluster.nodes()) {
+        assertThat(cluster.dataDir().resolve("logs/" + node.id() + ".log"))
+            .content()
+            .contains("format level is now 4");
+      }
       assertThat(Programs.run(finish)).contains("level 4").doesNotContain("HA pairs");
 
       // With no record of its level, the running cluster passes for one of the first.

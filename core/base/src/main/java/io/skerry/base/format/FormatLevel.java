@@ -1,5 +1,6 @@
 package io.skerry.base.format;
 
+import io.skerry.base.cluster.Setting;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
@@ -8,10 +9,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The cluster's format level as one process knows it. It may lag, which is safe: the level never
- * falls, and every node reads the formats below it. Any thread may ask.
+ * The cluster's format level as one process knows it. It may lag until the finalize is answered,
+ * which is safe: the level never falls, and every node reads the formats below it. Any thread may
+ * ask.
  */
 public final class FormatLevel {
+  /**
+   * The level of the latest finalize. It is stored after the {@link LevelStore} has it, and no node
+   * serves clients on earlier settings once that change is done.
+   */
+  public static final Setting<Integer> SETTING = Setting.of("format-level", Integer.class, 0);
+
   private static final Logger LOG = LoggerFactory.getLogger(FormatLevel.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
 
@@ -34,7 +42,7 @@ public final class FormatLevel {
     return since == null || since.value() <= level;
   }
 
-  /** Watches the store while the level could still rise, which is only during an upgrade. */
+  /** Watches the store during an upgrade, for a finalize that dies before it stores the setting. */
   public void follow(Loop loop, ObjectStore store, Levels own) {
     newest = own.newest();
     if (level >= newest) {
@@ -58,7 +66,8 @@ public final class FormatLevel {
     return level;
   }
 
-  private synchronized void raiseTo(int stored) {
+  /** Takes in a level that the cluster is known to have reached. */
+  public synchronized void raiseTo(int stored) {
     if (stored > level) {
       LOG.info("the cluster's format level is now {}", stored);
       level = stored;

@@ -2,10 +2,14 @@ package io.skerry.api.admin;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.base.format.LevelException;
 import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.base.format.Reviews;
+import io.skerry.control.GatewayLink;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
@@ -13,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 
 /** Serves {@code /admin/upgrade}: how far a rolling upgrade has come, and making it final. */
 public final class UpgradeApi {
@@ -27,17 +32,25 @@ public final class UpgradeApi {
 
   private final Loop loop;
   private final LevelStore levels;
+  private final GatewayLink link;
 
-  public UpgradeApi(NodeContext context) {
+  public UpgradeApi(NodeContext context, GatewayLink link) {
+    this.link = link;
     loop = context.loop();
     levels = new LevelStore(context.store());
   }
 
   public List<Route> routes() {
     return List.of(
-        Route.get("/admin/upgrade", Access.ADMIN, exchange -> answer(exchange, this::progress)),
+        Route.get(
+            "/admin/upgrade",
+            Access.ADMIN,
+            exchange ->
+                withStore(exchange, this::progress, found -> AdminApi.respond(exchange, found))),
         Route.postForm(
-            "/admin/upgrade/finalize", Access.ADMIN, exchange -> answer(exchange, this::finish)));
+            "/admin/upgrade/finalize",
+            Access.ADMIN,
+            exchange -> withStore(exchange, this::finish, raised -> spread(raised, exchange))));
   }
 
   private Progress progress() throws IOException {
@@ -63,20 +76,34 @@ public final class UpgradeApi {
     return progress(level, level > before);
   }
 
+  /** Clients may count on the new meanings from the answer on, whichever gateway they ask. */
+  private void spread(Progress raised, HttpExchange exchange) {
+    link.call(
+        AdminRequest.Configure.of(FormatLevel.SETTING, raised.formatLevel),
+        AdminApi.requesterOf(exchange),
+        reply -> {
+          if (reply instanceof AdminReply.Failed failed) {
+            exchange.fail(
+                503,
+                "the level is raised, but some nodes may not know it yet. Finalize again: "
+                    + failed.cause());
+          } else {
+            AdminApi.respond(exchange, raised);
+          }
+        });
+  }
+
   private static int newest(Map<String, Integer> nodes) {
     return nodes.values().stream().reduce(1, Math::max);
   }
 
-  private void answer(HttpExchange exchange, Callable<Progress> job) {
+  private void withStore(HttpExchange exchange, Callable<Progress> job, Consumer<Progress> onDone) {
     loop.post(
         () ->
             loop.offload(
                 Loop.Pool.IO,
-                () -> {
-                  AdminApi.respond(exchange, job.call());
-                  return true;
-                },
-                _ -> {},
+                job,
+                onDone,
                 failure -> {
                   if (failure instanceof LevelException) {
                     exchange.fail(409, String.valueOf(failure.getMessage()));
