@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # Open: a short query of a fast pair fails within 32 minutes of a correction
 
 **Found by** the work on [the wider bug](bug-fast_pair_fails_query_in_upgrade.md), as what is left of it. [Its script](../testing/known-bugs/scripts/fast_pair_fails_query_beside_correction.py) corrects one sample of a 500 Hz pair

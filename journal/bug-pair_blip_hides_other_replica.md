@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # A gauge's blip hid two minutes of the other replica
 
 **Found by** an independent test of 0b6a381d, which brought it. The clocks agreed. An alarm was 1 in the first replica's last scrape before an outage, and 110 s later it still read 1, though the second sent 0 throughout.

@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # Open: replicas that poll over 38 hours apart are counted twice
 
 **Found by** the work on [weekly_pair_counted_twice](bug-weekly_pair_counted_twice.md), as what is left of it. Both polled weekly, two days apart, and 8 polls added up to 16.

@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # The second replica's last sample could stay hidden for good
 
 **Found by** an independent test of 38744298; the rule dates from e830f3ce. The second replica scraped 3 s before the first, and outlived it. A delete left one sample that only it had taken, which then vanished.

@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # Deletes hide a pair's sample outside their ranges
 
 Open. **Found by** an independent test that checked clients' records of moves, splits and deletes.

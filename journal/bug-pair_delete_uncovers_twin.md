@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # Deleting a pair's sample uncovered its twin
 
 **Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md), which brought it. The replicas scraped 3 s apart. One bad sample was deleted and purged by the

@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # A counter that seldom rises faked a reset in a pair
 
 **Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md). With scrapes of 15 s and one clock 12 s behind, a counter that rose by 1 between the

@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # Open: two samples of a gauge can be hidden at a change of replica
 
 **Found by** reading, and then shown on real processes. A tank fills by 1 a scrape, a dies at 109, and b's probe reads 3 lower. b's 107 and 108 are hidden, so 18 of 20 scrapes show.

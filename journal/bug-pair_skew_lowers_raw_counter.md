@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # Open: under wide skew, an export or a subquery shows a counter fall
 
 **Found by** the work on [pair_skew_fakes_reset](bug-pair_skew_fakes_reset.md), as what is left of it. With the same samples, `rate(x[50s:1s])` gave 20,410 for 1, and the export fell.

@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # A purge left the labels of a pair that had no point
 
 **Found by** an independent test of 38744298, which brought it. A pair was deleted by the times that an export showed. The delete said `purged`, and look-ups still listed the series' label values.

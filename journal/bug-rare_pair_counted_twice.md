@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # A pair whose polls were over 32 minutes apart was counted twice
 
 **Found by** an independent test of [e830f3ce](ha-pairs-at-read-time.md), which brought it. Both replicas polled every 2 hours, 40 minutes apart, and 12 polls added up to 24.

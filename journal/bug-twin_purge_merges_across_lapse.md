@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # The purge of a pair's twins merged files across a lapse
 
 Found by an independent test of [lapses](bug-known_longer_retention_shows_gaps.md) (9ab0ddd1). After a purge, a sum gave 100 for 200, in a series that no delete named.

@@ -1,3 +1,5 @@
+Superseded by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # A pair that polled less often than daily was counted twice
 
 **Found by** reading, as what [the last fix](bug-rare_pair_counted_twice.md) left, and then shown on real processes. Both replicas polled weekly, an hour apart, and 8 polls added up to 16.

@@ -1,3 +1,5 @@
+Superseded in its rule and its deletes by [one rule that goes by timestamps](ha-pairs-by-timestamps.md).
+
 # HA pairs are chosen when reading
 
 [The first design](ha-pairs.md) had each gateway elect a replica, and answer 204 for the other's samples without storing them.

@@ -985,6 +985,52 @@ final class PairReadsTest {
         .isEqualTo(Set.copyOf(expected));
   }
 
+  @Test
+  void lookUpsForgetWhatOnlyADeletedReplicaHadSent() throws IOException {
+    withClaims = false;
+    write("b", 0, 1);
+    flush();
+    var ofB = Selector.of(List.of(Matcher.equal("replica", "b").asOnReplica()));
+    tombstones = tombstones.with(1, new Deletion(List.of(ofB), Long.MIN_VALUE, Long.MAX_VALUE), 1);
+    Set<String> found = new TreeSet<>();
+    for (String label : List.of(Labels.METRIC_NAME, "device")) {
+      view().labelValues(label, Selection.of(), ScanGuard.NONE, LabelSink.of(found::add));
+    }
+    assertThat(found).containsExactly("other");
+  }
+
+  @Test
+  void theLabelsOfAVoidThatTheLastReleaseLeftGoWithADeleteOfItsTime() throws IOException {
+    withClaims = false;
+    write("b", 3, Double.longBitsToDouble(Overwritten.VOID_BITS));
+    flush();
+    delete(Long.MIN_VALUE, Long.MAX_VALUE);
+    merge(0);
+    Set<String> devices = new TreeSet<>();
+    view().labelValues("device", Selection.of(), ScanGuard.NONE, LabelSink.of(devices::add));
+    assertThat(devices).isEmpty();
+  }
+
+  @Test
+  void anExpiryTakesExactlyItsRangeSoTheOtherSampleOfThatScrapeShows() throws IOException {
+    for (int scrape = 0; scrape < 4; scrape++) {
+      write("a", 15 * scrape, scrape);
+      write("b", 15 * scrape + 3, scrape);
+    }
+    flush();
+    var view = store.view(files, List.of(), SECOND, () -> {});
+    assertThat(read(view, Selection.of(), SMALL).get(nameOf("m1")))
+        .containsOnlyKeys(3 * SECOND, 15 * SECOND, 30 * SECOND, 45 * SECOND);
+  }
+
+  @Test
+  void theFirstOfRarePollsShowsOnce() {
+    declared = Duration.ofHours(2);
+    write("a", 0, 1);
+    write("b", 2400, 1);
+    assertThat(shown()).containsOnlyKeys(0L);
+  }
+
   /** As 0.6.0 stored them, all had the meaning of a delete of both copies. */
   @Test
   void anOrdinaryConditionOnTheLabelSeesNoReplica() throws IOException {

@@ -48,6 +48,7 @@ public final class SelectorIndex {
   private final BitSet namingMetrics;
 
   private final boolean namesMetrics;
+  private final boolean namesReplicas;
   private final LabelFilter[] labels;
   private final @Nullable LabelFilter metrics;
   private final Map<String, int[]> byMetric = new ConcurrentHashMap<>();
@@ -79,6 +80,7 @@ public final class SelectorIndex {
       }
     }
     namesMetrics = !namingMetrics.isEmpty();
+    namesReplicas = sharers.keySet().stream().anyMatch(Condition::onReplica);
     Comparator<Condition> narrowestFirst =
         Comparator.comparing(SelectorIndex::isNegated)
             .thenComparing(condition -> sharers.getOrDefault(condition, 0))
@@ -116,6 +118,7 @@ public final class SelectorIndex {
     rests = all.rests;
     namingMetrics = all.namingMetrics;
     namesMetrics = namingMetrics.intersects(numbers);
+    namesReplicas = all.namesReplicas;
     metrics = all.metrics == null ? null : all.metrics.only(numbers);
     labels =
         Arrays.stream(all.labels)
@@ -197,6 +200,11 @@ public final class SelectorIndex {
   /** Whether two series with one key can match different selectors. */
   public boolean namesMetrics() {
     return namesMetrics;
+  }
+
+  /** Whether the copies of an HA pair's series may match different selectors. */
+  public boolean namesReplicas() {
+    return namesReplicas;
   }
 
   /** The numbers of the selectors that match, in any order. */

@@ -97,7 +97,8 @@ final class VanishedLabels {
     SeriesCursor series = open(source, covering, scope);
     while (!tooManyDoubted() && series.next()) {
       guard.admitKeys(steps);
-      if (!deleted.addTo(TimeRanges.NONE, series.key()).isEmpty()) {
+      if (deleted.index().namesReplicas()
+          || !deleted.addTo(TimeRanges.NONE, series.key()).isEmpty()) {
         report(series.key(), doubt);
       }
     }

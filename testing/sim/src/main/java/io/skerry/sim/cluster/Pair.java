@@ -1,5 +1,7 @@
 package io.skerry.sim.cluster;
 
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Scrapes;
 import io.skerry.sim.history.Write;
@@ -34,7 +36,7 @@ public final class Pair {
   private final Writers writers;
   private final Readers readers;
   private final Scrapes scrapes;
-  private final List<Replica> replicas = List.of(new Replica(0), new Replica(1));
+  private final List<Replica> replicas;
   private int nextScrape;
   private boolean working;
 
@@ -47,6 +49,7 @@ public final class Pair {
     readers = new Readers(cluster, fleet, "p_v", history);
     int offsetMillis = world.chance(0.3) ? 0 : world.random().nextInt(-7000, 7000);
     scrapes = new Scrapes(Writers.NOW_NANOS, Duration.ofMillis(offsetMillis));
+    replicas = List.of(new Replica(0), new Replica(1));
   }
 
   public void start() {
@@ -69,13 +72,19 @@ public final class Pair {
     }
   }
 
+  /** Reads the pair's series, and then each replica's copy of them. */
   public void readAll(Duration limit) {
-    Clients.untilSuccess(
-        world, "a read of the pair", limit, done -> readers.read(everyRegion(), true, done));
+    for (Readers each :
+        List.of(readers, replicas.getFirst().ownReaders, replicas.getLast().ownReaders)) {
+      Clients.untilSuccess(
+          world, "a read of the pair", limit, done -> each.read(everyRegion(), true, done));
+    }
   }
 
   public void check() {
     new EachScrapeShowsOnce(scrapes).check(history);
+    replicas.forEach(
+        replica -> new EachScrapeShowsOnce(replica.ownScrapes).check(replica.ownHistory));
   }
 
   private void tick() {
@@ -96,9 +105,16 @@ public final class Pair {
 
   private final class Replica {
     private final List<Shard> shards;
+    private final Scrapes ownScrapes;
+    private final History ownHistory = new History(history.regions());
+    private final Readers ownReaders;
     private int downUntil;
 
     Replica(int number) {
+      ownScrapes = new Scrapes(scrapes.timestamp(number, 0), Duration.ZERO);
+      Matcher own = Matcher.equal(Writers.REPLICA_LABEL, "r" + number).asOnReplica();
+      ownReaders =
+          new Readers(cluster, fleet, Selection.of(Matcher.metric("p_v"), own), ownHistory);
       shards = IntStream.range(0, SHARDS).mapToObj(shard -> new Shard(number, shard)).toList();
     }
 
@@ -154,7 +170,10 @@ public final class Pair {
                       linesOf(batch),
                       outcome -> {
                         if (outcome == Write.Outcome.ACKNOWLEDGED) {
-                          samplesOf(batch).forEach(it -> scrapes.acknowledge(it, world.nowNanos()));
+                          for (Scrapes.Sample sample : samplesOf(batch)) {
+                            scrapes.acknowledge(sample, world.nowNanos());
+                            replicas.get(replica).ownScrapes.acknowledge(sample, world.nowNanos());
+                          }
                           queue.removeAll(batch);
                         }
                         world.after(PACE.dividedBy(4), () -> end(thisTry));

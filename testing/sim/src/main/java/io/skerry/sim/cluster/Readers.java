@@ -38,8 +38,15 @@ final class Readers {
 
   /** Reads the metrics that match a regular expression. */
   Readers(SimCluster cluster, Fleet fleet, String metrics, History history) {
+    this(
+        cluster,
+        fleet,
+        Selection.of(new Matcher(Matcher.Type.REGEX, "__name__", metrics)),
+        history);
+  }
+
+  Readers(SimCluster cluster, Fleet fleet, Selection selection, History history) {
     this.history = history;
-    Selection selection = Selection.of(new Matcher(Matcher.Type.REGEX, "__name__", metrics));
     export = Slice.of(ReadTask.CODEC.encode(ReadTask.StreamPoints.of(selection)));
     this.cluster = cluster;
     this.fleet = fleet;

@@ -111,19 +111,28 @@ final class PairsTest {
       world.after(Duration.ofMillis(world.random().nextInt(300)), leader::kill);
       world.after(ofSeconds(3), () -> cluster.start(leader));
     }
-    new Operator(cluster)
-        .await(
-            new AdminRequest.Delete(
-                new Deletion(List.of(all), nanos, nanos + ofSeconds(skewSeconds).toNanos()),
-                Deletes.Reach.EVERYWHERE),
-            PATIENCE,
-            reply -> !(reply instanceof AdminReply.Failed));
+    // The second takes four more scrapes from the first replica alone, which the other then fills.
+    Selector ofTheFirst =
+        Selector.of(List.of(new Matcher(Matcher.Type.NOT_EQUAL, "replica", "r1").asOnReplica()));
+    for (Deletion deletion :
+        List.of(
+            new Deletion(List.of(all), nanos, nanos + ofSeconds(skewSeconds).toNanos()),
+            new Deletion(List.of(ofTheFirst), ofSeconds(15 * 6).toNanos(), Long.MAX_VALUE))) {
+      new Operator(cluster)
+          .await(
+              new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE),
+              PATIENCE,
+              reply -> !(reply instanceof AdminReply.Failed));
+    }
     world.store().failPuts(_ -> false);
     world.runFor(ofSeconds(20));
     List<Integer> left = List.of(0, 1, 2, 3, 5, 6, 7, 8, 9);
     assertThat(read().values()).hasSize(DEVICES).containsOnly(left);
     call(new AdminRequest.Purge());
     assertThat(read().values()).hasSize(DEVICES).containsOnly(left);
+    assertThat(read(ofTheFirst.compile()).values())
+        .hasSize(DEVICES)
+        .containsOnly(left.subList(0, 5));
   }
 
   /** The first delete leaves the other replica's last sample. Later flushes bring merges. */
@@ -318,10 +327,14 @@ final class PairsTest {
 
   /** The scrapes of each series. */
   private Map<String, List<Integer>> read() {
+    return read(Selection.of());
+  }
+
+  private Map<String, List<Integer>> read(Selection selection) {
     Map<String, List<Integer>> found = new HashMap<>();
     forEachRegion(
         snapshot -> {
-          try (SeriesCursor cursor = snapshot.open(Selection.of(), ScanGuard.NONE)) {
+          try (SeriesCursor cursor = snapshot.open(selection, ScanGuard.NONE)) {
             while (cursor.next()) {
               List<Integer> scrapes =
                   IntStream.range(0, cursor.points().size())
