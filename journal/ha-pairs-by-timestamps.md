@@ -100,6 +100,16 @@ answers, also after a rollback, a purge by 0.6.0, a second upgrade and the final
   would show a scrape twice when b stalls onto a's next timestamp, which an existing test has.
 - **An increase across a real reset** at a change of replica is low by what was passed over. The first guess at the bound was the skew and one interval. The test found 46 s for a skew of 28 s and scrapes of 15 s, so it is two.
 
+## What an independent test found
+
+- **A void showed as a NaN** once a delete by replica had taken every mark of its series, since voids counted only beside marks. Now they count everywhere, which reserves that one NaN.
+  `PairReadsTest.aVoidNeverShowsThoughNoReplicaIsLeft` failed without it.
+- **A delete by replica can uncover the unmarked point that the replica had overwritten,** if that is in an earlier file. The same holds the other way round. To prevent it, the delete would have to search older files and write voids,
+  which is the mechanism that was just removed. It is open.
+- **A series from before the label was set** has the label in its key, and so may be in another region than the replica's later copy. A matcher gives both under the same labels. No region can join them. It is open.
+- **After the label is ended or renamed,** conditions on it are ordinary again, so `{replica!="a"}` takes both copies, as an export and a dry run show. Remembering former labels was set aside: one that was set by mistake would keep its
+  matchers off the index for good. It is open.
+
 ## What stays, and why
 
 **Voids for corrections.** Dropping `Overwritten` and always ranking unmarked points first would save about 350 lines. But a pair's correction of older, unmarked data would [never show again](bug-pair_correction_never_shows.md), and

@@ -1031,6 +1031,27 @@ final class PairReadsTest {
     assertThat(shown()).containsOnlyKeys(0L);
   }
 
+  /** The delete leaves the void of the point that the replica had replaced, and no mark. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoidNeverShowsThoughNoReplicaIsLeft(boolean merged) throws IOException {
+    withClaims = false;
+    write("", 0, 6);
+    write("", 15, 7);
+    write("a", 15, 8);
+    flush();
+    var ofA = Selector.of(List.of(Matcher.equal("replica", "a").asOnReplica()));
+    tombstones = tombstones.with(1, new Deletion(List.of(ofA), Long.MIN_VALUE, Long.MAX_VALUE), 1);
+    if (merged) {
+      merge(0);
+    }
+    for (Selection.Need need : List.of(Selection.Need.ALL_POINTS, Selection.Need.LATEST_NUMBER)) {
+      assertThat(read(view(), Selection.of().withNeed(need), SMALL).get(nameOf("m1")))
+          .isEqualTo(Map.of(0L, 6.0));
+      assertThat(read(view(), Selection.of().withNeed(need).from(SECOND), SMALL)).isEmpty();
+    }
+  }
+
   /** As 0.6.0 stored them, all had the meaning of a delete of both copies. */
   @Test
   void anOrdinaryConditionOnTheLabelSeesNoReplica() throws IOException {

@@ -308,14 +308,14 @@ public final class MergingCursor implements SeriesCursor {
       return true;
     }
     List<Stretch> copy = copiesOf(series).stored().getOrDefault(mark, List.of());
-    parts = partsOf(inRange(copy), true);
+    parts = partsOf(inRange(copy), false);
     return nextPart();
   }
 
   /** A series of a scan that has copies, though this one may have none. */
   private boolean loadJoined(NavigableMap<Slice, List<Stretch>> copies) {
     if (copies.size() == 1) {
-      parts = partsOf(inRange(copies.firstEntry().getValue()));
+      parts = partsOf(inRange(copies.firstEntry().getValue()), false);
       return nextPart();
     }
     if (choice.use() == Selection.Use.COUNTERS && guard.partPoints() == Integer.MAX_VALUE) {
@@ -334,7 +334,7 @@ public final class MergingCursor implements SeriesCursor {
   private ChosenParts chosen(NavigableMap<Slice, List<Stretch>> copies, ReplicaChoice by) {
     List<Parts> each = new ArrayList<>();
     for (List<Stretch> copy : copies.values()) {
-      each.add(partsOf(margins.narrow(copy, by, asked.minNanos(), asked.maxNanos())));
+      each.add(partsOf(margins.narrow(copy, by, asked.minNanos(), asked.maxNanos()), true));
     }
     return new ChosenParts(
         List.copyOf(copies.keySet()), each, by, asked.minNanos(), asked.maxNanos(), guard);
@@ -369,21 +369,14 @@ public final class MergingCursor implements SeriesCursor {
     return scans.get(pieces.source(piece)).split(pieces.handle(piece), size);
   }
 
-  private Parts partsOf(List<Stretch> stretches) {
-    return partsOf(stretches, false);
-  }
-
-  private Parts partsOf(List<Stretch> stretches, boolean dropsVoids) {
+  private Parts partsOf(List<Stretch> stretches, boolean keepsVoids) {
     Windows windows = new Windows(stretches, guard.partPoints(), guard);
     return new Parts() {
       @Override
       public boolean next(Points into) {
         while (windows.next(column)) {
-          if (dropsVoids) {
-            Overwritten.dropVoids(column);
-          }
-          if (column.size() > 0) {
-            emit(0, column.size(), into);
+          emit(0, column.size(), keepsVoids, into);
+          if (into.size() > 0) {
             return true;
           }
         }
@@ -412,7 +405,7 @@ public final class MergingCursor implements SeriesCursor {
       }
     }
     column.resolve();
-    emit(0, column.size(), points);
+    emit(0, column.size(), false, points);
   }
 
   private void loadInParts() {
@@ -420,7 +413,7 @@ public final class MergingCursor implements SeriesCursor {
     for (int index = chain.size() - 1; index >= 0; index--) {
       stretches.addAll(split(chain.get(index), STRETCH_POINTS_MAX));
     }
-    parts = partsOf(stretches);
+    parts = partsOf(stretches, false);
     nextPart();
   }
 
@@ -439,7 +432,8 @@ public final class MergingCursor implements SeriesCursor {
 
   /**
    * Reads pieces from the newest write back, and skips those that cannot hold a later point. A
-   * string on top may hide a number in any older piece, so it sends the series the long way.
+   * string or a void on top may hide a number in any older piece, so it sends the series the long
+   * way.
    */
   private void loadLatest(int series) {
     for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
@@ -452,16 +446,16 @@ public final class MergingCursor implements SeriesCursor {
       column.resolve();
       int last = column.size() - 1;
       if (last >= 0 && (!found || column.times()[last] > points.timestamps()[0])) {
-        if (column.tags()[last] == Values.STRING) {
+        if (column.tags()[last] == Values.STRING || Overwritten.isVoid(column, last)) {
           loadAll(series, Integer.MAX_VALUE);
           return;
         }
-        emit(last, 1, points);
+        emit(last, 1, false, points);
       }
     }
   }
 
-  private void emit(int from, int count, Points points) {
+  private void emit(int from, int count, boolean keepsVoids, Points points) {
     strings.clear();
     points.reserve(count);
     points.setSize(count);
@@ -470,6 +464,7 @@ public final class MergingCursor implements SeriesCursor {
     byte[] tags = column.tags();
     long[] values = points.values();
     byte[] kinds = points.kinds();
+    boolean mayHaveVoids = false;
     for (int index = 0; index < count; index++) {
       int tag = tags[from + index];
       long number = numbers[from + index];
@@ -484,7 +479,14 @@ public final class MergingCursor implements SeriesCursor {
                 ? Points.INTEGER
                 : tag == Values.DOUBLE ? Points.FLOAT : Points.UNSIGNED;
         values[index] = number;
+        mayHaveVoids |= number == Overwritten.VOID_BITS;
       }
+    }
+    if (mayHaveVoids && !keepsVoids) {
+      Points all = new Points();
+      all.addAll(points);
+      points.clear();
+      points.addAll(Timelines.only(all, at -> !Overwritten.isVoid(all, at)));
     }
   }
 

@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +32,10 @@ import java.util.stream.Stream;
 public final class Overwritten {
   public static final Overwritten NONE = new Overwritten();
 
-  /** A NaN that no arithmetic gives. It is a void only in a series that has copies. */
+  /**
+   * A NaN that no arithmetic gives. It is a void in any series, since a delete may have taken every
+   * mark.
+   */
   public static final long VOID_BITS = 0x7ff0_0000_766f_6964L;
 
   private record Copy(String metric, Slice key) {}
@@ -141,16 +143,6 @@ public final class Overwritten {
         points.numbers()[at] = VOID_BITS;
       }
     }
-  }
-
-  /** The column must be in the order of time. */
-  static void dropVoids(Column copy) {
-    long[] voids =
-        IntStream.range(0, copy.size())
-            .filter(at -> isVoid(copy, at))
-            .mapToLong(at -> copy.times()[at])
-            .toArray();
-    copy.erase(0, nanos -> Arrays.binarySearch(voids, nanos) >= 0);
   }
 
   static boolean isVoid(Points copy, int at) {
