@@ -37,9 +37,9 @@ public final class BufferSnapshot {
     return contents().overlaps(Long.MIN_VALUE, nanos - 1);
   }
 
-  /** Every series with all its points, for a reader outside a region. */
-  public SeriesCursor scanAll() {
-    return MergingCursor.open(List.of(contents()), Selection.of(), ScanGuard.NONE);
+  /** For a reader outside a region. */
+  public SeriesCursor scan(Selection selection) {
+    return MergingCursor.open(List.of(contents()), selection, ScanGuard.NONE);
   }
 
   BufferContents contents() {

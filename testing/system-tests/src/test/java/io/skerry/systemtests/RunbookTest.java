@@ -114,14 +114,20 @@ class RunbookTest {
   /** The old disks serve and flush unnoticed. Then the latest are put back, and forced on. */
   @Test
   void writesOfAnotherHistoryAreExportedAndNotReplayed() throws Exception {
-    try (var cluster = LocalCluster.start(dir, "--small --storage 1 --regions 1")) {
+    try (var cluster =
+        LocalCluster.start(dir, "--small --storage 1 --regions 1 --replica-label copy")) {
       Path store = cluster.dataDir().resolve("store");
       cluster.killAll();
       copyLogs(cluster, "", ".old");
       cluster.reopen();
       cluster.killAll();
       cluster.reopen();
-      for (String line : List.of("a v=1", "b v=2", "c v=3i,text=\"7\"", "a v=4")) {
+      for (String line :
+          List.of(
+              "a v=1",
+              "p,copy=a v=5 1\np,copy=b v=6 2\nx_y z=7 1\nx y_z=8 1\nb v=2",
+              "c v=3i,text=\"7\"",
+              "a v=4")) {
         assertThat(cluster.write(line + " 1500").statusCode()).isEqualTo(204);
       }
       cluster.killAll();
@@ -147,9 +153,10 @@ class RunbookTest {
       cluster.reopen();
 
       String url = "--url=" + cluster.url();
-      String[] export = {skerry, "export", url, "{__name__!=''}"};
+      String[] export = {skerry, "export", url, "{__name__!='',copy=~'.*'}"};
       assertThat(Programs.run(export)).contains("[9]").doesNotContain("b_v");
       Programs.run(skerry, "import", url, held.toString());
+      assertThat(Files.readString(held)).contains("\"copy\":\"a\"", "\"copy\":\"b\"", "x_y_z::x");
       assertThat(Programs.run(export))
           .contains(Files.readAllLines(held))
           .contains("[2]", "[3]", "[4]", "{\"text\":\"7\"}", "[0.0015]");

@@ -2,12 +2,16 @@ package io.skerry.cli.admin;
 
 import io.skerry.api.read.ExactLines;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.store.UnflushedEntries;
 import io.skerry.lsm.BufferSnapshot;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.LocalDisk;
 import io.skerry.runtime.store.WholeFile;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.storage.data.LoggedPoints;
 import java.io.File;
@@ -25,11 +29,18 @@ final class LogExport {
 
   private final ObjectStore store;
   private final ClusterSpec cluster;
+  private final Selection eachCopy;
   private final ExactLines lines = new ExactLines(false);
   private long points;
   private boolean whole = true;
 
-  LogExport(ObjectStore store, ClusterSpec cluster) {
+  LogExport(ObjectStore store, ClusterSpec cluster) throws IOException {
+    // An import then stores each replica of an HA pair as its sender did.
+    String label = SettingsStore.load(store).get(ReplicaMarks.LABEL);
+    eachCopy =
+        label.isEmpty()
+            ? Selection.of()
+            : Selection.of(new Matcher(Matcher.Type.REGEX, label, ".*").asOnReplica());
     this.store = store;
     this.cluster = cluster;
   }
@@ -77,7 +88,11 @@ final class LogExport {
       long before = points;
       LoggedPoints reader =
           new LoggedPoints(
-              store, entries.region(), entries.state().checkpoint(), batch -> write(batch, out));
+              store,
+              cluster,
+              entries.region(),
+              entries.state().checkpoint(),
+              batch -> write(batch, out));
       entries.forEach(reader::add);
       long last = entries.state().nextSequence() - 1;
       boolean allRead = reader.finish(last);
@@ -94,7 +109,7 @@ final class LogExport {
   }
 
   private void write(BufferSnapshot batch, OutputStream out) {
-    try (SeriesCursor series = batch.scanAll()) {
+    try (SeriesCursor series = batch.scan(eachCopy)) {
       while (series.next()) {
         points += series.points().size();
         lines.add(series.key(), series.points());

@@ -1,12 +1,17 @@
 package io.skerry.storage.data;
 
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.BufferSnapshot;
 import io.skerry.lsm.WriteBuffer;
+import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.StoredRegion;
 import io.skerry.write.PartEntry;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -20,7 +25,8 @@ public final class LoggedPoints {
   private final PartEntry part = new PartEntry();
   private final Marks marks;
   private final Consumer<BufferSnapshot> sink;
-  private WriteBuffer buffer = new WriteBuffer();
+  private final Spellings spellings;
+  private WriteBuffer buffer;
   private long last;
   private boolean whole = true;
 
@@ -31,18 +37,37 @@ public final class LoggedPoints {
    * @param sink gets the points in batches, of which a later one wins
    */
   public LoggedPoints(
-      ObjectStore store, int region, Checkpoint checkpoint, Consumer<BufferSnapshot> sink)
+      ObjectStore store,
+      ClusterSpec cluster,
+      int region,
+      Checkpoint checkpoint,
+      Consumer<BufferSnapshot> sink)
       throws IOException {
     this.sink = sink;
-    Manifest manifest = Manifest.empty(region);
-    try {
-      manifest = checkpoint.version() == 0 ? manifest : Manifest.load(store, region, checkpoint);
-    } catch (NoSuchFileException _) {
-      // Entries need their manifest only if it was written in mid-replay, and then they show it.
-    }
+    // The names must be those of the region as it goes on, whatever the log knew of them.
+    Checkpoint newest =
+        StoredRegion.of(cluster, region)
+            .newest(store)
+            .map(ManifestKey::checkpoint)
+            .orElse(checkpoint);
+    spellings = new Spellings(loadIfStored(store, region, newest).spellings(), _ -> {});
+    buffer = new WriteBuffer(spellings::stored);
+    Manifest manifest = loadIfStored(store, region, checkpoint);
     marks = new Marks(manifest.marks());
     numbers.load(manifest.definitions());
     last = checkpoint.sequence();
+  }
+
+  /** Entries need their manifest only if it was written in mid-replay, and then they show it. */
+  private static Manifest loadIfStored(ObjectStore store, int region, Checkpoint checkpoint)
+      throws IOException {
+    try {
+      return checkpoint.version() == 0
+          ? Manifest.empty(region)
+          : Manifest.load(store, region, checkpoint);
+    } catch (NoSuchFileException | MalformedException _) {
+      return Manifest.empty(region);
+    }
   }
 
   /** Takes the next entry that is left. */
@@ -78,6 +103,6 @@ public final class LoggedPoints {
 
   private void flush() {
     sink.accept(buffer.freeze());
-    buffer = new WriteBuffer();
+    buffer = new WriteBuffer(spellings::stored);
   }
 }
