@@ -67,6 +67,12 @@ public final class JvmOptions {
   private static final List<String> LESS_COMPILING =
       List.of("-XX:InlineSmallCode=1000", "-XX:Tier4BackEdgeThreshold=400000");
 
+  /**
+   * Halves the optimizing compiler's work, for slightly slower code. Where the compilers outnumber
+   * the cores, that work decides how long a start lasts: see journal/fast-starts.md.
+   */
+  private static final String LESS_INLINING = "-XX:FreqInlineSize=100";
+
   @Option(
       names = "--heap",
       paramLabel = "SIZE",
@@ -100,8 +106,8 @@ public final class JvmOptions {
     options.add("-XX:MaxDirectMemorySize=" + (queueBudgetBytes() / MIB + 256) + "m");
     // Gateways are few, and stay busy however many storage nodes there are. A heap that is touched
     // in advance must not grow, since each step would be touched within a pause.
-    boolean lean =
-        machine == Machine.CROWDED && role.role() != Role.GATEWAY && !extra.contains(PRE_TOUCH);
+    boolean crowded = machine == Machine.CROWDED && role.role() != Role.GATEWAY;
+    boolean lean = crowded && !extra.contains(PRE_TOUCH);
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
       options.addAll(lean && !small ? G1_LEAN : List.of());
@@ -125,6 +131,7 @@ public final class JvmOptions {
       options.add("-XX:MaxNewSize=" + Math.min(heapMib / 4, 128) + "m");
       options.add("-XX:CICompilerCount=2");
       options.addAll(role.role() == Role.STORAGE ? LESS_COMPILING : List.of());
+      options.addAll(crowded ? List.of(LESS_INLINING) : List.of());
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
         // The C library keeps the compiler's scratch memory unless it is asked to give it back.
