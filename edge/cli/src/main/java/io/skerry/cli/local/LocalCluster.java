@@ -44,7 +44,7 @@ final class LocalCluster implements Closeable {
 
   private final UpOptions options;
   private final NodeFolder folder;
-  private final AotCache cache = AotCache.of(AotCache.ownJar());
+  private final AotCache cache = new AotCache(AotCache.ownJar());
   private final Ports ports;
   private final ClusterClient client;
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();

@@ -9,7 +9,6 @@ import io.skerry.cli.options.TimeSpan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,9 +36,8 @@ public final class TrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path directory = Files.createDirectories(AotCache.ownJar().resolveSibling("aot"));
-    Path work = Files.createTempDirectory(directory, "training");
-    AotCache cache = AotCache.of(AotCache.ownJar());
+    AotCache cache = new AotCache(AotCache.ownJar());
+    Path work = Files.createTempDirectory(Files.createDirectories(cache.directory()), "training");
     try {
       System.err.println("skerry: training the JVM's caches, which takes about half a minute");
       UpOptions options = new UpOptions();
@@ -49,14 +47,6 @@ public final class TrainCommand implements Callable<Integer> {
       create(record(options), work, cache);
     } finally {
       DemoCommand.deleteTree(work);
-    }
-    List<Path> current = Stream.of(Role.values()).map(cache::file).toList();
-    try (var caches = Files.newDirectoryStream(directory, "*.aot")) {
-      for (Path file : caches) {
-        if (!current.contains(file)) {
-          Files.delete(file);
-        }
-      }
     }
     return 0;
   }
@@ -103,10 +93,7 @@ public final class TrainCommand implements Callable<Integer> {
       if (makers.get(index).waitFor() != 0) {
         throw new IOException("the JVM made no cache: " + Files.readString(node.log()));
       }
-      Files.move(
-          work.resolve(node.id() + ".aot"),
-          cache.file(node.role()),
-          StandardCopyOption.ATOMIC_MOVE);
+      cache.install(node.role(), work.resolve(node.id() + ".aot"));
     }
   }
 }

@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -16,48 +19,80 @@ import java.util.zip.CheckedOutputStream;
  * The JVM's ahead-of-time caches beside the program, one for each role. They hold its classes, and
  * what a training run learnt of their use, so that a node compiles its hot code at once.
  *
- * <p>A file's name has a checksum of the JVM's version and of every jar. The JVM cannot be left to
- * judge: 25.0.3 runs the cached classes of a jar that has since been replaced.
+ * <p>A file's name has a checksum of the JVM's version, of every jar and of the file itself. The
+ * JVM cannot be left to judge: 25.0.3 runs the cached classes of a jar that has since been
+ * replaced, and does not start if certain parts of the file are damaged.
  */
-public record AotCache(Path directory, String checksum) {
+public final class AotCache {
+  private final Path jar;
+  private final Map<Role, List<String>> options = new EnumMap<>(Role.class);
+
+  /** The caches of a jar, whose libraries lie in {@code lib} beside it. */
+  public AotCache(Path jar) {
+    this.jar = jar;
+  }
+
   /** The jar that this process was started from. */
   public static Path ownJar() {
     return Path.of(System.getProperty("java.class.path")).toAbsolutePath();
   }
 
-  /** The caches of a jar, whose libraries lie in {@code lib} beside it. */
-  public static AotCache of(Path jar) throws IOException {
-    Path directory = jar.resolveSibling("aot");
-    if (!Files.isDirectory(directory)) {
-      return new AotCache(directory, "");
+  public Path directory() {
+    return jar.resolveSibling("aot");
+  }
+
+  /** Moves a new cache into the directory, in place of the role's others. */
+  public void install(Role role, Path made) throws IOException {
+    for (Path old : files(role)) {
+      Files.delete(old);
     }
+    Files.move(made, pathOf(role, made), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** The JVM options that use a role's cache, or none if there is none that fits. */
+  public List<String> options(Role role) throws IOException {
+    List<String> found = options.get(role);
+    if (found == null) {
+      found = findOptions(role);
+      options.put(role, found);
+    }
+    return found;
+  }
+
+  private List<String> findOptions(Role role) throws IOException {
+    for (Path file : files(role)) {
+      if (Files.isReadable(file) && file.equals(pathOf(role, file))) {
+        // Mapped where it was made, most of it is shared by all nodes of a machine.
+        return List.of(
+            "-XX:AOTCache=" + file,
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:ArchiveRelocationMode=0");
+      }
+    }
+    return List.of();
+  }
+
+  private List<Path> files(Role role) throws IOException {
+    if (!Files.isReadable(directory())) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(directory())) {
+      return files
+          .filter(file -> file.getFileName().toString().startsWith(role.label() + "-"))
+          .toList();
+    }
+  }
+
+  private Path pathOf(Role role, Path cache) throws IOException {
     try (var sum = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C());
         Stream<Path> libraries = Files.list(jar.resolveSibling("lib"))) {
       for (String property : List.of("java.vm.vendor", "java.vm.version", "os.name", "os.arch")) {
         sum.write(System.getProperty(property).getBytes(UTF_8));
       }
-      for (Path file : Stream.concat(Stream.of(jar), libraries.sorted()).toList()) {
+      for (Path file : Stream.concat(Stream.of(cache, jar), libraries.sorted()).toList()) {
         Files.copy(file, sum);
       }
-      return new AotCache(directory, Long.toHexString(sum.getChecksum().getValue()));
+      return directory().resolve("%s-%x.aot".formatted(role.label(), sum.getChecksum().getValue()));
     }
-  }
-
-  public Path file(Role role) {
-    return directory.resolve(role.label() + "-" + checksum + ".aot");
-  }
-
-  /** The JVM options that use a role's cache, or none if there is none that fits. */
-  public List<String> options(Role role) {
-    if (!Files.isReadable(file(role))) {
-      return List.of();
-    }
-    return List.of(
-        "-XX:AOTCache=" + file(role),
-        // Without this a damaged file would be run.
-        "-XX:+VerifySharedSpaces",
-        // Mapped where it was made, most of it is shared by all nodes of a machine.
-        "-XX:+UnlockDiagnosticVMOptions",
-        "-XX:ArchiveRelocationMode=0");
   }
 }

@@ -124,7 +124,7 @@ public abstract class NodeCommand implements Callable<Integer> {
   }
 
   private void printJvmOptions() throws IOException {
-    AotCache cache = AotCache.of(AotCache.ownJar());
+    AotCache cache = new AotCache(AotCache.ownJar());
     List<String> options = new ArrayList<>(cache.options(roleOptions().role()));
     if (options.isEmpty() && Files.isDirectory(cache.directory())) {
       System.err.println(

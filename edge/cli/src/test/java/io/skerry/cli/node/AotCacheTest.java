@@ -13,19 +13,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AotCacheTest {
   @ParameterizedTest
-  @ValueSource(strings = {"skerry.jar", "lib/a.jar"})
-  void aCacheIsNotUsedOnceAJarHasChanged(String changed, @TempDir Path home) throws IOException {
+  @ValueSource(strings = {"skerry.jar", "lib/a.jar", "the cache"})
+  void aCacheIsNotUsedOnceAFileHasChanged(String which, @TempDir Path home) throws IOException {
     Path jar = Files.writeString(home.resolve("skerry.jar"), "old");
     Files.writeString(Files.createDirectory(home.resolve("lib")).resolve("a.jar"), "old");
-    assertThat(AotCache.of(jar).options(Role.LOG)).isEmpty();
+    assertThat(new AotCache(jar).options(Role.LOG)).isEmpty();
 
     Files.createDirectory(home.resolve("aot"));
-    Path cache = Files.createFile(AotCache.of(jar).file(Role.LOG));
-    assertThat(AotCache.of(jar).options(Role.LOG)).contains("-XX:AOTCache=" + cache);
-    assertThat(AotCache.of(jar).options(Role.GATEWAY)).isEmpty();
+    new AotCache(jar).install(Role.LOG, Files.writeString(home.resolve("made"), "old"));
+    String option = new AotCache(jar).options(Role.LOG).getFirst();
+    Path cache = Path.of(option.substring("-XX:AOTCache=".length()));
+    assertThat(cache).hasContent("old");
+    assertThat(new AotCache(jar).options(Role.GATEWAY)).isEmpty();
 
-    FileTime time = Files.getLastModifiedTime(home.resolve(changed));
-    Files.setLastModifiedTime(Files.writeString(home.resolve(changed), "new"), time);
-    assertThat(AotCache.of(jar).options(Role.LOG)).isEmpty();
+    Path changed = which.equals("the cache") ? cache : home.resolve(which);
+    FileTime time = Files.getLastModifiedTime(changed);
+    Files.setLastModifiedTime(Files.writeString(changed, "new"), time);
+    assertThat(new AotCache(jar).options(Role.LOG)).isEmpty();
   }
 }
