@@ -5,6 +5,7 @@ import io.skerry.base.cluster.IdentityCheck;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeInfo;
+import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.ObjectStore;
@@ -13,6 +14,7 @@ import io.skerry.cli.options.HostPort;
 import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.Settings;
 import io.skerry.cli.options.StoreLocation;
+import io.skerry.runtime.LowPriority;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.PrometheusMetrics;
 import io.skerry.runtime.Sockets;
@@ -163,6 +165,10 @@ public abstract class NodeCommand implements Callable<Integer> {
     Disk disk = folder.claim(cluster.id(), self.role(), id);
     folder.checkUsedWith(objects, self);
 
+    // A gateway that starts under load catches up only once its code is compiled.
+    if (self.role() != Role.GATEWAY) {
+      LowPriority.lowerCompiler();
+    }
     NettyLoop loop = new NettyLoop(new SecureRandom().nextLong(), NodeProcess::crash);
     TcpNetwork network =
         new TcpNetwork(
