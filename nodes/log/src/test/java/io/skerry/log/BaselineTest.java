@@ -71,6 +71,29 @@ class BaselineTest {
     assertThat(ReplayQuestion.open(world.store())).isEmpty();
   }
 
+  /**
+   * The log's checkpoint names no origin, as after a restore. The manifest has a delete or none.
+   */
+  @ParameterizedTest
+  @CsvSource({"4, true", "3, true", "3, false"})
+  void entriesWaitAtEitherFormatLevelThoughOriginsAreMissing(int level, boolean hasDelete)
+      throws IOException {
+    Client.Lease lease = client.takeOver(0);
+    Checkpoint plain = ManifestKey.of(world.cluster(), 0, 3, 1, 2, 5).checkpoint();
+    client.call("a checkpoint", done -> lease.writer.publish(plain, () -> done.accept(1)));
+    ManifestKey other = ManifestKey.of(world.cluster(), 0, 3, 2, 3, 6);
+    ManifestKey manifest =
+        hasDelete ? other.with(new Origin(state().owner().claimOf(3), 10, 8)) : other;
+    cluster.ids().forEach(id -> cluster.host(id).setFormatLevel(level));
+    force(List.of(manifest));
+
+    awaitQuestion().answer(world.store(), List.of(0));
+    cluster.awaitReady();
+    assertThat(state().checkpoint())
+        .extracting(Checkpoint::key, Checkpoint::sequence)
+        .containsExactly(other.key(), 10L);
+  }
+
   @Test
   void entriesThatFollowTheNewestManifestAreReplayedUnasked() throws IOException {
     ManifestKey own = ManifestKey.parse(flushed.key()).orElseThrow();

@@ -7,6 +7,7 @@ import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
+import io.skerry.log.raft.Outline;
 import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.raft.Replica;
 import io.skerry.log.raft.StoredMembership;
@@ -63,10 +64,20 @@ class ReplicaRulesTest {
     private void hear(Address from, PeerMessage.Envelope envelope) {
       heard.add(envelope.body());
       if (envelope.body() instanceof PeerMessage.RecoveryRequest(long nonce)) {
+        Snapshot empty = Snapshot.initial(world.cluster(), 0);
+        Outline outline =
+            new Outline(Position.START, empty.lineage(), new long[empty.regions().size()]);
         send(
             from,
             new PeerMessage.RecoveryResponse(
-                nonce, 1, PEERS_TERM, Position.START, true, 0, Optional.empty(), Optional.empty()));
+                nonce,
+                1,
+                PEERS_TERM,
+                Position.START,
+                true,
+                0,
+                Optional.of(outline),
+                Optional.empty()));
       } else if (following && envelope.body() instanceof PeerMessage.AppendEntries asked) {
         hasGaps |=
             leapsAtRemoval
