@@ -86,6 +86,14 @@ class AnswersTest {
     }
   }
 
+  /** Both metrics are always there, and the filter leaves them no step in common. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "%s or missing", "label_replace(%s, 'q', 'x', '', '')"})
+  void aSubqueryJoinsTheMetricsOfOneSelectorThatShareNoStep(String form) {
+    String inner = form.formatted("max_over_time({__name__=~'g|falling'}[1m]) > 0");
+    assertAnswer("sum(max_over_time((" + inner + ")[4m:1m]))", LAST_MINUTE, "{} [4.0]");
+  }
+
   @Test
   void aNameThatIsCopiedToALabelKeepsMetricsApartInASubquery() {
     assertAnswer(

@@ -2,8 +2,8 @@ package io.skerry.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.format.LevelStore;
@@ -27,6 +27,9 @@ import org.junit.jupiter.api.Test;
 
 /** Catalogs that pass between releases. */
 class BackupVersionTest {
+  /** As 0.6.0 reads it. */
+  record Version2(Catalog catalog) {}
+
   private static final String NAME = "alicewonder";
 
   private final SimWorld world = new SimWorld(0, SimWorld.spec(1, 1, 3));
@@ -42,13 +45,14 @@ class BackupVersionTest {
   /** The {@code restore --match} of 0.6.0 looks at no level, so the version must stop it. */
   @Test
   void theLastReleaseCanReadABackupOnlyUntilTheUpgradeIsFinalized() throws Exception {
-    var ofLastRelease = StoredFormat.of("skerry-backup", 2, Catalog.class);
+    var ofLastRelease = StoredFormat.of("skerry-backup", 2, Version2.class);
     backUp();
-    assertThat(ofLastRelease.isNamedBy(stored(1))).isTrue();
+    assertThat(ofLastRelease.decode(stored(1)).catalog().formatLevel()).isEqualTo(3);
 
     new LevelStore(source).raise(4);
     backUp();
-    assertThat(ofLastRelease.isNamedBy(stored(2))).isFalse();
+    assertThatThrownBy(() -> ofLastRelease.decode(stored(2)))
+        .hasMessageContaining("version 3 where this release reads");
     assertThat(new Backups(backups).catalog(2).orElseThrow().formatLevel()).isEqualTo(4);
   }
 
@@ -76,6 +80,8 @@ class BackupVersionTest {
     Catalog masked = new Backups(backups).catalog(1).orElseThrow();
     assertThat(masked.settings().get(AuditLog.RECENT)).isEqualTo(clear.withPatternsMasked());
     assertThat(masked.formatLevel()).isEqualTo(2);
+    assertThat(AuditLog.load(backups, 0)).isEqualTo(clear.withPatternsMasked().lines());
+    assertThat(new Backups(backups).verify(2, Workforce.SERIAL).problems()).isEmpty();
   }
 
   private List<String> keysThatHoldTheName() {
@@ -84,8 +90,8 @@ class BackupVersionTest {
         .toList();
   }
 
-  private Slice stored(long number) {
-    return Slice.of(backups.get("backup/catalogs/" + number).orElseThrow());
+  private byte[] stored(long number) {
+    return backups.get("backup/catalogs/" + number).orElseThrow();
   }
 
   private void backUp() throws IOException {

@@ -126,12 +126,60 @@ class RestoreTargetTest {
   /** Either request could stall, and land once a cluster runs in the target. */
   @Test
   void aRunNeitherDeletesNorReplacesWhatAnEarlierOneStored() throws IOException {
+    Rig other = otherCluster();
+    SimStore target = withTheFilesOfAStoppedRun();
+    Map<String, String> left = contentOf(target);
+
+    assertThatIOException()
+        .isThrownBy(() -> restoreOther(other, target))
+        .withMessageContaining("empty store");
+    assertThat(contentOf(target)).isEqualTo(left);
+    restore(target, 1, "third");
+    assertThat(contentOf(target)).containsAllEntriesOf(left);
+  }
+
+  /**
+   * A run of this cluster's backup has stopped. One of another cluster's, whose files have the same
+   * names, stands still at each of its calls in turn, while the first is repeated.
+   */
+  @Test
+  void aRunFromAnotherClusterSpoilsNothingIfItIsOvertaken() throws IOException {
+    Rig other = otherCluster();
+    boolean[] stalled = {true};
+    int overtaken = 0;
+    for (int call = 1; stalled[0]; call++) {
+      SimStore target = withTheFilesOfAStoppedRun();
+      stalled[0] = false;
+      ObjectStore stalling =
+          atCall(
+              call,
+              target,
+              _ -> {
+                stalled[0] = true;
+                assertThat(succeeds(target, 2, "third")).isTrue();
+              });
+      assertThatIOException().as("call %d", call).isThrownBy(() -> restoreOther(other, stalling));
+      if (stalled[0]) {
+        overtaken++;
+      } else {
+        restore(target, 2, "third");
+      }
+      assertThat(contentOf(target)).as("call %d", call).isEqualTo(cleanRestore(2, "third"));
+    }
+    assertThat(overtaken).isPositive();
+  }
+
+  private static Rig otherCluster() throws IOException {
     Rig other = new Rig(2, 2);
     other.world.cluster().format(other.world.store());
     for (int region = 0; region < 2; region++) {
       other.write(region, 5, 0);
       other.flush(region);
     }
+    return other;
+  }
+
+  private SimStore withTheFilesOfAStoppedRun() {
     SimStore target = emptyStore();
     ObjectStore failing =
         new WatchedStore(
@@ -142,14 +190,7 @@ class RestoreTargetTest {
               }
             });
     assertThat(succeeds(failing, 2, "first")).isFalse();
-    Map<String, String> left = contentOf(target);
-
-    assertThatIOException()
-        .isThrownBy(() -> restoreOther(other, target))
-        .withMessageContaining("empty store");
-    assertThat(contentOf(target)).isEqualTo(left);
-    restore(target, 1, "third");
-    assertThat(contentOf(target)).containsAllEntriesOf(left);
+    return target;
   }
 
   private static void restoreOther(Rig other, ObjectStore target) throws IOException {
