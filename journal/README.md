@@ -12,6 +12,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The main job, its target, and the shape of the system](main-job.md)
 - [The baseline](baseline.md)
 - [Checking every point without storing any](checking-every-point.md)
+- [A benchmark of the whole day](the-day.md)
 - [Measuring the table](measuring-the-table.md)
 - [Measuring the full shape on one machine](measuring-the-full-shape.md)
 - [Benchmarks of the first write path](benchmarks-at-24-regions.md)
@@ -23,6 +24,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Faults at full size](faults-at-full-size.md)
 - [A lost zone](lost-zone.md)
 - [What a storage node's JVM costs: compilers, collector and memory](jvm-footprint.md)
+- [Nodes that are fast soon after they start](fast-starts.md)
 
 ## The write path
 

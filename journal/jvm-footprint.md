@@ -1,3 +1,5 @@
+Superseded in part: [the ahead-of-time cache is now used, and a crowded machine inlines less](fast-starts.md).
+
 # What a storage node's JVM costs: compilers, collector and memory
 
 ## The problem

@@ -1,0 +1,62 @@
+# A benchmark of the whole day
+
+## The problem
+
+The main job is ingest with fresh reads running, but the benchmark sent one kind of write at a time, and 33 reads a second that each named a site.
+It gave 0.9M points per CPU-second. With 300 small reads a second, a quarter of them by zone or device, the same cluster collapsed in six runs of six.
+So the headline figure steered work away from the largest cost. [The manual](../docs/benchmarks.md#tidewires-day) has the new method and its figures.
+
+## What was decided
+
+**One unbroken schedule.** The old generator ran its warm-up as a phase of its own, and dropped whatever was still unsent at its end. A cluster that was 30 s behind
+began the measured time with a clean slate, and its timestamps then lagged the clock, so that reads found less to read. Now a request belongs to the second in which it was due.
+
+**Three grids, not one.** Each kind of sender is a shard of the existing grid with sites of its own, so the ledger and the check of points work unchanged.
+Two of them have only substations and one only meters. Giving each a third of the usual mix would have put meters on remote write and grouped lines, which no head-end system does.
+
+**Answers are checked against bounds.** The options were:
+
+| Option | Why not |
+| --- | --- |
+| Status and a non-empty result, as before | A read that misses a region passes |
+| Ask again after the run, and compare | It cannot find a stale answer, which is the likely fault of a cache or a summary |
+| Check only times that are a minute old | The same |
+| A second store as the oracle | It costs as much as the store under test, on the same machine |
+
+Every point is a function of its device and pass, and so is its batch. The generator notes when each batch and each correction first left and was first acknowledged, in 16 bytes a batch.
+For a read, a point is then certain, possible or absent, and the functions and aggregations are worked out on intervals. Of the values checked at the full shape, 89 to 96% had only one right answer.
+A rate over a window with a write under way is only held to being there and not negative. A sum over the whole fleet at its newest step has bounds that may hide a few series, which its count does not.
+
+Checking every value would cost what the store spends on reading. So an answer is checked at its last step, at one since the run began and at one of its whole span, which reaches the late points.
+Past 20,000 points a step, only a sample of the groups is. The generator takes 2.1 to 2.3 cores at the full shape, with the checks.
+
+**Failed reads stay out of the percentiles.** A store that refuses at once would otherwise improve its p99. They are counted beside it, and one is enough to miss the aim.
+
+**A rule's wait starts when the rule before it ends,** since vmalert sends a group's rules in turn. That hides a stall from nine rules in ten, so groups start on time whatever became of the last turn, and the whole group's wait is reported too.
+
+**A slice keeps the full rate of reads that name no site.** Each node of the full shape sees all 28 of them a second. Scaled with the rest, a slice of 12 nodes would see two, and would miss the very cost in question.
+Its zones shrink instead, so that each node reads as many points. On such a slice a node's CPU time is about what it is at the full shape: 0.10 to 0.12 cores against 0.12.
+A slice still flatters waits, because a read waits for the slowest of 12 nodes and not of 150.
+
+**Requests are those of the real programs.** vmalert 1.79.5 was run against a server that printed what it got. It posts with the query in the URL and an empty body, adds `step=300s`, and calls itself `Go-http-client/1.1`.
+So a server cannot know a rule by its agent's name. Grafana was not run: its form, its aligned range and its `X-Dashboard-Uid` and `X-Panel-Id` headers follow its public issues.
+One thing differs on purpose. vmalert rounds a rule's time down to the interval, and here it is the current second, which is the harder test of freshness.
+
+## What the first runs showed
+
+At the full shape both 0.6.0 and bba41820 use 24 to 25 cores, 18 of them in storage nodes, where the aim allows 10. From a cold start, 0.6.0's writes wait for 43 to 69 s at worst, and it is still behind after 150 s.
+bba41820 has the ahead-of-time caches and the first admission of reads. Its worst waits were 20, 21 and 42 s, and in its two quiet runs it had caught up after 80 and 120 s.
+But its reads of all nodes waited for up to 40 s while a quarter of the machine was idle. A slice of the same commit had shown nothing of that: a p99 of 62 and 71 ms for such rules.
+
+## What it does not show
+
+- A run has only its own minutes of history, so panels of an hour are cheaper than in life, and no files merge. `--warmup 1h` mends that, at its price.
+- Rules and boards ask for no label names or values.
+- A sender that is behind catches up only as fast as its connections allow. The 320 of remote write keep the rate up to a mean wait of 0.32 s.
+
+## Wrong guesses
+
+- **That points per CPU-second can be compared between any two runs.** The runs that were furthest behind had the best figure: 0.22M against 0.19M. A backlog is written in larger batches, and leaves reads less to read.
+  The summary now says when the load was not served.
+- **That VictoriaMetrics shows everything once `force_flush` has answered.** Its last second of points was missing from an export right after. The check now waits 15 s for it.
+- **That a rule could be counted in the second in which it was sent.** Groups that ran past the end piled their rules into the last second, and 17 a second were reported as 37. In the six runs at the full shape, this weighted bba41820's slow rules too heavily.
