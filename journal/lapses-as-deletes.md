@@ -55,6 +55,15 @@ These are three runs each, on a machine with three times as many busy threads as
 `tombstone-ignores-lapses`, `reopening-answered-early` and `old-lapse-takes-backfill`. `CutOffNodesTest` and `RetentionGapsTest` have a region that is cut off or down for the whole grace.
 `SavedClusterTest` opens lapses that the real 0.6.0 stored.
 
-**What is left,** by reading. The delete has no audit line. A backup that copies a region before a lengthening, and reads the settings only after that delete is purged or 100 later ones have finished,
-does not have it. Its restore then shows that region's leftovers, with the warning. This is why `ExpiryOrder` stays: those leftovers may be incomplete, but none is a value that was corrected. A third of the
+**A backup that outlasts the delete.** A restore applies the deletes that a region's copy missed. It takes them from the settings, or from the audit once they are purged or 100 later ones have finished.
+This delete has no audit line, so a region that was copied before it showed its leftovers after the restore. `RestoredDeletesTest` reproduced both ways, and the same in a restore from a running cluster's store.
+
+The settings now keep the id of the latest such delete that they have forgotten. If it had not finished when the copying began, a backup goes over the regions again, which copies only new files,
+and a restore from the cluster's own store fails and can be run again. The second pass begins after that delete, so only another lengthening can cause a third. Two other ways were not built:
+
+- An audit line would need the rules' label values masked, which is the mechanism that this change removed.
+- Going again after any purged or crowded-out delete needs no new field, but a steady stream of deletes would keep a backup from ever ending.
+
+**What is left,** by reading. `restore --accept-data-loss` can take a region back to a manifest from before a delete that is forgotten, and that region then shows its leftovers, with the warning.
+So can points that stay unflushed below level 4. This is why `ExpiryOrder` stays: those leftovers may be incomplete, but none is a value that was corrected. A third of the
 simulator's runs lengthen retention with no lapse, to check that.

@@ -218,7 +218,7 @@ class CopyBesideOthersTest {
             key -> {
               if (ObjectKeys.isData(key) && purges[0] < 30) {
                 long id = ++purges[0];
-                Deletes deletes = new Deletes(List.of(), id, id, id, id);
+                Deletes deletes = new Deletes(List.of(), id, id, id, id, 0);
                 SettingsStore.update(store, old -> old.with(Deletes.SETTING, deletes));
                 flushMore();
                 FileInfo rewritten = rig.manifest(0).files().getLast();

@@ -1,6 +1,8 @@
 package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
@@ -13,6 +15,8 @@ import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Lapses.Lapse;
+import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Selector;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Copier;
@@ -28,6 +32,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +41,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoredDeletesTest {
   private static final Deletion ALL =
       new Deletion(List.of(Selector.of(List.of())), Long.MIN_VALUE, Long.MAX_VALUE);
+  private static final Deletion EXPIRED =
+      Deletion.of(
+          List.of(
+              new Lapse(
+                  Lapse.UNNUMBERED, List.of(Policy.KEEP_ALL.withPeriod(1)), 4_000_000_000_000L)));
 
   private final Rig rig = new Rig(1, 1);
 
@@ -211,6 +221,71 @@ class RestoredDeletesTest {
     ManifestKey key = Baseline.load(third, 0).manifests().getFirst();
     assertThat(Manifest.load(third, 0, key.checkpoint()).tombstones())
         .isEqualTo(Tombstones.NONE.with(9, elsewhen, 1));
+  }
+
+  /**
+   * Such a delete has no audit line, so nothing tells of it once the settings have forgotten it.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupThatOutlastsTheDeleteOfALongerRetentionHidesWhatHadExpired(boolean purged)
+      throws IOException {
+    SimStore backups = emptyStore();
+    new Backup(new Copier(lengthenedDuringCopy(purged), backups, Workforce.SERIAL)).run(0);
+    assertHidesWhatHadExpired(restore(backups, rig.world.store()));
+  }
+
+  @Test
+  void aRestoreFromARunningClusterThatOutlastsItMustBeRunAgain() throws IOException {
+    ObjectStore source = lengthenedDuringCopy(true);
+    SimStore restored = emptyStore();
+    Callable<?> restore =
+        () ->
+            new Restore(new Copier(source, restored, Workforce.SERIAL), OptionalLong.empty(), false)
+                .run("new", rig.world.cluster().founders());
+
+    assertThatThrownBy(restore::call).hasMessageContaining("Run it again");
+    assertThatCode(restore::call).doesNotThrowAnyException();
+    assertHidesWhatHadExpired(restored);
+  }
+
+  /**
+   * As a file is read, the region applies the delete. It is then purged, or others crowd it out.
+   */
+  private ObjectStore lengthenedDuringCopy(boolean purged) throws IOException {
+    SimStore source = rig.world.store();
+    rig.world.cluster().format(source);
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    Deletes begun = Deletes.NONE.with(0, 7, EXPIRED, Deletes.Reach.EVERYWHERE);
+    Deletes later = begun;
+    for (int call = 1; !purged && call <= 100; call++) {
+      later = later.with(call, 8, new Deletion(ALL.selectors(), -2, -1), Deletes.Reach.EVERYWHERE);
+    }
+    Deletes finished = later.reached(later.lastId(), purged ? 7 : 0);
+    return new WatchedStore(
+        source,
+        key -> {
+          if (key.endsWith(".data") && !SettingsStore.load(source).has(Deletes.SETTING)) {
+            var settings = ClusterSettings.NONE.with(Deletes.SETTING, begun);
+            rig.host("s1")
+                .post(
+                    () -> {
+                      rig.node("s1").services().removals().update(settings);
+                      rig.node("s1").deleter().survey();
+                    });
+            rig.await("the delete", () -> rig.manifest(0).tombstones().appliedThrough() == 7);
+            SettingsStore.update(source, old -> old.with(Deletes.SETTING, finished));
+          }
+        });
+  }
+
+  private static void assertHidesWhatHadExpired(SimStore restored) throws IOException {
+    ManifestKey key = Baseline.load(restored, 0).manifests().getFirst();
+    Manifest manifest = Manifest.load(restored, 0, key.checkpoint());
+    assertThat(manifest.files()).hasSize(1);
+    assertThat(manifest.tombstones().list())
+        .containsAll(Tombstones.NONE.with(7, EXPIRED, 1).list());
   }
 
   private SimStore backUp(SimStore cluster) throws IOException {

@@ -1,6 +1,7 @@
 package io.skerry.series.retention;
 
 import io.skerry.base.cluster.Setting;
+import io.skerry.base.format.Since;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,14 +18,17 @@ import java.util.stream.Stream;
  * @param hastenedThrough an operator wants these purged now, so replaced objects are not kept for
  *     readers
  * @param purgedThrough the store holds nothing of these
+ * @param forgottenLapse the id of the latest delete of {@link Lapses} that the list no longer has
+ *     whole. Those have no audit line, so a copy of a region from before it cannot be mended
  */
 public record Deletes(
     List<Delete> list,
     long appliedThrough,
     long purgeThrough,
     long hastenedThrough,
-    long purgedThrough) {
-  public static final Deletes NONE = new Deletes(List.of(), 0, 0, 0, 0);
+    long purgedThrough,
+    @Since(4) long forgottenLapse) {
+  public static final Deletes NONE = new Deletes(List.of(), 0, 0, 0, 0, 0);
   public static final Setting<Deletes> SETTING = Setting.of("deletes", Deletes.class, NONE);
 
   /** Every change sends the whole list to every node, so it must not grow with the backlog. */
@@ -93,7 +97,8 @@ public record Deletes(
         appliedThrough,
         purgeThrough,
         hastenedThrough,
-        purgedThrough);
+        purgedThrough,
+        forgottenLapse);
   }
 
   /**
@@ -103,7 +108,12 @@ public record Deletes(
   public Deletes purging(boolean hasten) {
     long goal = purgedThrough < purgeThrough ? purgeThrough : lastId();
     return new Deletes(
-        list, appliedThrough, goal, hasten ? lastId() : hastenedThrough, purgedThrough);
+        list,
+        appliedThrough,
+        goal,
+        hasten ? lastId() : hastenedThrough,
+        purgedThrough,
+        forgottenLapse);
   }
 
   /**
@@ -125,7 +135,8 @@ public record Deletes(
             last,
             later.isEmpty() ? purgeThrough : last,
             0,
-            Math.min(purgedThrough, oldestStored - 1))
+            Math.min(purgedThrough, oldestStored - 1),
+            forgottenLapse)
         .reached(last, 0);
   }
 
@@ -145,7 +156,18 @@ public record Deletes(
         }
       }
     }
+    long forgotten =
+        list.stream()
+            .filter(delete -> !delete.deletion.lapses().isEmpty())
+            .mapToLong(Delete::id)
+            .filter(id -> id <= nowPurged || id < kept.getLast().id)
+            .reduce(forgottenLapse, Math::max);
     return new Deletes(
-        List.copyOf(kept.reversed()), nowApplied, purgeThrough, hastenedThrough, nowPurged);
+        List.copyOf(kept.reversed()),
+        nowApplied,
+        purgeThrough,
+        hastenedThrough,
+        nowPurged,
+        forgotten);
   }
 }

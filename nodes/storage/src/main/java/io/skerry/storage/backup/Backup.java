@@ -117,6 +117,10 @@ public final class Backup {
               (key, hold) -> Optional.of(copy(key, before.get(key.region()), hold)));
       // After the manifests, so that no region has dropped what the settings would still show.
       ClusterSettings settings = SettingsStore.load(copier.source());
+      if (settings.get(Deletes.SETTING).forgottenLapse() > deletedThrough) {
+        // A region that was copied before that delete would show expired points.
+        continue;
+      }
       accountForRegions(RegionLayout.of(cluster, settings), manifests, previous);
       List<String> pages = copyAuditLog();
       int level = new LevelStore(copier.source()).readableLevel();

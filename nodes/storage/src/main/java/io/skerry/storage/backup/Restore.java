@@ -130,10 +130,16 @@ public final class Restore {
     if (backup == null) {
       Census census = Census.take(source, original, copier.workforce());
       List<ManifestKey> committed = committedInSource();
+      long deletedThrough = SettingsStore.load(source).get(Deletes.SETTING).appliedThrough();
       manifests =
           copier.forNewestManifests(
               original, _ -> new Hold(source, null), (key, _) -> copyNewest(key));
       settings = SettingsStore.load(source);
+      if (settings.get(Deletes.SETTING).forgottenLapse() > deletedThrough) {
+        throw new IOException(
+            "the source's retention was lengthened during the restore, so expired points could"
+                + " come back. Run it again");
+      }
       learnOfDeletesMeanwhile();
       level = new LevelStore(source).level();
       accountForRegions(RegionLayout.of(original, settings), manifests, census, committed);
