@@ -140,6 +140,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 ## Operating
 
 - [Rolling upgrades: a format level in the object store](format-level.md)
+- [Old releases: their data opens, and their nodes do not run](old-releases.md)
 - [Security: what is proved, and what it costs](security.md)
 - [Starting and stopping a local cluster](local-cluster.md)
 - [The console: say the cause, and keep still](console.md)

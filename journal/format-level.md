@@ -1,3 +1,5 @@
+The level stands. [Which releases run together, and how nodes learn of a finalize](old-releases.md) supersedes the rest.
+
 # Rolling upgrades: a format level in the object store
 
 ## The problem

@@ -15,12 +15,16 @@ public final class Installed {
     for (String program : programs) {
       if (Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
           .noneMatch(folder -> Files.isExecutable(Path.of(folder, program)))) {
-        String cause = program + " is not installed";
-        if (Boolean.parseBoolean(System.getenv("CI"))) {
-          throw new AssertionError(cause + ", and CI must run every test: add it to .ci/run");
-        }
-        Assumptions.abort(cause);
+        skipOutsideCi(program + " is not installed");
       }
     }
+  }
+
+  /** Skips the test for something that it lacks. With {@code CI=true} it fails instead. */
+  public static void skipOutsideCi(String cause) {
+    if (Boolean.parseBoolean(System.getenv("CI"))) {
+      throw new AssertionError(cause + ", and CI must run every test: add it to .ci/run");
+    }
+    Assumptions.abort(cause);
   }
 }

@@ -73,6 +73,22 @@ final class FormatLevelTest {
     }
   }
 
+  /** It cannot be told from a forgotten one. */
+  @Test
+  void aNodeThatIsJustStartingIsFencedByARaiseAndJoinsAtItsNextStart() throws Exception {
+    ObjectStore store = emptyStore();
+    LevelStore levels = new LevelStore(store);
+    NodeInfo node = new NodeInfo(Role.STORAGE, "n", new Address("n", 1), "");
+    Incarnation starting = NodeDirectory.register(store, node, 1).orElseThrow();
+    levels.raise(2);
+    levels.join("n", starting.number(), NEW);
+    assertThat(isFenced(store, starting)).isTrue();
+
+    Incarnation next = start(store, Role.STORAGE, NEW);
+    assertThat(isFenced(store, next)).isFalse();
+    assertThat(levels.nodes()).isEqualTo(Map.of("n", 2));
+  }
+
   @Test
   void theRaiseOfAStoppedClusterFencesEveryProcess() throws Exception {
     ObjectStore store = emptyStore();

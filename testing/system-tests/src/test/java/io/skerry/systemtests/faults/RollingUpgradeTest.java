@@ -3,7 +3,6 @@ package io.skerry.systemtests.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.skerry.base.format.Levels;
 import io.skerry.systemtests.harness.Await;
@@ -11,6 +10,7 @@ import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
 import io.skerry.systemtests.harness.Scale;
+import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
@@ -87,7 +87,9 @@ class RollingUpgradeTest {
     Process build =
         new ProcessBuilder("./previous-release").redirectError(Redirect.INHERIT).start();
     String launcher = new String(build.getInputStream().readAllBytes(), UTF_8).strip();
-    assumeFalse(build.waitFor() == NO_HISTORY, "the previous release is built from the history");
+    if (build.waitFor() == NO_HISTORY) {
+      Installed.skipOutsideCi("the previous release is not in this checkout's history");
+    }
     assertThat(build.exitValue()).isZero();
     return launcher;
   }
