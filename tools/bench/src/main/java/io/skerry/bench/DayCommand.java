@@ -1,5 +1,7 @@
 package io.skerry.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import io.skerry.bench.day.Day;
 import io.skerry.bench.day.DayReport;
 import io.skerry.bench.day.DayReport.Period;
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code skerry bench day}. It exits with 1 on a wrong answer or point, but not on a long wait. */
@@ -24,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
     mixinStandardHelpOptions = true,
     sortOptions = false)
 public final class DayCommand implements Callable<Integer> {
+  @Spec private @Nullable CommandSpec spec;
   @Mixin private StoreOptions store = new StoreOptions();
 
   @Option(
@@ -95,6 +101,7 @@ public final class DayCommand implements Callable<Integer> {
   }
 
   private boolean runAndPrint() throws IOException, InterruptedException {
+    refuseOptionsOfTheParent();
     Day day = new Day(plan(), store.open());
     if (progress) {
       System.err.println("Requests that have ended so far:\n" + Period.HEADING);
@@ -108,6 +115,16 @@ public final class DayCommand implements Callable<Integer> {
       System.out.println(report.timelineText() + "\n\n" + report.text());
     }
     return report.passed();
+  }
+
+  /** They would be ignored, and the load might then go to the wrong store. */
+  private void refuseOptionsOfTheParent() {
+    CommandLine parent = requireNonNull(spec).parent().commandLine();
+    for (OptionSpec option : parent.getParseResult().matchedOptions()) {
+      if (!option.inherited()) {
+        throw new IllegalArgumentException("put " + option.longestName() + " after `day`");
+      }
+    }
   }
 
   private Plan plan() {
