@@ -67,6 +67,18 @@ class RetentionGapsTest {
       assertThat(cluster.write(scrapes("backfill", old, 1)).statusCode()).isEqualTo(204);
       delete(cluster, named);
       assertThat(pointsOf(cluster, "backfill_v")).as("after a repeat with the same id").isOne();
+
+      String[] command = {
+        Programs.skerry(),
+        "delete",
+        "--match=backfill_v",
+        "--request-id=ticket-2",
+        "--yes",
+        "--url=" + cluster.url()
+      };
+      assertThat(Programs.run(command)).containsPattern("needs a new id. That is (0|no) point");
+      assertThat(cluster.write(scrapes("backfill", old, 1)).statusCode()).isEqualTo(204);
+      assertThat(Programs.run(command)).contains("needs a new id. That is 1 point");
     }
   }
 

@@ -60,7 +60,9 @@ public final class DeleteCommand extends AdminCommand {
           count,
           "This would delete %s. That is %s.".formatted(scope(), count.path("text").asString()));
     } else if (!selectors.isEmpty()) {
-      confirmation.ask("This deletes for good %s. %s.".formatted(scope(), preview(client, admin)));
+      String unless = requestId == null ? "" : ", unless it has already run with this id";
+      confirmation.ask(
+          "This deletes for good %s%s. %s.".formatted(scope(), unless, preview(client, admin)));
       withProgress(
           () -> client.post(tsdb + "/delete_series", form()), () -> newest(client.get(listing)));
     }
@@ -68,11 +70,20 @@ public final class DeleteCommand extends AdminCommand {
       postWithProgress(client, tsdb + "/clean_tombstones", () -> newest(client.get(listing)));
     }
     JsonNode deletes = client.get(listing);
+    if (requestId != null) {
+      return new Result(deletes, afterNamedDelete(client, admin));
+    }
     return new Result(
         deletes,
         purge || !selectors.isEmpty() || deletes.isEmpty()
             ? newest(deletes)
             : deletes.valueStream().map(DeleteCommand::describe).collect(Collectors.joining("\n")));
+  }
+
+  /** It may have been a repeat, which takes nothing and is not the newest in the list. */
+  private String afterNamedDelete(ClusterClient client, String admin) throws IOException {
+    return "the delete with the id %s is done. It leaves what was written after it first ran, which needs a new id. %s."
+        .formatted(requestId, preview(client, admin));
   }
 
   private String scope() {
