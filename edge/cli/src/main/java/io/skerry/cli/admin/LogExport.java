@@ -6,7 +6,7 @@ import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.store.UnflushedEntries;
 import io.skerry.lsm.BufferSnapshot;
-import io.skerry.rows.ReplicaMarks;
+import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.LocalDisk;
 import io.skerry.runtime.store.WholeFile;
@@ -36,7 +36,7 @@ final class LogExport {
 
   LogExport(ObjectStore store, ClusterSpec cluster) throws IOException {
     // An import then stores each replica of an HA pair as its sender did.
-    String label = SettingsStore.load(store).get(ReplicaMarks.LABEL);
+    String label = ReplicaFilters.of(SettingsStore.load(store)).label();
     eachCopy =
         label.isEmpty()
             ? Selection.of()
