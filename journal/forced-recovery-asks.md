@@ -43,6 +43,12 @@ of any stopped log directory as JSON lines.
 Harmless cases ask too: a survivor that missed the last checkpoint, a flush that was uploaded as the disks died, a salvage past a flush, and
 old disks whose entries are all in the newest manifest. A leader of 0.6.0 still guesses, so manifests keep their origins.
 
+It did not make the code smaller. About 330 lines of rules went, and the question, the command and the export added about 800.
+An export of 11.25M points from a journal of 44 MB took 3.0 s in one run on a shared machine, and gave 214 MiB.
+
+**A wrong guess.** The first export was a plain scan of the entries. An independent test showed that its import counted an HA pair twice, and joined
+two spellings of a name. It now keeps the replica label, and names series as the region's newest manifest does.
+
 ## Tests
 
 `BaselineTest` has eight manifests that must ask, and `RunbookTest` takes one history's writes through the export and an import. The four scripts
