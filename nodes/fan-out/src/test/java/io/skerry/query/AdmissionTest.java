@@ -101,6 +101,19 @@ class AdmissionTest {
   }
 
   @Test
+  void aRuleNeedNotWaitForAPlaceThatADashboardHolds() {
+    SimHost silent = test.nodes.getFirst();
+    silent.pause();
+    burst(ABSENT, BOARDS, 0, 30);
+    Outcome rule = test.read(ABSENT, RULES, 0);
+    test.world.runFor(ofMillis(10));
+    silent.resume();
+
+    assertAllAnswered(List.of(rule));
+    assertThat(rule.wasQueued).isFalse();
+  }
+
+  @Test
   void aLimitedTokenRunsNoMoreAtOnceAndOthersPassIt() {
     List<Outcome> limited = burst(FLEET, BOARDS, 1, 30);
     int[] mostOpen = {0};

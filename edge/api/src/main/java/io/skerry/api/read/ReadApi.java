@@ -187,7 +187,7 @@ public final class ReadApi {
   private void start(HttpExchange exchange, boolean export, Metrics.Durations durations, Job job) {
     Semaphore permits = export ? exports : queries;
     var limits = ReadLimits.of(exchange, clusterSettings);
-    int kept = export || limits.isUrgent() ? 0 : KEPT_FOR_RULES;
+    int kept = export || limits.client().rank().isUrgent() ? 0 : KEPT_FOR_RULES;
     if (permits.availablePermits() <= kept || !permits.tryAcquire()) {
       String running = export ? EXPORTS_MAX + " exports" : (QUERIES_MAX - kept) + " queries";
       fail(

@@ -55,10 +55,6 @@ public record ReadLimits(ReadClient client, int concurrentMax) {
     return "true".equals(fromAlert) || (!grafana && path.endsWith("/api/v1/query"));
   }
 
-  boolean isUrgent() {
-    return client.rank().compareTo(Rank.RULE) <= 0;
-  }
-
   ReadRequest applyTo(ReadRequest request) {
     return request.by(client, concurrentMax);
   }

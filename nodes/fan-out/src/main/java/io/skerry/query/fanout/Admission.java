@@ -117,6 +117,7 @@ final class Admission {
   private final Lane longReads =
       new Lane(
           0,
+          0,
           () -> true,
           "the cluster is overloaded: long reads arrive faster than it can serve them");
   private final Set<Turn> begun = new LinkedHashSet<>();
@@ -136,7 +137,8 @@ final class Admission {
 
   Lane laneOf(String token, int concurrentMax) {
     String refusal = "the token is overloaded: reads arrive faster than its limit lets them run";
-    Lane lane = byToken.computeIfAbsent(token, _ -> new Lane(concurrentMax, () -> true, refusal));
+    Lane lane =
+        byToken.computeIfAbsent(token, _ -> new Lane(concurrentMax, 0, () -> true, refusal));
     lane.setWidth(concurrentMax);
     return lane;
   }

@@ -14,6 +14,9 @@ final class AdmissionWindow {
   /** What an unused window returns to. */
   private static final int USUAL_WIDTH = 8;
 
+  /** Dashboards in other windows may keep this one narrow, and rules must not pay for that. */
+  private static final int SPARE_FOR_RULES = 1;
+
   private static final int WIDTH_MAX = 64;
   private static final long PATIENCE_MICROS_MIN = 100_000;
   private static final long PATIENCE_MICROS_MAX = 2_000_000;
@@ -22,6 +25,7 @@ final class AdmissionWindow {
   final Lane lane =
       new Lane(
           USUAL_WIDTH,
+          SPARE_FOR_RULES,
           this::isSaturated,
           "the cluster is overloaded: reads arrive faster than it can serve them");
 

@@ -9,20 +9,23 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a few reads proceed at once, while the others wait in a {@link FairQueue}.
  *
  * <p>A burst waits, however large it is. Only a queue that goes on growing is overload. It is then
- * cut to what the lane serves in half a second, at the expense of whoever has the most in it. Each
- * rank is judged by itself, so dashboards never get a rule refused.
+ * cut to what the lane soon serves, at the expense of whoever has the most in it. Each rank is
+ * judged by itself, so dashboards never get a rule refused.
  */
 final class Lane {
-  /** So many reads of one rank may always wait. */
-  static final int BURST = 50;
+  /** A queue of so many reads of one rank is no sign of overload. */
+  private static final int BURST = 50;
+
+  private static final int WAITING_MIN = 10;
 
   /** For how long more reads must arrive than are served. */
-  static final Duration GROWTH = Duration.ofSeconds(2);
+  private static final Duration GROWTH = Duration.ofSeconds(2);
 
   /** Hears of a {@link Place} until its turn. */
   interface Listener {
@@ -46,6 +49,7 @@ final class Lane {
     private final Listener listener;
     private final Runnable onTurn;
     private State state = State.NEW;
+    private boolean isSpare;
 
     /** {@code arrivedNanos} is when the read came to the gateway, maybe long before this lane. */
     Place(ReadClient client, long arrivedNanos, Listener listener, Runnable onTurn) {
@@ -64,10 +68,11 @@ final class Lane {
       waiting.addLast(client, this);
       traffic.arrived++;
       admit();
-      if (waiting.size(client.rank()) > BURST
-          && traffic.overloadedAt(arrivedNanos)
-          && saturated.getAsBoolean()) {
-        while (waiting.size(client.rank()) > Math.max(BURST, traffic.servedLastSecond / 2)) {
+      if (waiting.size(client.rank()) > BURST) {
+        traffic.onLongQueue(arrivedNanos);
+      }
+      if (traffic.overloaded() && saturated.getAsBoolean()) {
+        while (waiting.size(client.rank()) > traffic.waitingMax()) {
           refuseOne(client.rank());
         }
       }
@@ -93,6 +98,7 @@ final class Lane {
         trafficOf(client.rank()).served++;
       } else if (before == State.PROCEEDING) {
         proceeding--;
+        sparesTaken -= isSpare ? 1 : 0;
         admit();
       }
     }
@@ -112,7 +118,7 @@ final class Lane {
      * so a burst that an earlier lane has spread out is still a burst, even if a few reads follow
      * it.
      */
-    boolean overloadedAt(long arrivedNanos) {
+    void onLongQueue(long arrivedNanos) {
       if (!growing) {
         growing = true;
         growingSinceNanos = arrivedNanos;
@@ -121,7 +127,15 @@ final class Lane {
       if (latecomers <= BURST && arrivedNanos - growingSinceNanos >= GROWTH.toNanos()) {
         latecomers++;
       }
-      return latecomers > BURST;
+    }
+
+    boolean overloaded() {
+      return growing && latecomers > BURST;
+    }
+
+    /** Half a second's worth. A slow lane keeps up to two, so that another sender's board fits. */
+    int waitingMax() {
+      return Math.max(servedLastSecond / 2, Math.clamp(2L * servedLastSecond, WAITING_MIN, BURST));
     }
 
     void endSecond() {
@@ -137,16 +151,20 @@ final class Lane {
   private final FairQueue<Place> waiting = new FairQueue<>();
   private final Map<Rank, Traffic> traffics = new EnumMap<>(Rank.class);
   private int width;
+  private final int spare;
+  private int sparesTaken;
   private int proceeding;
   private boolean admitting;
 
   /**
    * Starts empty.
    *
+   * @param spare how many more places there are for rules and reads of high priority
    * @param saturated whether load is what holds the lane up, and not a fault that reads wait out
    * @param refusal tells a client why its read is refused
    */
-  Lane(int width, BooleanSupplier saturated, String refusal) {
+  Lane(int width, int spare, BooleanSupplier saturated, String refusal) {
+    this.spare = spare;
     this.saturated = saturated;
     this.width = width;
     this.refusal = refusal;
@@ -194,13 +212,27 @@ final class Lane {
       return;
     }
     admitting = true;
-    while (proceeding < width && !waiting.isEmpty()) {
-      Place next = waiting.removeNext();
+    for (Place next = takeNext(); next != null; next = takeNext()) {
       next.state = State.PROCEEDING;
       proceeding++;
       trafficOf(next.client.rank()).served++;
       next.onTurn.run();
     }
     admitting = false;
+  }
+
+  private @Nullable Place takeNext() {
+    if (proceeding - sparesTaken < width && !waiting.isEmpty()) {
+      return waiting.removeNext();
+    }
+    for (Rank rank : Rank.values()) {
+      if (rank.isUrgent() && waiting.size(rank) > 0 && sparesTaken < spare) {
+        Place next = waiting.removeNext(rank);
+        next.isSpare = true;
+        sparesTaken++;
+        return next;
+      }
+    }
+    return null;
   }
 }

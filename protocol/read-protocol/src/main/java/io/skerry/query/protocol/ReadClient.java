@@ -15,6 +15,10 @@ public record ReadClient(Rank rank, String token, int sender) {
     HIGH,
     RULE,
     DASHBOARD,
-    LOW
+    LOW;
+
+    public boolean isUrgent() {
+      return this == HIGH || this == RULE;
+    }
   }
 }
