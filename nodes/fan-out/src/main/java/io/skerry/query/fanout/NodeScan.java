@@ -71,19 +71,21 @@ final class NodeScan {
   /** The turn in which it was sent, until the node has answered or found the scan lengthy. */
   private Admission.@Nullable Turn turn;
 
-  NodeScan(Read read, Address node, List<Integer> regions, Admission.@Nullable Turn turn) {
+  NodeScan(Read read, Address node, int[] regions, Admission.@Nullable Turn turn) {
     this.turn = turn;
     if (turn != null) {
       turn.onScanSent();
     }
     this.read = read;
     this.node = node;
-    regions.forEach(owed::set);
+    for (int region : regions) {
+      owed.set(region);
+    }
     long id = read.reader.loop.random().nextLong();
     open =
         new ReadMessage.Open(
             id,
-            owed.stream().toArray(),
+            regions,
             read.request.fromFollowers(),
             read.request.task(),
             Optional.of(read.request.client()));

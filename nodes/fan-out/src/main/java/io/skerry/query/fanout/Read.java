@@ -61,7 +61,7 @@ public final class Read {
   final ReadListener listener;
   final Places places;
 
-  /** By the node that is to be asked. Nodes take turns. */
+  /** A stream's regions, by the node that is to be asked. Nodes take turns. */
   private final SequencedMap<Address, Deque<Integer>> ready = new LinkedHashMap<>();
 
   private final List<NodeScan> scans = new ArrayList<>();
@@ -86,12 +86,7 @@ public final class Read {
   void start() {
     reader.streams += request.streaming() ? 1 : 0;
     int[] regions = request.regions();
-    places.awaitFirstTurn(
-        () -> windowOf(regions),
-        turn -> {
-          makeReady(regions);
-          dispatch(turn);
-        });
+    places.awaitFirstTurn(() -> windowOf(regions), turn -> ask(regions, turn));
   }
 
   /** The node whose window a read of these regions takes, or null if they are many. */
@@ -144,13 +139,41 @@ public final class Read {
                 * reader.settings.pageBytes();
   }
 
+  /** Asks each node for all its regions at once, unless the read streams. */
+  private void ask(int[] regions, Admission.@Nullable Turn turn) {
+    if (request.streaming()) {
+      makeReady(regions);
+    } else {
+      Map<Address, IntStream.Builder> byNode = route(regions);
+      if (!over) {
+        byNode.forEach(
+            (node, ids) -> scans.add(new NodeScan(this, node, ids.build().toArray(), turn)));
+      }
+    }
+    dispatch(turn);
+  }
+
   private void makeReady(int[] regions) {
+    route(regions)
+        .forEach(
+            (node, ids) ->
+                ids.build().forEach(ready.computeIfAbsent(node, _ -> new ArrayDeque<>())::add));
+  }
+
+  /** Groups regions by the node to ask, and has those that have none rest. */
+  private Map<Address, IntStream.Builder> route(int[] regions) {
+    Map<Address, IntStream.Builder> byNode = new LinkedHashMap<>();
     List<Integer> unrouted = new ArrayList<>();
     for (int region : afterSplits(regions)) {
       Address node = choose(region);
-      (node == null ? unrouted : ready.computeIfAbsent(node, _ -> new ArrayDeque<>())).add(region);
+      if (node == null) {
+        unrouted.add(region);
+      } else {
+        byNode.computeIfAbsent(node, _ -> IntStream.builder()).add(region);
+      }
     }
     retry(unrouted, "it has no leader yet", Duration.ZERO);
+    return byNode;
   }
 
   /** Replaces each region that has been split with those of its descendants that the read needs. */
@@ -170,20 +193,16 @@ public final class Read {
         .toArray();
   }
 
-  /** Asks for the regions that are ready, with one scan for each node. */
+  /** Asks for as many of a stream's regions as it has room for, and ends a read that is done. */
   private void dispatch(Admission.@Nullable Turn turn) {
-    int regionsMax = request.streaming() ? STREAMING_SCAN_REGIONS_MAX : Integer.MAX_VALUE;
     nodesSeen = Math.max(nodesSeen, ready.size());
-    int scansMax =
-        request.streaming()
-            ? Math.min(shareOf(STREAMING_SCANS_MAX, 1), STREAMING_SCANS_PER_NODE * nodesSeen)
-            : Integer.MAX_VALUE;
+    int scansMax = Math.min(shareOf(STREAMING_SCANS_MAX, 1), STREAMING_SCANS_PER_NODE * nodesSeen);
     while (!over && !ready.isEmpty() && hasRoom() && scans.size() < scansMax) {
       Map.Entry<Address, Deque<Integer>> next = ready.pollFirstEntry();
       Deque<Integer> queued = next.getValue();
       List<Integer> asked = new ArrayList<>();
       List<Integer> moved = new ArrayList<>();
-      while (!queued.isEmpty() && asked.size() < regionsMax) {
+      while (!queued.isEmpty() && asked.size() < STREAMING_SCAN_REGIONS_MAX) {
         int region = queued.remove();
         (next.getKey().equals(choose(region)) ? asked : moved).add(region);
       }
@@ -191,7 +210,7 @@ public final class Read {
         ready.put(next.getKey(), queued);
       }
       if (!asked.isEmpty()) {
-        scans.add(new NodeScan(this, next.getKey(), asked, turn));
+        scans.add(new NodeScan(this, next.getKey(), toArray(asked), turn));
       }
       makeReady(toArray(moved));
     }
@@ -281,8 +300,7 @@ public final class Read {
   private void askAgain(Admission.@Nullable Turn turn) {
     int[] regions = toArray(rested);
     rested.clear();
-    makeReady(regions);
-    dispatch(turn);
+    ask(regions, turn);
   }
 
   private static int[] toArray(List<Integer> regions) {
