@@ -12,7 +12,6 @@ import io.skerry.storage.services.Services;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -30,7 +29,6 @@ final class Reads implements RegionSource {
   private final Regions regions;
   private final Snapshots snapshots;
   private final BooleanSupplier settingsVouched;
-  private @Nullable Round gathering;
 
   /** A read hides what the settings say, so none is served while they are not vouched for. */
   Reads(Services services, Regions regions, Snapshots snapshots, BooleanSupplier settingsVouched) {
@@ -45,57 +43,13 @@ final class Reads implements RegionSource {
     new Request(ids.length, onDone).start(ids, followerWillDo);
   }
 
-  private void confirmSoon(Request request) {
-    if (gathering == null) {
-      gathering = new Round();
-      services.loop().atTurnEnd(gathering::begin);
-    }
-    gathering.requests.add(request);
-    request.round = gathering;
-  }
-
-  /** One question to the log for the requests of one turn of the loop. It follows them all. */
-  private final class Round {
-    private final List<Request> requests = new ArrayList<>();
-    private Log.Call call = () -> {};
-
-    void begin() {
-      gathering = null;
-      int[] ids =
-          requests.stream()
-              .flatMap(request -> request.led.stream())
-              .mapToInt(one -> one.region.id())
-              .sorted()
-              .distinct()
-              .toArray();
-      call = services.log().confirm(ids, confirmed -> onConfirmed(ids, confirmed));
-    }
-
-    private void onConfirmed(int[] ids, Log.Confirmation confirmed) {
-      for (Request request : List.copyOf(requests)) {
-        for (Wanted one : request.led) {
-          int index = Arrays.binarySearch(ids, one.region.id());
-          one.onConfirmed(confirmed.epochs()[index], confirmed.nextSequences()[index] - 1);
-        }
-      }
-    }
-
-    void leave(Request request) {
-      requests.remove(request);
-      if (requests.isEmpty()) {
-        call.cancel();
-      }
-    }
-  }
-
   private final class Request {
     private final int count;
     private final Consumer<List<Answer>> onDone;
     private final List<Answer> answers = new ArrayList<>();
     private final List<Wanted> wanted = new ArrayList<>();
     private final Loop.Timer deadline = services.loop().after(PATIENCE, this::giveUp);
-    private List<Wanted> led = List.of();
-    private @Nullable Round round;
+    private Log.@Nullable Call confirming;
 
     Request(int count, Consumer<List<Answer>> onDone) {
       this.count = count;
@@ -122,10 +76,17 @@ final class Reads implements RegionSource {
       if (wanted.isEmpty()) {
         finish();
       } else if (!led.isEmpty()) {
-        this.led = led;
-        confirmSoon(this);
+        int[] ledIds = led.stream().mapToInt(one -> one.region.id()).toArray();
+        confirming = services.log().confirm(ledIds, confirmed -> onConfirmed(led, confirmed));
       }
       followed.forEach(Wanted::run);
+    }
+
+    private void onConfirmed(List<Wanted> led, Log.Confirmation confirmed) {
+      confirming = null;
+      for (int i = 0; i < led.size(); i++) {
+        led.get(i).onConfirmed(confirmed.epochs()[i], confirmed.nextSequences()[i] - 1);
+      }
     }
 
     void add(Answer answer) {
@@ -136,8 +97,8 @@ final class Reads implements RegionSource {
     }
 
     private void giveUp() {
-      if (round != null) {
-        round.leave(this);
+      if (confirming != null) {
+        confirming.cancel();
       }
       wanted.forEach(Wanted::refuse);
     }
