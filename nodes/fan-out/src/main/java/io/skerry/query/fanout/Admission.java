@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>its token's, if the token is limited to a number of reads at once;
- *   <li>a {@link AdmissionWindow}, until each node has answered or found the read long. Each
+ *   <li>a {@link AdmissionWindow}, until the nodes have answered or found the read long. Each
  *       storage node has one for the reads of a few regions, and the costlier reads of many share
  *       another;
  *   <li>the long reads', if a node has queued it. The nodes give the turns, so this lane only
@@ -34,6 +34,12 @@ final class Admission {
   /** In all lanes together. Each holds one of the gateway's threads. */
   static final int WAITING_MAX = 1200;
 
+  /** Among many nodes some are always late, so a read leaves its window without the last few. */
+  private static final int STRAGGLERS_ONE_IN = 10;
+
+  /** The nodes' mean delay counts in full. One node's, or the gateway's own, is divided by this. */
+  private static final int ONE_PROCESS_FACTOR = 8;
+
   private static final Duration TICK = Duration.ofMillis(20);
   private static final long SECOND_NANOS = 1_000_000_000;
 
@@ -43,8 +49,10 @@ final class Admission {
     private final Lane.Place place;
     private final Consumer<Turn> begin;
     private long beganNanos;
-    private int unanswered;
-    private long delayMicros;
+    private int sent;
+    private int answered;
+    private long summedDelayMicros;
+    private long longestDelayMicros;
 
     private Turn(
         AdmissionWindow window,
@@ -65,26 +73,30 @@ final class Admission {
       beganNanos = loop.nowNanos();
       begun.add(this);
       begin.accept(this);
-      if (unanswered == 0) {
+      if (sent == 0) {
         leave();
       }
     }
 
     void onScanSent() {
-      unanswered++;
+      sent++;
     }
 
     void onScanPending(long nodeDelayMicros) {
-      delayMicros = Math.max(delayMicros, nodeDelayMicros);
-      window.onPending(nodeDelayMicros);
+      longestDelayMicros = Math.max(longestDelayMicros, nodeDelayMicros);
+      window.onPending(nodeDelayMicros / Math.min(sent, ONE_PROCESS_FACTOR));
     }
 
     /** Called once for each scan, with what its node said of its delay, or 0. */
     void onScanAnswered(long nodeDelayMicros) {
-      delayMicros = Math.max(delayMicros, nodeDelayMicros);
-      if (--unanswered == 0) {
+      answered++;
+      summedDelayMicros += nodeDelayMicros;
+      longestDelayMicros = Math.max(longestDelayMicros, nodeDelayMicros);
+      if (answered == sent - sent / STRAGGLERS_ONE_IN) {
         window.onAnswered(foundMicros());
         leave();
+      } else if (answered == sent) {
+        window.onStraggler(longestDelayMicros / ONE_PROCESS_FACTOR);
       }
     }
 
@@ -98,7 +110,8 @@ final class Admission {
     }
 
     private long foundMicros() {
-      return Math.max(delayMicros, ownDelay.micros());
+      long worstMicros = Math.max(longestDelayMicros, ownDelay.micros());
+      return Math.max(summedDelayMicros / Math.max(1, answered), worstMicros / ONE_PROCESS_FACTOR);
     }
 
     private void leaveIfOverdue(long nowNanos) {
@@ -111,6 +124,8 @@ final class Admission {
 
   private final Loop loop;
   private final Metrics.Gauge waitingGauge;
+  private final Metrics.Gauge widthGauge;
+  private final Metrics.Gauge delayGauge;
   private final Map<String, Lane> byToken = new LinkedHashMap<>();
   private final Map<Address, AdmissionWindow> byNode = new LinkedHashMap<>();
   private final AdmissionWindow wide = new AdmissionWindow();
@@ -131,6 +146,15 @@ final class Admission {
   Admission(NodeContext context) {
     loop = context.loop();
     secondBeganNanos = loop.nowNanos();
+    widthGauge =
+        context
+            .metrics()
+            .gauge("skerry_gateway_read_window", "Reads of many regions that may begin at once");
+    delayGauge =
+        context
+            .metrics()
+            .gauge(
+                "skerry_gateway_read_delay_seconds", "The delay that such reads find on the nodes");
     waitingGauge =
         context.metrics().gauge("skerry_gateway_reads_waiting", "Reads that wait for their turn");
   }
@@ -213,6 +237,8 @@ final class Admission {
     }
     int waiting = waiting();
     waitingGauge.set(waiting);
+    widthGauge.set(wide.width());
+    delayGauge.set((double) wide.delayMicros() / 1e6);
     if (waiting > 0 || !begun.isEmpty()) {
       keepTicking();
     }

@@ -9,14 +9,15 @@ package io.skerry.query.fanout;
  */
 final class AdmissionWindow {
   /** A write changes threads some eight times, and this is the wait at two of them. */
-  static final long TARGET_DELAY_MICROS = 10_000;
+  static final long TARGET_DELAY_MICROS = 15_000;
 
   /** What an unused window returns to. */
   private static final int USUAL_WIDTH = 8;
 
   /** Dashboards in other windows may keep this one narrow, and rules must not pay for that. */
-  private static final int SPARE_FOR_RULES = 1;
+  private static final int SPARE_FOR_RULES = 2;
 
+  private static final int WIDTH_MIN = 2;
   private static final int WIDTH_MAX = 64;
   private static final long PATIENCE_MICROS_MIN = 100_000;
   private static final long PATIENCE_MICROS_MAX = 2_000_000;
@@ -38,17 +39,32 @@ final class AdmissionWindow {
         * Math.min(PATIENCE_MICROS_MIN + PATIENCE_DELAYS * delayMicros, PATIENCE_MICROS_MAX);
   }
 
-  /** Notes the longest delay that one read has found. */
+  /** Notes the delay that one read has found. */
   void onAnswered(long foundMicros) {
     delayMicros = foundMicros;
     if (delayMicros > TARGET_DELAY_MICROS) {
-      width = Math.max(1, width - 0.5);
+      width = Math.max(WIDTH_MIN, width - 0.5);
     } else if (width < USUAL_WIDTH || lane.waiting() > 0) {
       width = Math.min(WIDTH_MAX, width + 0.25);
     } else {
       width = Math.max(USUAL_WIDTH, width - 0.25);
     }
     lane.setWidth((int) width);
+  }
+
+  /** Notes the delay of a node that answered after its read had left. It can only narrow. */
+  void onStraggler(long foundMicros) {
+    if (foundMicros > TARGET_DELAY_MICROS) {
+      onAnswered(foundMicros);
+    }
+  }
+
+  int width() {
+    return (int) width;
+  }
+
+  long delayMicros() {
+    return delayMicros;
   }
 
   /** Notes the word of a node that has yet to answer. */

@@ -22,6 +22,9 @@ final class Lane {
   /** A queue of so many reads of one rank is no sign of overload. */
   private static final int BURST = 50;
 
+  /** Boards come in lumps, so a queue has stopped growing only after so many seconds. */
+  private static final int CALM_SECONDS = 3;
+
   private static final int WAITING_MIN = 10;
 
   /** For how long more reads must arrive than are served. */
@@ -112,6 +115,7 @@ final class Lane {
     boolean growing;
     long growingSinceNanos;
     int latecomers;
+    int calmSeconds;
 
     /**
      * Told of each read that joins a long queue. Time goes by the reads' arrivals at the gateway,
@@ -123,6 +127,7 @@ final class Lane {
         growing = true;
         growingSinceNanos = arrivedNanos;
         latecomers = 0;
+        calmSeconds = 0;
       }
       if (latecomers <= BURST && arrivedNanos - growingSinceNanos >= GROWTH.toNanos()) {
         latecomers++;
@@ -139,7 +144,8 @@ final class Lane {
     }
 
     void endSecond() {
-      growing &= arrived > served;
+      calmSeconds = arrived > served ? 0 : calmSeconds + 1;
+      growing &= calmSeconds < CALM_SECONDS;
       servedLastSecond = served;
       arrived = 0;
       served = 0;
