@@ -64,7 +64,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
           case QUERY, LONG_QUERY -> 0;
         };
     ThreadFactory named = new DefaultThreadFactory(pool.name().toLowerCase(Locale.ROOT), true);
-    boolean givesWay = pool == Pool.BACKGROUND || pool == Pool.REPLAY || pool == Pool.LONG_QUERY;
+    boolean givesWay =
+        pool == Pool.BACKGROUND
+            || pool == Pool.REPLAY
+            || pool == Pool.QUERY
+            || pool == Pool.LONG_QUERY;
     // Callers bound their own jobs, as the Loop contract says.
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(

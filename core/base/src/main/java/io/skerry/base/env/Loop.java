@@ -95,7 +95,7 @@ public interface Loop {
     BACKGROUND,
     /** Reads of a log node's entries. They give way to the threads that take appends. */
     REPLAY,
-    /** Short scans for queries. */
+    /** Short scans for queries. They give way to the threads that take writes. */
     QUERY,
     /** Long scans. They give way to other threads. */
     LONG_QUERY,

@@ -8,8 +8,8 @@ package io.skerry.query.fanout;
  * dead node or a slow store do not narrow the window.
  */
 final class AdmissionWindow {
-  /** A write changes threads some eight times, and this is the wait at two of them. */
-  static final long TARGET_DELAY_MICROS = 15_000;
+  /** A write passes four loops, and this is the wait at one. */
+  static final long TARGET_DELAY_MICROS = 10_000;
 
   /** What an unused window returns to. */
   private static final int USUAL_WIDTH = 8;

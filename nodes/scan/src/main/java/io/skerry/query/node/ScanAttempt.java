@@ -31,6 +31,11 @@ final class ScanAttempt {
     void onFailure(Exception failure);
   }
 
+  /**
+   * Query threads give way to writes, so a wait for one counts for less than a wait for the loop.
+   */
+  private static final int THREAD_WAIT_DIVISOR = 8;
+
   final ScanJob job;
   private final ScanServices services;
   private final Listener listener;
@@ -153,22 +158,24 @@ final class ScanAttempt {
       runningJobs++;
       long startNanos = loop.nowNanos();
       boolean heavy = job.heavy;
-      long[] ranNanos = {0};
+      long[] beganAndEnded = new long[2];
       Consumer<Runnable> after =
           outcome -> {
             if (!heavy) {
-              services.delay().record(loop.nowNanos() - submittedNanos - ranNanos[0]);
+              long threadWaitNanos = beganAndEnded[0] - submittedNanos;
+              long loopWaitNanos = loop.nowNanos() - beganAndEnded[1];
+              services.delay().record(loopWaitNanos + threadWaitNanos / THREAD_WAIT_DIVISOR);
             }
             afterSlice(place, startNanos, outcome);
           };
       loop.offload(
           heavy ? Loop.Pool.LONG_QUERY : Loop.Pool.QUERY,
           () -> {
-            long beganNanos = loop.nowNanos();
+            beganAndEnded[0] = loop.nowNanos();
             try {
               return step(worker, sliceNanos, place);
             } finally {
-              ranNanos[0] = loop.nowNanos() - beganNanos;
+              beganAndEnded[1] = loop.nowNanos();
             }
           },
           step -> after.accept(() -> onStep(worker, step)),
