@@ -1,7 +1,6 @@
 package io.skerry.query.fanout;
 
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.query.protocol.QueueDelay;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a gateway's reads begin, and which are refused. A read passes up to three {@link
@@ -23,9 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>its token's, if the token is limited to a number of reads at once;
- *   <li>a {@link AdmissionWindow}, until the nodes have answered or found the read long. Each
- *       storage node has one for the reads of a few regions, and the costlier reads of many share
- *       another;
+ *   <li>a {@link AdmissionWindow}, until the nodes have answered or found the read long. Reads of a
+ *       few regions have one, and the costlier reads of many another;
  *   <li>the long reads', if a node has queued it. The nodes give the turns, so this lane only
  *       refuses.
  * </ol>
@@ -87,7 +84,12 @@ final class Admission {
       window.onPending(nodeDelayMicros / Math.min(sent, ONE_PROCESS_FACTOR));
     }
 
-    /** Called once for each scan, with what its node said of its delay, or 0. */
+    /** A failure says nothing of the node's delay, so what was last heard stands. */
+    void onScanFailed() {
+      onScanAnswered(window.delayMicros());
+    }
+
+    /** Called once for each scan, with what its node said of its delay. */
     void onScanAnswered(long nodeDelayMicros) {
       answered++;
       summedDelayMicros += nodeDelayMicros;
@@ -127,8 +129,8 @@ final class Admission {
   private final Metrics.Gauge widthGauge;
   private final Metrics.Gauge delayGauge;
   private final Map<String, Lane> byToken = new LinkedHashMap<>();
-  private final Map<Address, AdmissionWindow> byNode = new LinkedHashMap<>();
-  private final AdmissionWindow wide = new AdmissionWindow();
+  private final AdmissionWindow narrow = new AdmissionWindow(8, 16, 24);
+  private final AdmissionWindow wide = new AdmissionWindow(2, 8, 2);
   private final Lane longReads =
       new Lane(
           0,
@@ -171,15 +173,13 @@ final class Admission {
     return longReads;
   }
 
-  /** In the window of one node, or with null in that of the reads of many regions. */
   Turn newTurn(
-      @Nullable Address node,
+      boolean fewRegions,
       ReadClient client,
       long sinceNanos,
       Lane.Listener listener,
       Consumer<Turn> begin) {
-    AdmissionWindow window =
-        node == null ? wide : byNode.computeIfAbsent(node, _ -> new AdmissionWindow());
+    AdmissionWindow window = fewRegions ? narrow : wide;
     return new Turn(window, client, sinceNanos, listener, begin);
   }
 
@@ -211,7 +211,7 @@ final class Admission {
 
   private List<Lane> lanes() {
     List<Lane> lanes = new ArrayList<>(byToken.values());
-    byNode.values().forEach(window -> lanes.add(window.lane));
+    lanes.add(narrow.lane);
     lanes.add(wide.lane);
     lanes.add(longReads);
     return lanes;
@@ -233,7 +233,6 @@ final class Admission {
     if (nowNanos - secondBeganNanos >= SECOND_NANOS) {
       secondBeganNanos = nowNanos;
       lanes().forEach(Lane::everySecond);
-      byNode.values().removeIf(window -> window.lane.isIdle());
     }
     int waiting = waiting();
     waitingGauge.set(waiting);

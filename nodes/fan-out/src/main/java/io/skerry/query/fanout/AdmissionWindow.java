@@ -9,29 +9,39 @@ package io.skerry.query.fanout;
  */
 final class AdmissionWindow {
   /** A write passes four loops, and this is the wait at one. */
-  static final long TARGET_DELAY_MICROS = 10_000;
+  private static final long TARGET_DELAY_MICROS = 10_000;
 
-  /** What an unused window returns to. */
-  private static final int USUAL_WIDTH = 8;
+  /** It grows to this many times its least width. */
+  private static final int MOST_FACTOR = 32;
 
-  /** Dashboards in other windows may keep this one narrow, and rules must not pay for that. */
-  private static final int SPARE_FOR_RULES = 2;
-
-  private static final int WIDTH_MIN = 2;
-  private static final int WIDTH_MAX = 64;
   private static final long PATIENCE_MICROS_MIN = 100_000;
   private static final long PATIENCE_MICROS_MAX = 2_000_000;
   private static final int PATIENCE_DELAYS = 20;
 
-  final Lane lane =
-      new Lane(
-          USUAL_WIDTH,
-          SPARE_FOR_RULES,
-          this::isSaturated,
-          "the cluster is overloaded: reads arrive faster than it can serve them");
+  final Lane lane;
 
-  private double width = USUAL_WIDTH;
+  private final int least;
+  private final int usual;
+  private double width;
   private long delayMicros;
+
+  /**
+   * Starts at its usual width.
+   *
+   * @param usual the width to which it returns when nothing waits
+   * @param spare more places for rules, since dashboards in the other window may narrow this one
+   */
+  AdmissionWindow(int least, int usual, int spare) {
+    this.least = least;
+    this.usual = usual;
+    width = usual;
+    lane =
+        new Lane(
+            usual,
+            spare,
+            this::isSaturated,
+            "the cluster is overloaded: reads arrive faster than it can serve them");
+  }
 
   /** A read that is unanswered for longer waits for something other than the cores. */
   long patienceNanos() {
@@ -43,11 +53,11 @@ final class AdmissionWindow {
   void onAnswered(long foundMicros) {
     delayMicros = foundMicros;
     if (delayMicros > TARGET_DELAY_MICROS) {
-      width = Math.max(WIDTH_MIN, width - 0.5);
-    } else if (width < USUAL_WIDTH || lane.waiting() > 0) {
-      width = Math.min(WIDTH_MAX, width + 0.25);
+      width = Math.max(least, width - 0.5);
+    } else if (width < usual || lane.waiting() > 0) {
+      width = Math.min(MOST_FACTOR * least, width + 0.25);
     } else {
-      width = Math.max(USUAL_WIDTH, width - 0.25);
+      width = Math.max(usual, width - 0.25);
     }
     lane.setWidth((int) width);
   }
@@ -83,6 +93,6 @@ final class AdmissionWindow {
   }
 
   private boolean isSaturated() {
-    return delayMicros > TARGET_DELAY_MICROS || width < USUAL_WIDTH;
+    return delayMicros > TARGET_DELAY_MICROS || width < usual;
   }
 }

@@ -192,10 +192,6 @@ final class Lane {
     return waiting.size(rank);
   }
 
-  boolean isIdle() {
-    return proceeding == 0 && waiting.isEmpty();
-  }
-
   void everySecond() {
     traffics.values().forEach(Traffic::endSecond);
     waiting.items().forEach(place -> place.listener.onWaiting());

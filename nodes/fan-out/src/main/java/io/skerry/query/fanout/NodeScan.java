@@ -297,7 +297,9 @@ final class NodeScan {
     read.turns.drop(this);
     read.budget.release(chargedBytes);
     read.retry(owed.stream().boxed().toList(), cause, ClusterReader.TICK.multipliedBy(wastedTicks));
-    endTurn(0);
+    if (turn != null) {
+      turn.onScanFailed();
+    }
     read.onScanEnd(this);
   }
 }

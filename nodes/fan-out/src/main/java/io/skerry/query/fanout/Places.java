@@ -1,12 +1,10 @@
 package io.skerry.query.fanout;
 
-import io.skerry.base.env.Address;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.ReadClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One read's places in the lanes of {@link Admission}. */
@@ -39,10 +37,9 @@ final class Places implements Lane.Listener {
     arrivedNanos = reader.loop.nowNanos();
   }
 
-  /** {@code window} names the node whose window it is to take, or null for the shared one. */
-  void awaitFirstTurn(Supplier<@Nullable Address> window, Consumer<Admission.Turn> begin) {
+  void awaitFirstTurn(boolean fewRegions, Consumer<Admission.Turn> begin) {
     ReadClient client = request.client();
-    Runnable joinWindow = () -> await(window.get(), client, arrivedNanos, begin);
+    Runnable joinWindow = () -> await(fewRegions, client, arrivedNanos, begin);
     if (request.concurrentMax() == 0) {
       joinWindow.run();
     } else {
@@ -52,17 +49,14 @@ final class Places implements Lane.Listener {
     }
   }
 
-  void awaitRetryTurn(@Nullable Address window, Consumer<Admission.Turn> begin) {
+  void awaitRetryTurn(boolean fewRegions, Consumer<Admission.Turn> begin) {
     var retries = new ReadClient(request.client().rank(), RETRIES, 0);
-    await(window, retries, reader.loop.nowNanos(), begin);
+    await(fewRegions, retries, reader.loop.nowNanos(), begin);
   }
 
   private void await(
-      @Nullable Address window,
-      ReadClient client,
-      long sinceNanos,
-      Consumer<Admission.Turn> begin) {
-    Admission.Turn turn = reader.admission.newTurn(window, client, sinceNanos, this, begin);
+      boolean fewRegions, ReadClient client, long sinceNanos, Consumer<Admission.Turn> begin) {
+    Admission.Turn turn = reader.admission.newTurn(fewRegions, client, sinceNanos, this, begin);
     turns.removeIf(Admission.Turn::hasLeft);
     turns.add(turn);
     turn.join();

@@ -86,14 +86,12 @@ public final class Read {
   void start() {
     reader.streams += request.streaming() ? 1 : 0;
     int[] regions = request.regions();
-    places.awaitFirstTurn(() -> windowOf(regions), turn -> ask(regions, turn));
+    places.awaitFirstTurn(areFew(regions), turn -> ask(regions, turn));
   }
 
-  /** The node whose window a read of these regions takes, or null if they are many. */
-  private @Nullable Address windowOf(int[] regions) {
+  private boolean areFew(int[] regions) {
     int few = Math.min(FEW_REGIONS, reader.routes.regions() / 2);
-    int[] leaves = regions.length <= few ? afterSplits(regions) : regions;
-    return leaves.length > 0 && leaves.length <= few ? choose(leaves[0]) : null;
+    return regions.length <= few && afterSplits(regions).length <= few;
   }
 
   /** Says that a chunk for which the listener returned false has been dealt with. */
@@ -293,7 +291,7 @@ public final class Read {
     if (request.streaming()) {
       askAgain(null);
     } else {
-      places.awaitRetryTurn(windowOf(toArray(rested)), this::askAgain);
+      places.awaitRetryTurn(areFew(toArray(rested)), this::askAgain);
     }
   }
 
