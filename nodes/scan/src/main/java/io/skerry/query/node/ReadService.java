@@ -125,6 +125,7 @@ public final class ReadService {
     if (runs.isEmpty() && probe != null) {
       probe.cancel();
       probe = null;
+      shared.timerDelay().record(0);
     }
     stopIfNothingIsHalfSent();
   }
@@ -139,9 +140,7 @@ public final class ReadService {
 
   private void onProbe(long lateNanos) {
     probe = null;
-    if (lateNanos > PROBE.toNanos()) {
-      shared.delay().recordLateTimer(lateNanos, PROBE);
-    }
+    shared.timerDelay().recordLateTimer(lateNanos, PROBE);
     keepProbing();
   }
 

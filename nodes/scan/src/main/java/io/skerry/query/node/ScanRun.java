@@ -67,7 +67,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
             request.scan(),
             token,
             services.settings().pageBytes(),
-            services.delay()::micros,
+            services::delayMicros,
             this::release,
             send);
   }
@@ -167,7 +167,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     long scanNanos = attempt == null ? 0 : attempt.scanNanos();
     send.accept(
         new ReadMessage.Working(
-            request.scan(), isQueued(), scanNanos, lengthy, services.delay().micros()));
+            request.scan(), isQueued(), scanNanos, lengthy, services.delayMicros()));
   }
 
   /** The gateway is told at once, so that it lets its next read begin. */

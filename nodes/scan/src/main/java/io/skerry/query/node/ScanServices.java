@@ -11,6 +11,7 @@ import io.skerry.query.protocol.QueueDelay;
  * What the scans of one node share.
  *
  * @param delay how long slices outside the long lane wait for a thread, and then for the loop
+ * @param timerDelay how late the loop runs a timer while scans are open
  * @param shortScans those that are more than a glance, and promise to stay short
  * @param trials those that promise to be long, but have yet to prove it
  * @param helpers the workers that long scans may have beyond one each. Each holds memory, so there
@@ -24,6 +25,7 @@ record ScanServices(
     QueryMemory memory,
     SliceScheduler scheduler,
     QueueDelay delay,
+    QueueDelay timerDelay,
     ScanQueue shortScans,
     ScanQueue trials,
     ScanQueue longScans,
@@ -40,6 +42,7 @@ record ScanServices(
         memory,
         new SliceScheduler(settings.parallelism()),
         new QueueDelay(),
+        new QueueDelay(),
         new ScanQueue(places, () -> true, queued(context, "short")),
         new ScanQueue(1, () -> true, queued(context, "trial")),
         new ScanQueue(
@@ -47,6 +50,11 @@ record ScanServices(
         new Prefetcher(context.loop()),
         new Allowance(settings.parallelism() - 1),
         new Allowance(settings.parallelism() - 1));
+  }
+
+  /** What the node tells gateways of its delay. */
+  long delayMicros() {
+    return Math.max(delay.micros(), timerDelay.micros());
   }
 
   private static Metrics.Gauge queued(NodeContext context, String size) {
