@@ -56,6 +56,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [OTLP and Parquet without an object for each point](otlp-and-parquet-speed.md)
 - [One replica of an HA pair at a time](ha-pairs.md)
 - [HA pairs: one rule that goes by timestamps](ha-pairs-by-timestamps.md)
+- [HA pairs: a change of the replica label](ha-pairs-changes-of-label.md)
 - [Limiting a sender](limits.md)
 - [Charging what input can grow](heap-charges.md)
 

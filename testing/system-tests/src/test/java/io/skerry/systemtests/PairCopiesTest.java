@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A matcher on the replica label acts on a pair's copies, in a cluster that 0.6.0 has written. */
@@ -102,6 +104,28 @@ class PairCopiesTest {
         .withMessageContaining("from an hour to a year");
     assertThat(skerry("replica-label", "--interval=7d")).contains("1w");
     assertThat(export("weekly_v").get("")).containsExactly(0, 1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "twin"})
+  void aDeleteByAFormerLabelNeverTakesBothCopies(String next) throws Exception {
+    scrape(next);
+    String metric = next + "_v";
+    try {
+      cluster.client().post("/admin/replica-label?name=" + next);
+      for (String matcher : List.of("replica!='a'", "replica=''", "replica=~'b|'")) {
+        assertThatIOException()
+            .isThrownBy(() -> delete(metric + "{" + matcher + "}"))
+            .withMessageContaining("replica was the replica label");
+      }
+      write(next, "c", 0, 300);
+      delete(metric + "{replica!='a',replica!=''}");
+    } finally {
+      cluster.client().post("/admin/replica-label?name=replica");
+    }
+    assertThat(export(metric + "{replica=~'.*'}")).isEqualTo(Map.of("a", OF_A, "b", OF_B));
+    delete(metric + "{replica!='a'}");
+    assertThat(export(metric)).isEqualTo(Map.of("", OF_A));
   }
 
   /** The first replica misses the third scrape. */

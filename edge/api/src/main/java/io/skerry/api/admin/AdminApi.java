@@ -20,6 +20,7 @@ import io.skerry.runtime.security.Access;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -67,7 +68,8 @@ public final class AdminApi {
         Route.get("/admin/lookback", Access.ADMIN, this::showLookback),
         action("/admin/lookback", AdminApi::setLookback),
         Route.get("/admin/replica-label", Access.ADMIN, this::showReplicaLabel),
-        action("/admin/replica-label", this::setReplicaLabel),
+        Route.postForm(
+            "/admin/replica-label", Access.ADMIN, http -> callInTurn(setReplicaLabel(http), http)),
         action("/admin/replica-interval", AdminApi::setReplicaInterval),
         Route.get(
             "/admin/deletes", Access.DELETE, http -> call(new AdminRequest.ListDeletes(), http)),
@@ -160,12 +162,12 @@ public final class AdminApi {
     }
   }
 
-  private AdminRequest setReplicaLabel(HttpExchange exchange) {
+  private List<AdminRequest> setReplicaLabel(HttpExchange exchange) {
     String name = required(exchange, "name", "a label's name, or none");
     try {
       String label = Replicas.labelOf(name, context.cluster().partitionBy());
       ReplicaLabelRules.objectionToLabel(label, link.settings()).ifPresent(AdminApi::conflict);
-      return AdminRequest.Configure.of(Replicas.LABEL, label);
+      return ReplicaLabelRules.changeTo(label, link.settings());
     } catch (IllegalArgumentException bad) {
       throw new HttpException(400, String.valueOf(bad.getMessage()));
     }
@@ -195,14 +197,21 @@ public final class AdminApi {
   }
 
   private void call(AdminRequest request, HttpExchange exchange) {
-    context
-        .loop()
-        .post(
-            () ->
-                link.call(
-                    request,
-                    requesterOf(exchange),
-                    reply -> answerOffLoop(request, exchange, reply)));
+    callInTurn(List.of(request), exchange);
+  }
+
+  /** Answers with the last one's reply, or with the first failure. */
+  private void callInTurn(List<AdminRequest> requests, HttpExchange exchange) {
+    AdminRequest request = requests.getFirst();
+    Consumer<AdminReply> next =
+        reply -> {
+          if (requests.size() > 1 && reply instanceof AdminReply.Done) {
+            callInTurn(requests.subList(1, requests.size()), exchange);
+          } else {
+            answerOffLoop(request, exchange, reply);
+          }
+        };
+    context.loop().post(() -> link.call(request, requesterOf(exchange), next));
   }
 
   static Requester requesterOf(HttpExchange exchange) {

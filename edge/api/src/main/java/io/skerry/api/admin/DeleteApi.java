@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
@@ -130,7 +131,14 @@ record DeleteApi(
   }
 
   private AdminRequest request(List<ReadTask.Filter> asked, HttpExchange exchange) {
-    ReplicaFilters replicas = ReplicaFilters.of(settings.get());
+    ClusterSettings inForce = settings.get();
+    for (ReadTask.Filter filter : asked) {
+      Optional<String> objection = ReplicaLabelRules.objectionToDelete(filter.compile(), inForce);
+      if (objection.isPresent()) {
+        throw new HttpException(400, objection.get());
+      }
+    }
+    ReplicaFilters replicas = ReplicaFilters.of(inForce);
     if (replicas.isNamedBy(asked) && context.formats().level() < ReplicaFilters.LEVEL) {
       throw new HttpException(
           400,

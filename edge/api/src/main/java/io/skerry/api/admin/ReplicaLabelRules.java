@@ -1,17 +1,66 @@
 package io.skerry.api.admin;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.Setting;
+import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.replicas.Replicas;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.Selector;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * Keeps retention rules and the replica label apart. Series are stored without that label, so a
- * rule on it would not govern the points that it seems to. What is set already may be set again.
+ * Series are stored without the replica label, so a retention rule on it, or a delete by a former
+ * one, would not govern the points that it seems to. What is set already may be set again.
  */
 public final class ReplicaLabelRules {
   private ReplicaLabelRules() {}
+
+  /** Whether a label is or was the replica label. */
+  private static Setting<Boolean> everSet(String label) {
+    return Setting.of("replica-label/" + label, Boolean.class, false);
+  }
+
+  /**
+   * The requests that change the label, in order. They note the new name as well as the old, since
+   * another gateway may replace it before it has heard of it.
+   */
+  static List<AdminRequest> changeTo(String label, ClusterSettings settings) {
+    Stream<AdminRequest> notes =
+        Stream.of(settings.get(Replicas.LABEL), label)
+            .distinct()
+            .filter(name -> !name.isEmpty() && !settings.get(everSet(name)))
+            .map(name -> AdminRequest.Configure.of(everSet(name), true));
+    return Stream.concat(notes, Stream.of(AdminRequest.Configure.of(Replicas.LABEL, label)))
+        .toList();
+  }
+
+  /** The same change, for a cluster that is not running. */
+  public static ClusterSettings withLabel(ClusterSettings settings, String label) {
+    String old = settings.get(Replicas.LABEL);
+    ClusterSettings changed = settings.with(Replicas.LABEL, label);
+    return old.isEmpty() || old.equals(label) ? changed : changed.with(everSet(old), true);
+  }
+
+  /** Why a delete cannot have this selector: it seems to spare a replica, and would not. */
+  static Optional<String> objectionToDelete(Selection selector, ClusterSettings settings) {
+    String current = settings.get(Replicas.LABEL);
+    return selector.matchers().stream()
+        .map(Matcher::name)
+        .filter(label -> !label.equals(current) && settings.get(everSet(label)))
+        .filter(
+            label ->
+                selector.matchers().stream()
+                    .allMatch(matcher -> !matcher.name().equals(label) || matcher.matchesEmpty()))
+        .findFirst()
+        .map(
+            label ->
+                "%1$s was the replica label, and what pairs sent then is stored without it, so this delete would take every replica's copy. Run 'skerry replica-label %1$s' to delete by replica, or add %1$s!=\"\" to take only series that have the label"
+                    .formatted(label));
+  }
 
   /** Why there can be no rule with this selector. */
   static Optional<String> objectionToRule(Selector rule, ClusterSettings settings) {

@@ -111,7 +111,7 @@ final class FormatOptions {
       SettingsStore.update(store, old -> old.with(Lookback.SETTING, lookbackMillis.get()));
     }
     if (label.isPresent()) {
-      SettingsStore.update(store, old -> old.with(Replicas.LABEL, label.get()));
+      SettingsStore.update(store, old -> ReplicaLabelRules.withLabel(old, label.get()));
     }
     return cluster;
   }
