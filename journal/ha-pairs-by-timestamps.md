@@ -106,7 +106,7 @@ answers, also after a rollback, a purge by 0.6.0, a second upgrade and the final
   `PairReadsTest.aVoidNeverShowsThoughNoReplicaIsLeft` failed without it.
 - **A delete by replica can uncover the unmarked point that the replica had overwritten,** if that is in an earlier file. The same holds the other way round. To prevent it, the delete would have to search older files and write voids,
   which is the mechanism that was just removed. It is open.
-- **A series from before the label was set** has the label in its key, and so may be in another region than the replica's later copy. A matcher gives both under the same labels. No region can join them. It is open.
+- **A series from before the label was set** has the label in its key, and so may be in another region than the replica's later copy. A matcher gives both under the same labels. No region can join them, so [the gateway does, or refuses](ha-pairs-changes-of-label.md).
 - **After the label is ended or renamed,** conditions on it are ordinary again, so `{replica!="a"}` takes both copies, as an export and a dry run show. [Such a delete is now refused](ha-pairs-changes-of-label.md).
 
 ## What stays, and why

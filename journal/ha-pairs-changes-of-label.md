@@ -15,3 +15,22 @@ The settings now remember each name, and the gateway refuses a delete whose cond
   A failure between them leaves a name noted that was never in force, which only refuses more.
 
 0.6.0 noted no names, so one that it ended is unknown. `PairCopiesTest.aDeleteByAFormerLabelNeverTakesBothCopies` failed without the change.
+
+## A series that is stored twice
+
+A series from before the label was set has it in its key. Its later copy has a mark instead, and may be in another region. A matcher gave both under the same labels, and a `sum` added them for one lookback.
+Storage nodes aggregate, so the gateway never saw the two.
+
+A query with such a matcher now first asks, by a listing of one metric name, whether its selectors find the label stored the ordinary way in their ranges. If so, it asks the same of marks. Only if both are there does the gateway plan it again
+without push-down. It then joins series with equal labels, and refuses the query if one step has two values. A query without the matcher does nothing new, and one with it makes one more round trip.
+
+On one machine, with 20,000 such series in eight regions, a `sum` that took this way had medians of 130 to 180 ms in 25 queries. That of the joined series took 165 ms. The machine was shared.
+
+These were set aside on paper:
+
+- **Merging the raw points on the gateway** would answer at every step. But a month's `rate` across the change would hold every point, and not one value for each step, so sound queries would fail for memory.
+- **No push-down for any matcher on the label** needs no listing, but every cluster would pay for it for good.
+- **Noting the time of the change** tells nothing of backfills, or of a label that 0.6.0 set.
+
+An export, a look-up and a range selector still give the series twice. Each point shows once, and an import joins them. An export streams each region's answer, so to join them it would have to hold or sort all series.
+`PairCopiesTest.aSeriesFromBeforeTheLabelWasSetNeverCountsBesideItsCopy` failed without the change.

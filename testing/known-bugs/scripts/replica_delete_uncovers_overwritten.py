@@ -3,7 +3,7 @@
 Promised: an overwritten value never comes back, and no flush changes an answer.
 Happens: with a flush between the writes the old value returns, unless their files have been merged. The control deletes without the matcher.
 """
-from lib import *
+from lib import CONTROL, Cluster, ms, verdict
 
 c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'])
 t = ms() - 600_000

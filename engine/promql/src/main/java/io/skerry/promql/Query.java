@@ -40,9 +40,10 @@ public final class Query {
     return new Query(text, times, lookbackMillis, true, budget);
   }
 
-  /** Plans a query whose fragments are bare selectors: the reference for testing push-down. */
-  public static Query planWithoutPushDown(String text, QueryTimes times, QueryBudget budget) {
-    return new Query(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, false, budget);
+  /** The same, with bare selectors for fragments, so that the caller sees every series. */
+  public static Query planWithoutPushDown(
+      String text, QueryTimes times, long lookbackMillis, QueryBudget budget) {
+    return new Query(text, times, lookbackMillis, false, budget);
   }
 
   private Query(

@@ -57,7 +57,7 @@ final class TestStore {
   static Query plan(String text, QueryTimes times, boolean pushDown, QueryBudget budget) {
     return pushDown
         ? Query.plan(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, budget)
-        : Query.planWithoutPushDown(text, times, budget);
+        : Query.planWithoutPushDown(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, budget);
   }
 
   static QueryBudget budget() {

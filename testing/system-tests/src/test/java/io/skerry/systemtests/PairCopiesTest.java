@@ -128,6 +128,54 @@ class PairCopiesTest {
     assertThat(export(metric)).isEqualTo(Map.of("", OF_A));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSeriesFromBeforeTheLabelWasSetNeverCountsBesideItsCopy(boolean flushed) throws Exception {
+    String name = "early" + flushed;
+    try {
+      cluster.client().post("/admin/replica-label?name=none");
+      write(name, "a", 0, 10);
+    } finally {
+      cluster.client().post("/admin/replica-label?name=replica");
+    }
+    write(name, "a", 15, 11);
+    write(name, "b", 17, 21);
+    write(name, "a", 600, 12);
+    if (flushed) {
+      cluster.client().post("/admin/flush");
+    }
+    String ofA = name + "_v{replica='a'}";
+    for (String query : List.of(ofA, "sum(" + ofA + ")", "sum(count_over_time(" + ofA + "[1m]))")) {
+      assertThatIOException()
+          .isThrownBy(() -> steps(query, 20, 20))
+          .withMessageContaining("both before and after replica became the replica label");
+    }
+    assertThat(steps(ofA, 5, 605)).containsExactly(List.of(10, 11, 12));
+    assertThat(steps("sum(" + ofA + ")", 5, 605)).containsExactly(List.of(10, 11, 12));
+    assertThat(steps(name + "_v{replica='b'}", 20, 20)).containsExactly(List.of(21));
+  }
+
+  /** Each series' values, five minutes apart. */
+  private static List<List<Integer>> steps(String query, int fromSecond, int toSecond)
+      throws IOException {
+    String path =
+        "/api/v1/query_range?step=300&query=%s&start=%d&end=%d"
+            .formatted(escape(query), START_SECONDS + fromSecond, START_SECONDS + toSecond);
+    return cluster
+        .client()
+        .get(path)
+        .at("/data/result")
+        .valueStream()
+        .map(
+            series ->
+                series
+                    .path("values")
+                    .valueStream()
+                    .map(point -> Integer.valueOf(point.get(1).asString()))
+                    .toList())
+        .toList();
+  }
+
   /** The first replica misses the third scrape. */
   private static void scrape(String measurement) throws Exception {
     for (int value : OF_A) {

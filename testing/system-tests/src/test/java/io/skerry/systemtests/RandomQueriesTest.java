@@ -15,6 +15,7 @@ import io.skerry.promql.model.QueryMemory;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.plan.Planner;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.series.Labels;
@@ -142,7 +143,7 @@ class RandomQueriesTest {
 
   private static List<Result.Series> plain(String text, QueryTimes times, SeriesSnapshot store) {
     QueryBudget budget = new QueryMemory(256 << 20).newBudget();
-    Query query = Query.planWithoutPushDown(text, times, budget);
+    Query query = Query.planWithoutPushDown(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, budget);
     List<List<Partial>> outputs = new ArrayList<>();
     for (Fragment fragment : query.fragments()) {
       List<Partial> output = new ArrayList<>();

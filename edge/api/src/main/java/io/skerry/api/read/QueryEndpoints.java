@@ -3,6 +3,7 @@ package io.skerry.api.read;
 import io.skerry.promql.Query;
 import io.skerry.promql.model.Notes;
 import io.skerry.promql.pipeline.Fragment;
+import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.Chunks;
@@ -70,15 +71,34 @@ final class QueryEndpoints {
   private static Evaluated evaluate(Request request, String text, QueryTimes times, long lookback)
       throws IOException {
     Query query = Query.plan(text, times, lookback, request.budget());
+    warnOfGaps(query, request);
+    ReadTask task = taskOf(query, request);
+    if (!SeriesStoredTwice.mayBeIn(task, request)) {
+      return new Evaluated(query.finish(outputsOf(task, query, request)), query.notes());
+    }
+    Query bare = Query.planWithoutPushDown(text, times, lookback, request.budget());
+    warnOfGaps(bare, request);
+    List<List<Partial>> outputs =
+        outputsOf(taskOf(bare, request), bare, request).stream()
+            .map(output -> SeriesStoredTwice.joined(output, request.replicas().label()))
+            .toList();
+    return new Evaluated(bare.finish(outputs), bare.notes());
+  }
+
+  private static void warnOfGaps(Query query, Request request) {
     for (Fragment fragment : query.fragments()) {
       Selection read = fragment.selection();
       request.gaps().warningFor(read.minNanos(), read.maxNanos()).ifPresent(query.notes()::warn);
     }
-    ReadTask task = request.parameters().scope().narrow(ReadTask.Evaluate.of(query.fragments()));
-    Result result =
-        query.finish(
-            Chunks.readPartials(request.fetch(task), query.fragments().size(), request.budget()));
-    return new Evaluated(result, query.notes());
+  }
+
+  private static ReadTask taskOf(Query query, Request request) {
+    return request.parameters().scope().narrow(ReadTask.Evaluate.of(query.fragments()));
+  }
+
+  private static List<List<Partial>> outputsOf(ReadTask task, Query query, Request request)
+      throws IOException {
+    return Chunks.readPartials(request.fetch(task), query.fragments().size(), request.budget());
   }
 
   /** Returns whether the limit left any out. */

@@ -161,8 +161,17 @@ final class Request implements AutoCloseable {
 
   /** The whole answer to a task. */
   List<Slice> fetch(ReadTask task) throws IOException {
+    return fetchAsItIs(replicas.translate(task));
+  }
+
+  ReplicaFilters replicas() {
+    return replicas;
+  }
+
+  /** The same, for a task whose conditions already say whether they are on the replica. */
+  List<Slice> fetchAsItIs(ReadTask task) throws IOException {
     List<Slice> chunks = new ArrayList<>();
-    stream(task, chunks::add);
+    streamAsItIs(task, chunks::add);
     return chunks;
   }
 
@@ -171,10 +180,12 @@ final class Request implements AutoCloseable {
    * stopped one task, no other may follow.
    */
   void stream(ReadTask task, ChunkHandler handler) throws IOException {
+    streamAsItIs(replicas.translate(task), handler);
+  }
+
+  private void streamAsItIs(ReadTask task, ChunkHandler handler) throws IOException {
     ReadRequest request =
-        limits.applyTo(
-            ReadRequest.of(
-                replicas.translate(task), context.cluster(), parameters.fromFollowers()));
+        limits.applyTo(ReadRequest.of(task, context.cluster(), parameters.fromFollowers()));
     budget.reserve(request.task().length());
     reading = true;
     context.loop().post(() -> read = reader.start(request, budget, listener()));

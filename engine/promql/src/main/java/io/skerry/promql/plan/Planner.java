@@ -58,7 +58,7 @@ public final class Planner {
   /**
    * Starts planning.
    *
-   * @param pushDown false to leave all but the selectors to the gateway, as a reference for tests
+   * @param pushDown false to leave all but the selectors to the gateway
    */
   public Planner(
       QueryTimes times, long lookbackMillis, boolean pushDown, QueryBudget budget, Notes notes) {

@@ -5,6 +5,7 @@ import io.skerry.query.protocol.ReadTask.Filter;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -58,6 +59,32 @@ public record ReplicaFilters(String label) {
       case ReadTask.StreamPoints(var filters, boolean timestampsFirst) ->
           new ReadTask.StreamPoints(together(filters), timestampsFirst);
     };
+  }
+
+  /** For a listing of what the filters select by the label, where it is stored as any other. */
+  public List<Filter> ofOrdinaryLabels(List<Filter> filters) {
+    return listing(filters, new Condition(Matcher.Type.NOT_EQUAL, label, ""));
+  }
+
+  /** For a listing of what the filters select by the label, where it is stored as a mark. */
+  public List<Filter> ofMarks(List<Filter> filters) {
+    return listing(
+        filters,
+        new Condition(Matcher.Type.EQUAL, label, ""),
+        new Condition(Matcher.Type.NOT_EQUAL, label, "", true));
+  }
+
+  private List<Filter> listing(List<Filter> filters, Condition... more) {
+    return each(filters).stream()
+        .filter(filter -> isNamedBy(List.of(filter)))
+        .map(
+            filter ->
+                new Filter(
+                    Stream.concat(filter.conditions().stream(), Stream.of(more)).toList(),
+                    filter.minNanos(),
+                    filter.maxNanos(),
+                    Selection.Need.LABELS))
+        .toList();
   }
 
   private List<Filter> apart(List<Filter> filters) {

@@ -1,0 +1,57 @@
+package io.skerry.api.read;
+
+import io.skerry.promql.model.Row;
+import io.skerry.promql.pipeline.Partial;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.ReplicaFilters;
+import io.skerry.series.Labels;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A series that was written with a label both before and after that became the replica label is
+ * stored twice, perhaps in two regions. A matcher on the label gives both under the same labels, so
+ * only the gateway can keep a query from counting both.
+ */
+final class SeriesStoredTwice {
+  private SeriesStoredTwice() {}
+
+  /** Whether a task selects by the replica label, and finds it stored in both ways. Blocks. */
+  static boolean mayBeIn(ReadTask task, Request request) throws IOException {
+    ReplicaFilters replicas = request.replicas();
+    return replicas.isNamedBy(task.filters())
+        && findsAny(replicas.ofOrdinaryLabels(task.filters()), request)
+        && findsAny(replicas.ofMarks(task.filters()), request);
+  }
+
+  private static boolean findsAny(List<ReadTask.Filter> filters, Request request)
+      throws IOException {
+    var listing = new ReadTask.ListLabels(filters, Optional.of(Labels.METRIC_NAME), 1);
+    return !Chunks.readTexts(request.fetchAsItIs(listing), request.budget()).isEmpty();
+  }
+
+  /** A bare selector's output, with each such series once. It fails if a step has two values. */
+  static List<Partial> joined(List<Partial> output, String label) {
+    Map<Labels, Partial> byLabels = new HashMap<>();
+    List<Partial> joined = new ArrayList<>();
+    for (Partial series : output) {
+      boolean isRawPoints = series.nanos().length > 0;
+      Partial other = isRawPoints ? null : byLabels.putIfAbsent(series.labels(), series);
+      if (other == null) {
+        joined.add(series);
+      } else {
+        Row.join(
+            series.values(),
+            other.values(),
+            "%s was written both before and after %s became the replica label, and would count twice just after that change. Query the times before and after it apart"
+                .formatted(series.labels(), label));
+      }
+    }
+    return joined;
+  }
+}
