@@ -57,6 +57,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [One replica of an HA pair at a time](ha-pairs.md)
 - [HA pairs: one rule that goes by timestamps](ha-pairs-by-timestamps.md)
 - [HA pairs: a change of the replica label](ha-pairs-changes-of-label.md)
+- [A delete by replica uncovers an overwritten point](bug-replica_delete_uncovers_overwritten.md), which is open
 - [Limiting a sender](limits.md)
 - [Charging what input can grow](heap-charges.md)
 
