@@ -64,6 +64,6 @@ and a restore from the cluster's own store fails and can be run again. The secon
 - An audit line would need the rules' label values masked, which is the mechanism that this change removed.
 - Going again after any purged or crowded-out delete needs no new field, but a steady stream of deletes would keep a backup from ever ending.
 
-**What is left,** by reading. `restore --accept-data-loss` can take a region back to a manifest from before a delete that is forgotten, and that region then shows its leftovers, with the warning.
+**What is left,** by reading. With `--accept-data-loss`, a restore or a forced recovery can take a region back to a manifest from before a delete that is forgotten, and that region then shows its leftovers, with the warning.
 So can points that stay unflushed below level 4. This is why `ExpiryOrder` stays: those leftovers may be incomplete, but none is a value that was corrected. A third of the
 simulator's runs lengthen retention with no lapse, to check that.

@@ -32,11 +32,6 @@ public final class BufferSnapshot {
     return memoryBytes;
   }
 
-  /** Whether it has a point before a time, which must not be the earliest there is. */
-  public boolean beginsBefore(long nanos) {
-    return contents().overlaps(Long.MIN_VALUE, nanos - 1);
-  }
-
   /** For a reader outside a region. */
   public SeriesCursor scan(Selection selection) {
     return MergingCursor.open(List.of(contents()), selection, ScanGuard.NONE);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.RouteTable;
@@ -222,7 +223,8 @@ final class ReadWorld {
                 region,
                 world.chance(0.5)
                     ? Optional.of(leaders[region].info().address())
-                    : Optional.empty()));
+                    : Optional.empty(),
+                RegionLayout.UNSPLIT));
         continue;
       }
       open[0]++;

@@ -133,7 +133,8 @@ public final class SimHost {
             disk.openFor(started),
             objects,
             new FormatLevel(formatLevel),
-            metrics));
+            metrics,
+            0));
   }
 
   private Incarnation register() {

@@ -14,10 +14,6 @@ public final class ByteReader {
     end = source.end();
   }
 
-  public ByteReader(byte[] source) {
-    this(Slice.of(source));
-  }
-
   /** Points this reader at other bytes. */
   public void reset(byte[] source, int offset, int length) {
     array = source;

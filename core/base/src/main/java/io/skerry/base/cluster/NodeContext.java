@@ -27,21 +27,6 @@ public record NodeContext(
     FormatLevel formats,
     Metrics metrics,
     long certificateExpiryMillis) {
-  /** For a process without TLS. */
-  public NodeContext(
-      NodeInfo self,
-      long incarnation,
-      ClusterSpec cluster,
-      Loop loop,
-      Network network,
-      IdentityCheck peers,
-      Disk disk,
-      ObjectStore store,
-      FormatLevel formats,
-      Metrics metrics) {
-    this(self, incarnation, cluster, loop, network, peers, disk, store, formats, metrics, 0);
-  }
-
   public NodeContext withStore(ObjectStore other) {
     return new NodeContext(
         self,

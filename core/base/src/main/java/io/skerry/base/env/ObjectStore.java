@@ -18,12 +18,8 @@ import java.util.Optional;
  * outcome: it may have happened, or may still happen later.
  */
 public interface ObjectStore {
-  /**
-   * What a listing shows of an object.
-   *
-   * @param modifiedMillis by the store's own clock; 0 if it keeps none
-   */
-  record Listed(String key, long bytes, long modifiedMillis) {}
+  /** What a listing shows of an object. */
+  record Listed(String key, long bytes) {}
 
   /** When, by the store's own clock, the first and the last of some old versions were deleted. */
   record OldVersions(long firstDeletedMillis, long lastDeletedMillis) {
@@ -65,11 +61,11 @@ public interface ObjectStore {
   /** All keys under a prefix that ends in a slash, at any depth, whole and sorted. */
   List<String> list(String prefix) throws IOException;
 
-  /** As {@link #list}, with sizes and times. A store whose listings lack them reads each object. */
+  /** As {@link #list}, with sizes. A store whose listings lack them reads each object. */
   default List<Listed> describe(String prefix) throws IOException {
     List<Listed> objects = new ArrayList<>();
     for (String key : list(prefix)) {
-      get(key).ifPresent(content -> objects.add(new Listed(key, content.length, 0)));
+      get(key).ifPresent(content -> objects.add(new Listed(key, content.length)));
     }
     return objects;
   }

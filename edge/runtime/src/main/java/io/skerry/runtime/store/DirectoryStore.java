@@ -184,11 +184,7 @@ public final class DirectoryStore implements ObjectStore {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
             if (!isForeign(file)) {
-              objects.add(
-                  new Listed(
-                      root.relativize(file).toString(),
-                      attributes.size(),
-                      attributes.lastModifiedTime().toMillis()));
+              objects.add(new Listed(root.relativize(file).toString(), attributes.size()));
             }
             return FileVisitResult.CONTINUE;
           }
@@ -200,7 +196,7 @@ public final class DirectoryStore implements ObjectStore {
             } else if (!file.equals(folder) && !isForeign(file)) {
               // It was deleted after its folder was read. Leaving it out would hide both it and
               // the object that replaced it, and a cluster would seem to have no settings.
-              objects.add(new Listed(root.relativize(file).toString(), 0, 0));
+              objects.add(new Listed(root.relativize(file).toString(), 0));
             }
             return FileVisitResult.CONTINUE;
           }

@@ -9,8 +9,6 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
@@ -214,14 +212,9 @@ public final class S3Store implements ObjectStore {
   public List<Listed> describe(String prefix) throws IOException {
     try {
       return listing(
-          prefix,
-          (key, object) ->
-              new Listed(
-                  key,
-                  Long.parseLong(S3Calls.text(object, "Size")),
-                  Instant.parse(S3Calls.text(object, "LastModified")).toEpochMilli()));
-    } catch (NumberFormatException | DateTimeParseException unreadable) {
-      throw new IOException(name(prefix) + ": the listing lacks a size or a time", unreadable);
+          prefix, (key, object) -> new Listed(key, Long.parseLong(S3Calls.text(object, "Size"))));
+    } catch (NumberFormatException unreadable) {
+      throw new IOException(name(prefix) + ": the listing lacks a size", unreadable);
     }
   }
 

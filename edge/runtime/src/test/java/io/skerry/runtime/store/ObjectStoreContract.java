@@ -68,9 +68,7 @@ abstract class ObjectStoreContract {
     store.delete("a/never");
     assertThat(store.list("a/")).containsExactly("a/b/c", "a/z");
     assertThat(store.list("none/")).isEmpty();
-    assertThat(store.describe("a/"))
-        .hasSize(2)
-        .allMatch(object -> object.bytes() == 1 && object.modifiedMillis() > 0);
+    assertThat(store.describe("a/")).hasSize(2).allMatch(object -> object.bytes() == 1);
 
     store.deleteAll(List.of());
     store.deleteAll(List.of("a/z", "a/never", "ab/c"));

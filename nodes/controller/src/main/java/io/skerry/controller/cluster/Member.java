@@ -85,9 +85,6 @@ public final class Member {
   /** How many of {@link #leads} are in each topic. */
   private int[] leadsByTopic = {};
 
-  /** How many topics those are. */
-  int topicsLed;
-
   public int movesIn;
   public int movesOut;
   public long avoidUntil;
@@ -187,9 +184,7 @@ public final class Member {
     if (topic >= leadsByTopic.length) {
       leadsByTopic = Arrays.copyOf(leadsByTopic, topic + 1);
     }
-    topicsLed -= Integer.signum(leadsByTopic[topic]);
     leadsByTopic[topic] += change;
-    topicsLed += Integer.signum(leadsByTopic[topic]);
   }
 
   void expectTraffic(long regionBytesPerSecond) {

@@ -121,9 +121,7 @@ public final class DeleteKeeper {
     if (audit.full()) {
       onDone.accept(
           new Failed(
-              Failed.Kind.UNAVAILABLE,
-              "too many audit lines wait to be stored; try again later, and if an upgrade is under"
-                  + " way, run 'skerry upgrade --finalize'"));
+              Failed.Kind.UNAVAILABLE, "too many audit lines wait to be stored; try again later"));
       return;
     }
     asked.add(new Asked(call, request, onDone));

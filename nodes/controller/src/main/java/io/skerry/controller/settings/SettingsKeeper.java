@@ -298,7 +298,7 @@ public final class SettingsKeeper {
         .offload(
             Loop.Pool.IO,
             () -> {
-              // What the audit hides of a delete depends on the level.
+              // How calls and lapses are stored depends on the level.
               int _ = around.context().formats().refresh(around.context().store());
               return SettingsStore.update(
                   around.context().store(),

@@ -58,7 +58,7 @@ public sealed interface PeerMessage {
    *     entries
    * @param complete whether it holds every unflushed entry that its state implies
    * @param stopping whether its process is about to end, so that it should not lead
-   * @param stalled whether its disk has finished no write for seconds; false until 0.6.0
+   * @param stalled whether its disk has finished no write for seconds
    */
   @Tag(2)
   record AppendEntriesResponse(
@@ -93,7 +93,7 @@ public sealed interface PeerMessage {
   @Tag(6)
   record TimeoutNow(long term) implements Termed {}
 
-  /** From a follower that times its link to another. Dropped until 0.6.0. */
+  /** From a follower that times its link to another. */
   @Tag(7)
   record LinkTrial(long id, Slice padding) implements PeerMessage {}
 

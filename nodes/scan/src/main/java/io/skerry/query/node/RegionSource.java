@@ -1,6 +1,5 @@
 package io.skerry.query.node;
 
-import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Address;
 import io.skerry.series.SeriesSnapshot;
 import java.util.List;
@@ -31,9 +30,5 @@ public interface RegionSource {
    * The node cannot answer for the region now. It names the likely leader if it knows one, or the
    * first child if the region is split.
    */
-  record NotHere(int region, Optional<Address> leader, int firstChild) implements Answer {
-    public NotHere(int region, Optional<Address> leader) {
-      this(region, leader, RegionLayout.UNSPLIT);
-    }
-  }
+  record NotHere(int region, Optional<Address> leader, int firstChild) implements Answer {}
 }

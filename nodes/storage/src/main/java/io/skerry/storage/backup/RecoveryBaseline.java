@@ -149,7 +149,7 @@ public final class RecoveryBaseline {
         .followedBy(lacking)
         .pastDelete(listed.appliedThrough())
         .skippingTo(sequence)
-        .save(store, key.key(), Optional.of(origin));
+        .save(store, key.key(), origin);
     return Optional.of(key.with(origin));
   }
 

@@ -310,7 +310,7 @@ public final class Checkpointer {
     upload(
         Loop.Pool.IO,
         () -> {
-          manifest.save(services.context().store(), key, Optional.of(origin));
+          manifest.save(services.context().store(), key, origin);
           return lower(flags);
         },
         left -> {

@@ -40,7 +40,6 @@ public final class Intake {
 
   private static final int LONGS_PER_SLOT = 4;
 
-  /** From this format level entries name their numbers, so that one can be read after a loss. */
   private final int region;
 
   private final RegionData data;

@@ -136,11 +136,8 @@ public record Manifest(
   }
 
   /** Blocks. */
-  public Manifest save(ObjectStore store, String key, Optional<Origin> origin) throws IOException {
-    if (origin.isEmpty()) {
-      return save(store, key);
-    }
-    store.put(key, TRACED_FORMAT.encode(new Traced(this, origin.get())));
+  public Manifest save(ObjectStore store, String key, Origin origin) throws IOException {
+    store.put(key, TRACED_FORMAT.encode(new Traced(this, origin)));
     return this;
   }
 

@@ -10,7 +10,6 @@ import io.skerry.series.retention.Deletes.Delete;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
 /** A manifest, for those who copy it to another store. Calls that take a store block. */
@@ -110,7 +109,7 @@ public final class StoredManifest {
     manifest.save(store, key);
   }
 
-  public void save(ObjectStore store, String key, Optional<Origin> origin) throws IOException {
+  public void save(ObjectStore store, String key, Origin origin) throws IOException {
     manifest.save(store, key, origin);
   }
 }

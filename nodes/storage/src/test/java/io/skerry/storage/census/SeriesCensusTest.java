@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
@@ -179,7 +180,8 @@ class SeriesCensusTest {
                         List.of(
                             readable
                                 ? new RegionSource.Pinned(ids[0], new Empty())
-                                : new RegionSource.NotHere(ids[0], Optional.empty()))));
+                                : new RegionSource.NotHere(
+                                    ids[0], Optional.empty(), RegionLayout.UNSPLIT))));
     storage.start(
         node -> {
           storageLoop = node.loop();

@@ -51,36 +51,7 @@ public sealed interface ControlMessage {
       String refusedCertificate,
       boolean connected,
       boolean starved)
-      implements ToController {
-    /** From a node without TLS, which vouches for no controller. */
-    public Heartbeat(
-        NodeInfo node,
-        long incarnation,
-        Session session,
-        long received,
-        boolean ready,
-        boolean leaving,
-        long settingsVersion,
-        long wallMillis,
-        NodeStatus status,
-        boolean knowsLeases) {
-      this(
-          node,
-          incarnation,
-          session,
-          received,
-          ready,
-          leaving,
-          settingsVersion,
-          wallMillis,
-          status,
-          knowsLeases,
-          0,
-          "",
-          false,
-          false);
-    }
-  }
+      implements ToController {}
 
   /** Changes in a storage node's {@link RegionReport}s. */
   @Tag(2)
