@@ -1,14 +1,12 @@
 package io.skerry.api.admin;
 
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.env.Loop;
 import io.skerry.base.format.LevelStore;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.runtime.http.HttpExchange;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
 /** Takes a node that is down off the controller's list, and out of the count of releases. */
@@ -16,7 +14,8 @@ record ForgetApi(NodeContext context, GatewayLink link) {
   /** The records are read first, so that a start after the controller's answer keeps its own. */
   void forget(AdminRequest.Forget request, HttpExchange exchange, Consumer<AdminReply> answer) {
     LevelStore levels = new LevelStore(context.store());
-    withStore(
+    UpgradeApi.withStore(
+        context.loop(),
         exchange,
         () -> levels.recordsOf(request.node()),
         records ->
@@ -24,7 +23,8 @@ record ForgetApi(NodeContext context, GatewayLink link) {
                 request,
                 AdminApi.requesterOf(exchange),
                 reply ->
-                    withStore(
+                    UpgradeApi.withStore(
+                        context.loop(),
                         exchange,
                         () -> {
                           levels.forget(isGone(reply) ? records : List.of());
@@ -38,16 +38,5 @@ record ForgetApi(NodeContext context, GatewayLink link) {
     return reply instanceof AdminReply.Done
         || (reply instanceof AdminReply.Failed failed
             && failed.kind() == AdminReply.Failed.Kind.UNKNOWN);
-  }
-
-  private <T> void withStore(HttpExchange exchange, Callable<T> job, Consumer<T> onDone) {
-    Loop loop = context.loop();
-    loop.post(
-        () ->
-            loop.offload(
-                Loop.Pool.IO,
-                job,
-                onDone,
-                failure -> exchange.fail(503, "the object store failed: " + failure.getMessage())));
   }
 }

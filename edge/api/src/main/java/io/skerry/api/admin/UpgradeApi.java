@@ -46,11 +46,13 @@ public final class UpgradeApi {
             "/admin/upgrade",
             Access.ADMIN,
             exchange ->
-                withStore(exchange, this::progress, found -> AdminApi.respond(exchange, found))),
+                withStore(
+                    loop, exchange, this::progress, found -> AdminApi.respond(exchange, found))),
         Route.postForm(
             "/admin/upgrade/finalize",
             Access.ADMIN,
-            exchange -> withStore(exchange, this::finish, raised -> spread(raised, exchange))));
+            exchange ->
+                withStore(loop, exchange, this::finish, raised -> spread(raised, exchange))));
   }
 
   private Progress progress() throws IOException {
@@ -97,7 +99,8 @@ public final class UpgradeApi {
     return nodes.values().stream().reduce(1, Math::max);
   }
 
-  private void withStore(HttpExchange exchange, Callable<Progress> job, Consumer<Progress> onDone) {
+  /** Runs a job that blocks on the store, and answers the request if it fails. */
+  static <T> void withStore(Loop loop, HttpExchange exchange, Callable<T> job, Consumer<T> onDone) {
     loop.post(
         () ->
             loop.offload(

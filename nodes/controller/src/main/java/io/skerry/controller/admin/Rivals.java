@@ -1,5 +1,6 @@
 package io.skerry.controller.admin;
 
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.codec.Codec;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage.Call;
@@ -19,7 +20,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /**
  * The changes after which a late request would take points that are meant to stay. A delete's rival
@@ -31,7 +31,7 @@ final class Rivals {
   private static final int SUBJECTS_MAX = 65_536;
 
   /** What rivals have in common, as a digest. */
-  private record Subject(boolean ofDelete, long checksum) {}
+  private record Subject(boolean ofDelete, int checksum) {}
 
   /**
    * A change that has begun.
@@ -139,8 +139,6 @@ final class Rivals {
   }
 
   private static Subject subject(boolean ofDelete, byte[] coded) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(coded);
-    return new Subject(ofDelete, checksum.getValue());
+    return new Subject(ofDelete, Bytes.crc32c(coded, 0, coded.length));
   }
 }
