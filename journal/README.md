@@ -106,6 +106,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Reading each region exactly once](read-protocol.md)
 - [Pushing queries down](query-push-down.md)
 - [Where a query's time goes](query-latency.md)
+- [Overload by reads](overload.md)
 - [Long queries queue, and short ones pass](query-admission.md)
 - [What a query's text can cost](query-input-limits.md)
 - [Streaming a series](streaming-exports.md)

@@ -1,5 +1,7 @@
 # A small query in a storm of large ones
 
+The pacing of like queries is superseded by [the admission of reads](overload.md), and short scans now run at nice 10 too.
+
 ## Problem
 
 [Long scans queued](query-admission.md), but each first ran for 512K points in a lane of 16 threads to prove that it was long. When 300 sums over 1M series

@@ -1,5 +1,7 @@
 # Long queries queue, and short ones pass
 
+The order of arrival is superseded by [ranks and turns](overload.md).
+
 ## Problem
 
 Every scan took turns with every other. So 30 fleet-wide sums all timed out together, and a small query's second slice
