@@ -134,7 +134,8 @@ public final class Corrector {
 
   private void expireAndLengthen(Optional<Selector> rule) {
     retain(rule, SHORT_PERIOD);
-    world.runFor(Duration.ofSeconds(5));
+    // The longer wait gives files more time to be dropped.
+    world.runFor(Duration.ofSeconds(world.chance(0.5) ? 5 : 12));
     // Each flush has the files looked at, and may bring a merge of the newest few.
     for (int flushes = world.random().nextInt(4); flushes > 0; flushes--) {
       write(false);
