@@ -15,7 +15,7 @@ import org.junit.jupiter.api.condition.OS;
 class NettyLoopTest {
   @Test
   @EnabledOnOs(OS.LINUX)
-  void onlyLongScansAndBackgroundWorkGiveWay() throws Exception {
+  void onlyScansAndBackgroundWorkGiveWay() throws Exception {
     int own = nice();
     try (var loop = new NettyLoop(1, Throwable::printStackTrace)) {
       for (Loop.Pool pool : Loop.Pool.values()) {
@@ -25,7 +25,8 @@ class NettyLoopTest {
                 loop.offload(
                     pool, NettyLoopTest::nice, seen::complete, seen::completeExceptionally));
         boolean givesWay =
-            pool == Loop.Pool.LONG_QUERY
+            pool == Loop.Pool.QUERY
+                || pool == Loop.Pool.LONG_QUERY
                 || pool == Loop.Pool.BACKGROUND
                 || pool == Loop.Pool.REPLAY;
         assertThat(seen.get())
