@@ -40,15 +40,18 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Gateways that relay for each other](relay.md)
 - [Admitting a request whole](admission.md)
 - [A write that was given up must not land later](late-writes.md)
+- [How old a request is when a gateway reads it](age-of-a-request.md)
 - [Reading writes just before the tick](http-batching.md)
 - [One row format for the parser and the write buffer](row-format.md)
 - [The transport: one loop, and fewer wake-ups](transport.md)
+- [A node checks whom it has reached](whom-a-node-has-reached.md)
 - [The codec: records stay, and the bytes become Protocol Buffers](message-codec.md)
 
 ## Input
 
 - [Parsing by prediction](parsing.md)
 - [Reading input as its senders mean it](reading-input.md)
+- [Two spellings of one name](names-that-clash.md)
 - [The shapes that were slowest](ingest-shapes.md)
 - [Remote write with 15 labels a series](remote-write-labels.md)
 - [Import, OTLP, CSV and Parquet](import-and-export.md)
@@ -57,7 +60,6 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [One replica of an HA pair at a time](ha-pairs.md)
 - [HA pairs: one rule that goes by timestamps](ha-pairs-by-timestamps.md)
 - [HA pairs: a change of the replica label](ha-pairs-changes-of-label.md)
-- [A delete by replica uncovers an overwritten point](bug-replica_delete_uncovers_overwritten.md), which is open
 - [Limiting a sender](limits.md)
 - [Charging what input can grow](heap-charges.md)
 
@@ -93,6 +95,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 ## Files and the object store
 
 - [The file: by metric, with shared times, read in place](file-format.md)
+- [The formats of level 4, designed together](formats-of-level-4.md)
 - [The dense coding, and why half of VictoriaMetrics is out of reach](dense-coding.md)
 - [Chunks of long strings](long-strings.md)
 - [Compaction merges only neighbours](compaction.md)
@@ -105,6 +108,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 
 - [Reading each region exactly once](read-protocol.md)
 - [Pushing queries down](query-push-down.md)
+- [A subquery drops names as a query does](dropping-names.md)
 - [Where a query's time goes](query-latency.md)
 - [Overload by reads](overload.md)
 - [Long queries queue, and short ones pass](query-admission.md)
@@ -118,9 +122,12 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 
 - [Retention that no flag or clock can advance](retention.md)
 - [Expired points leave oldest file first](expiry-order.md)
+- [A cutoff moves back only behind a delete](lapses-as-deletes.md)
 - [Deletes](deletes.md)
 - [What a removal takes](what-a-removal-takes.md)
 - [The order of operators' changes](order-of-changes.md)
+- [A change of the settings runs once](changes-run-once.md)
+- [Whose lease a change waits for](who-may-serve.md)
 - [Many erasures, and what a purge reaches](erasures.md)
 - [Backup and restore](backup.md)
 - [Damage in a backup, and holds](backup-damage-and-holds.md)
@@ -156,8 +163,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 
 ## Bugs
 
-Each bug has a file, `bug-NAME.md`, named after the script that showed it: who found it, its cause, the fix and its cost, what was tried in vain, and what is left.
-The README lists those that are [still open](../README.md#known-issues).
+[Each bug has a note](bugs/README.md) in a folder of its own. These records go across many of them:
 
 - [HA pairs: store both replicas, and choose when reading](ha-pairs-at-read-time.md)
 - [Checks that had been eased](stricter-checks.md)

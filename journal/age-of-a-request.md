@@ -8,8 +8,8 @@ An abandoned write must never overwrite one that was sent 30 s later. Its deadli
 `PausedBytes` marked what a sweep left behind. Each newly found cause had needed another rule, and three were still open:
 
 - With 1,024 descriptors and 1,100 idle connections, a write waited 32 s to be accepted and then undid a correction. There was no pause to notice.
-- After a pause, a [lack of descriptors](bug-no_descriptors_undo_correction.md) ended the sweep too soon.
-- One time served all sockets, so a storm of connections [refused fresh writes](bug-sweep_refuses_fresh_writes.md) on others for 37 to 41 s of 44.
+- After a pause, a [lack of descriptors](bugs/no_descriptors_undo_correction.md) ended the sweep too soon.
+- One time served all sockets, so a storm of connections [refused fresh writes](bugs/sweep_refuses_fresh_writes.md) on others for 37 to 41 s of 44.
 
 An HTTP thread that alone was starved also went unseen, since the pulse was another thread's.
 
@@ -77,5 +77,5 @@ One `getsockopt` for each connection, and two timers a second on each HTTP loop 
 ## What cannot be seen
 
 - A wait before the machine: in a proxy, in the network, or in the client's kernel while the accept queue is full.
-- A suspension, in which the kernel's clocks stop too. Only [other nodes' clocks](bug-known_suspended_gateway_undoes_correction.md) show it, and not those of nodes that restarted or were suspended as well.
+- A suspension, in which the kernel's clocks stop too. Only [other nodes' clocks](bugs/known_suspended_gateway_undoes_correction.md) show it, and not those of nodes that restarted or were suspended as well.
 - Without epoll there is no `tcp_info`, and a poll may leave sockets out. The promise is for Linux.

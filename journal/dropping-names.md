@@ -3,9 +3,9 @@
 **Problem.** Prometheus drops a metric's name as soon as a function such as `rate` has run. Skerry drops it late, so that a storage node
 need not know what series the others hold. Inside a subquery that is visible: a renamed metric is one series in Prometheus, and was two here.
 Four repairs had built a third rule, in which the meaning of a subquery depended on whether each of its selectors named one metric, and on which
-windows held an overlap. It took `SeriesParts`, and left four open bugs: [a wrong number](bug-subquery_over_renamed_metric.md),
-[a step that differed from the instant query](bug-subquery_step_differs_from_instant.md), and [two](bug-subquery_join_keeps_third_row.md)
-[refusals](bug-absent_over_nested_subquery_refused.md).
+windows held an overlap. It took `SeriesParts`, and left four open bugs: [a wrong number](bugs/subquery_over_renamed_metric.md),
+[a step that differed from the instant query](bugs/subquery_step_differs_from_instant.md), and [two](bugs/subquery_join_keeps_third_row.md)
+[refusals](bugs/absent_over_nested_subquery_refused.md).
 
 **Decision.** Names that are due to go are dropped at the end of each subquery, by the code that drops them at the end of the query.
 Equal label sets are then one series, and two values at one step get 422.
@@ -14,7 +14,7 @@ Equal label sets are then one series, and two values at one step get 422.
 | --- | --- |
 | Drop late only, as `promql-delayed-name-removal` does | The least code. But `min_over_time((abs(errors) or 0 * requests)[1h:])` then differs from a default Prometheus with a 200, and that is what people run. Not built |
 | Drop at once | `sum(rate({job="a"}[5m]))` is documented, and Prometheus' own scripts read a name after `rate`. Not built |
-| Drop at a subquery's end, on the gateway only | Tried in 2e06d32e. A month over 1,000 series [got 422](bug-subquery_without_name_refused.md), since the gateway held every inner step |
+| Drop at a subquery's end, on the gateway only | Tried in 2e06d32e. A month over 1,000 series [got 422](bugs/subquery_without_name_refused.md), since the gateway held every inner step |
 | **Drop at a subquery's end, on the nodes too** | Chosen |
 
 **On the nodes.** All metrics of one label set are in one region, and in one batch of its cursor. The planner marks the first subquery above a

@@ -437,7 +437,7 @@ One run each, on a machine that ran other tests too. After 8eb2c5f4 only the lau
 | --- | --- | --- |
 | Default, in two parts by name | 8eb2c5f4 | Passed |
 | `--upgrade-from` 0.5.0, and 0.4.0, with `--only 'upgrade-.*'` | 8eb2c5f4 | Passed |
-| The simulator, from 95000000 | 6ab34efc | 3,999 passed, and [one failed](bug-follower_read_outlives_short_deletion_delay.md) |
+| The simulator, from 95000000 | 6ab34efc | 3,999 passed, and [one failed](bugs/follower_read_outlives_short_deletion_delay.md) |
 | 103 planted bugs | 1e3f7057 and 8eb2c5f4 | 97 caught, and 6 not shown either way |
 
 **Six planted bugs seemed caught and were not.** Their runs stopped at seed 816, which fails without them: `demotion-before-commit`, `finished-delete-begun-again`, `merge-rules-drop-correction`, `old-log-changes-members`, `old-log-serves` and `promotion-before-store`.

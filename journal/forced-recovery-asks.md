@@ -7,10 +7,10 @@ entries may or may not belong on top of that manifest. They do if the log merely
 meanwhile, because two histories use the same epochs and sequences.
 
 0.6.0 inferred the answer from each manifest's origin, in `HighWaterMark.fits` and again in `Graft`. Each fix of one case opened another.
-Four stayed open, each shown on real processes: [two](bug-forced_recovery_takes_lower_epochs_manifest.md)
-[that](bug-forced_recovery_before_finalize_takes_other_manifest.md) undid a flushed write,
-[one](bug-salvage_after_restore_replays_over_delete.md) that brought back a purged series, and
-[one](bug-salvage_drops_writes_after_damaged_checkpoint.md) that dropped 20 of 20 sound writes. In the last two the disks look alike and
+Four stayed open, each shown on real processes: [two](bugs/forced_recovery_takes_lower_epochs_manifest.md)
+[that](bugs/forced_recovery_before_finalize_takes_other_manifest.md) undid a flushed write,
+[one](bugs/salvage_after_restore_replays_over_delete.md) that brought back a purged series, and
+[one](bugs/salvage_drops_writes_after_damaged_checkpoint.md) that dropped 20 of 20 sound writes. In the last two the disks look alike and
 the right answers are opposite, so no rule could have mended both. The operator knows whether other disks have served.
 
 ## The decision
@@ -66,11 +66,11 @@ These follow damage on top of a lost quorum, and the runbook lists them.
 ## Two cases that cannot be mended
 
 **An idle topic on old disks.** Its old disks equal its latest, so it is right to serve, and
-[to stop it would stop healthy topics](bug-idle_topic_on_other_log_nodes.md). If its disks are then swapped again it is blocked, as before.
+[to stop it would stop healthy topics](bugs/idle_topic_on_other_log_nodes.md). If its disks are then swapped again it is blocked, as before.
 What changed is that its writes can be exported from the directories that took them, and the complaint says so. A mark in the store at each
 start would expose a copy of a stopped node, but no live snapshot, and was not built.
 
-**Two cloned voters.** [Neither side can tell](bug-known_two_cloned_voters.md) them from faults that it must survive, so only the one who starts
+**Two cloned voters.** [Neither side can tell](bugs/known_two_cloned_voters.md) them from faults that it must survive, so only the one who starts
 the copy can be asked. The question is when.
 
 | Ask when a log node starts | Verdict |

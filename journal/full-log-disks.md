@@ -135,7 +135,7 @@ benchmark did not print the cause. It does now.
 
 ## What was left
 
-Both were taken up later: [the overshoot](bug-gateways_overshoot_log_reserve.md) and [the wait](bug-known_full_log_disks_and_restart.md).
+Both were taken up later: [the overshoot](bugs/gateways_overshoot_log_reserve.md) and [the wait](bugs/known_full_log_disks_and_restart.md).
 
 What is in flight must fit in one reserve. A gateway holds up to half its memory in admitted writes, 128 MiB by default,
 against a reserve of 256 MiB, so several gateways that all open on a full queue can still overshoot. Those writes

@@ -69,8 +69,8 @@ Three checks had gone with the election, and 7de4e273 and 837f307b brought them 
 
 ## What is left
 
-- Before an upgrade is finalized, [claims](bug-pair_counted_twice_in_upgrade.md) now stand in for marks. Scrapes from while gateways of both releases ran [stay doubled](bug-pair_counted_twice_by_old_gateway.md).
+- Before an upgrade is finalized, [claims](bugs/pair_counted_twice_in_upgrade.md) now stand in for marks. Scrapes from while gateways of both releases ran [stay doubled](bugs/pair_counted_twice_by_old_gateway.md).
 - With three or more copies of a series, a point's fate can depend on points up to twice the reach away. That matters only for polls many minutes apart.
-- The expiry of a stretch can uncover the other replica's sample just after it. For deletes, see [their own note](bug-pair_delete_uncovers_twin.md).
-- Clocks that are over two intervals apart can still fake a reset [in an export or a subquery](bug-pair_skew_lowers_raw_counter.md), and replicas that poll [days apart](bug-pair_days_apart_counted_twice.md) count twice.
+- The expiry of a stretch can uncover the other replica's sample just after it. For deletes, see [their own note](bugs/pair_delete_uncovers_twin.md).
+- Clocks that are over two intervals apart can still fake a reset [in an export or a subquery](bugs/pair_skew_lowers_raw_counter.md), and replicas that poll [days apart](bugs/pair_days_apart_counted_twice.md) count twice.
 - Two vmagents were not tried.

@@ -105,13 +105,13 @@ answers, also after a rollback, a purge by 0.6.0, a second upgrade and the final
 - **A void showed as a NaN** once a delete by replica had taken every mark of its series, since voids counted only beside marks. Now they count everywhere, which reserves that one NaN.
   `PairReadsTest.aVoidNeverShowsThoughNoReplicaIsLeft` failed without it.
 - **A delete by replica can uncover the unmarked point that the replica had overwritten,** if that is in an earlier file. The same holds the other way round. To prevent it, the delete would have to search older files and write voids,
-  which is the mechanism that was just removed. It is [open](bug-replica_delete_uncovers_overwritten.md).
+  which is the mechanism that was just removed. It is [open](bugs/replica_delete_uncovers_overwritten.md).
 - **A series from before the label was set** has the label in its key, and so may be in another region than the replica's later copy. A matcher gives both under the same labels. No region can join them, so [the gateway does, or refuses](ha-pairs-changes-of-label.md).
 - **After the label is ended or renamed,** conditions on it are ordinary again, so `{replica!="a"}` takes both copies, as an export and a dry run show. [Such a delete is now refused](ha-pairs-changes-of-label.md).
 
 ## What stays, and why
 
-**Voids for corrections.** Dropping `Overwritten` and always ranking unmarked points first would save about 350 lines. But a pair's correction of older, unmarked data would [never show again](bug-pair_correction_never_shows.md), and
+**Voids for corrections.** Dropping `Overwritten` and always ranking unmarked points first would save about 350 lines. But a pair's correction of older, unmarked data would [never show again](bugs/pair_correction_never_shows.md), and
 stored ones would be undone. Voiding only the unmarked loser would keep corrected samples readable. It was set aside on paper: a merge can end a file between a series' keys, and the later part would pass for the later write.
 
 **The voids that 0.6.0's deletes wrote** still hide their samples. No purge looks for them any more, so the bytes beneath one stay until a merge joins the two, and its labels until a delete or retention covers its time.

@@ -1,7 +1,7 @@
 # A cutoff moves back only behind a delete
 
-Supersedes the fix in [bug-known_longer_retention_shows_gaps.md](bug-known_longer_retention_shows_gaps.md), and closes
-[bug-purge_slows_reads_by_many_rules.md](bug-purge_slows_reads_by_many_rules.md).
+Supersedes the fix in [bug-known_longer_retention_shows_gaps.md](bugs/known_longer_retention_shows_gaps.md), and closes
+[bug-purge_slows_reads_by_many_rules.md](bugs/purge_slows_reads_by_many_rules.md).
 
 **Problem.** Compaction drops expired points file by file, so a longer period must not show the rest. 0.6.0 recorded the old cutoffs as a numbered *lapse*, stamped each file
 with the latest number, and hid a lapse's points in files with a lower one. That was a second kind of tombstone that never ended, and each of its gaps needed a guard:

@@ -1,8 +1,8 @@
 # Two spellings of one name
 
 **Problem.** A metric is named `measurement_field`, so `grid_power max` and `grid power_max` were one series. In two requests both got 204, and
-[one value was left](bug-known_measurement_and_field_clash.md). OTLP had two such faults: it dropped letters outside ASCII, so `sensor.температура` and
-`sensor.влажность` were both `sensor`, and it [makes one label](bug-known_otlp_resources_share_series.md) of `meter.id` and `meter_id`. And `X-Scope-OrgID` was ignored, so two of
+[one value was left](bugs/known_measurement_and_field_clash.md). OTLP had two such faults: it dropped letters outside ASCII, so `sensor.температура` and
+`sensor.влажность` were both `sensor`, and it [makes one label](bugs/known_otlp_resources_share_series.md) of `meter.id` and `meter_id`. And `X-Scope-OrgID` was ignored, so two of
 Mimir's tenants overwrote each other.
 
 ## Lines

@@ -40,7 +40,7 @@ machine. Nanoseconds a row; a line has five tags and ten fields.
 libdeflate needs the output size, which the gzip trailer gives, but its binding does not say how much input
 it read. In a body of several members it decodes the first and stops. The checksum catches that, unless the
 first and last members are equal, and then the ones between would vanish behind a 204. The fast path is
-therefore taken only if the trailer's eight bytes appear nowhere earlier in the body. That [was not enough](bug-gzip_fast_path_drops_members.md).
+therefore taken only if the trailer's eight bytes appear nowhere earlier in the body. That [was not enough](bugs/gzip_fast_path_drops_members.md).
 
 ## Choices where InfluxDB's versions differ
 

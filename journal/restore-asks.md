@@ -3,7 +3,7 @@
 ## It deletes and replaces nothing
 
 **Problem.** A restore deleted the files that an earlier, interrupted run had left, and replaced those that had the name of one of its own. A store cannot make one key's request depend on another key, so a run that stalls always has one request left.
-That could land once a cluster ran in the target. [Two](bug-stalled_restore_overwrites_cluster.md) [fixes](bug-late_restore_delete_takes_new_file.md) narrowed the window, and each admitted what it left.
+That could land once a cluster ran in the target. [Two](bugs/stalled_restore_overwrites_cluster.md) [fixes](bugs/late_restore_delete_takes_new_file.md) narrowed the window, and each admitted what it left.
 
 **Choice.** Every object is stored by put-if-absent, and none is deleted. A leader already sweeps away the unlisted files of earlier epochs, so the new cluster's epoch only has to pass those of the leftovers.
 What no sweep would reach is refused: a file of a region that the backup lacks, or another file under a name that is needed. The list of postponed uploads went with that.
@@ -28,9 +28,9 @@ A delete without `--purge` may have been a mistake, so a restore undoes it. It d
 
 ## A store without checkpoint notes needs `--accept-data-loss`
 
-A replaced manifest stays for a while, so a store that has lost the newest looks like a sound one from a little earlier. Only the log's [notes](bug-own_store_restore_takes_older_manifest.md) show the loss, and a store below format level 3 need not have any.
+A replaced manifest stays for a while, so a store that has lost the newest looks like a sound one from a little earlier. Only the log's [notes](bugs/own_store_restore_takes_older_manifest.md) show the loss, and a store below format level 3 need not have any.
 A restore from such a store exited with 0 and 20 of 40 series. It now stops until the operator accepts that risk. The level decides, and not the presence of notes: a cluster that was rolled back to 0.5.0 has stale ones.
 
 No test can find a manifest that was lost before it was noted, since the store is then exactly what it was before that flush. So a restore from a cluster's own store prints each region's sequence and newest point, for the operator to compare with what they know.
 
-The flag beside a [first flush](bug-first_flush_taken_for_lost_manifest.md) may outlive its manifest. That hides nothing more, since the note names the manifest.
+The flag beside a [first flush](bugs/first_flush_taken_for_lost_manifest.md) may outlive its manifest. That hides nothing more, since the note names the manifest.

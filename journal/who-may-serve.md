@@ -1,7 +1,7 @@
 # Whose lease a change waits for
 
-Closes [bug-former_follower_shows_deleted_points.md](bug-former_follower_shows_deleted_points.md), and removes the cost in
-[bug-forgotten_gateway_misses_change.md](bug-forgotten_gateway_misses_change.md).
+Closes [bug-former_follower_shows_deleted_points.md](bugs/former_follower_shows_deleted_points.md), and removes the cost in
+[bug-forgotten_gateway_misses_change.md](bugs/forgotten_gateway_misses_change.md).
 
 **Problem.** A node that the controller does not hear may still serve, since log nodes and the store renew its lease. So a change outwaits the lease, 5 s, of each node that is down.
 Two bugs came from guessing who that must include.

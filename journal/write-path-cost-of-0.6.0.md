@@ -10,7 +10,7 @@
 | `--shuffled --remote-write` | 0.78, 0.92, 0.84 | 0.91, 0.82, 0.89 | 51 and 51 |
 
 Gzipped lines cost about 15% more, and the other two no more than the runs differ. The gateway's share of the gzipped load rose by 23%. The likely cause is the
-[second pass over a gzip body](bug-gzip_fast_path_drops_members.md), which was not profiled. The later fixes to [pipelining](bug-steady_pipeline_is_refused.md) were not measured.
+[second pass over a gzip body](bugs/gzip_fast_path_drops_members.md), which was not profiled. The later fixes to [pipelining](bugs/steady_pipeline_is_refused.md) were not measured.
 
 ## With the later fixes
 
@@ -23,7 +23,7 @@ Gzipped lines cost about 15% more, and the other two no more than the runs diffe
 | `--shuffled --remote-write` | 0.82, 0.77, 0.82 | 0.75, 0.69, 0.73 | 53 and 56 |
 
 Gzip's loss is as before. Remote write now gets 11% fewer points, with the gateway's share up by 12%. It was not profiled; the likeliest causes are the
-[bounds on what a write becomes](bug-empty_series_hold_large_parser.md) and [on long names](bug-frame_of_long_names.md). Fixes after 2713b24f were not measured.
+[bounds on what a write becomes](bugs/empty_series_hold_large_parser.md) and [on long names](bugs/frame_of_long_names.md). Fixes after 2713b24f were not measured.
 
 ## At effa5469
 
@@ -60,7 +60,7 @@ and 7% for grouped lines, and fell by 7% for remote write. The start's first gro
 
 ## At 661366e3
 
-The same method, with no untimed round. All 18 checks passed. It includes the [sweep after a pause](bug-backlog_after_pause_undoes_correction.md), and not the last change to the flusher's order, 566cb91c.
+The same method, with no untimed round. All 18 checks passed. It includes the [sweep after a pause](bugs/backlog_after_pause_undoes_correction.md), and not the last change to the flusher's order, 566cb91c.
 
 | M points per CPU-second | 835166c9 | 661366e3 | Ratio of medians | Median p99, ms |
 | --- | --- | --- | --- | --- |

@@ -1,0 +1,478 @@
+# Bug notes
+
+Each note is named after the script that showed its bug. It says who found it, its cause, the fix and its cost, what was tried in vain, and what is left.
+A note describes the code of its day. The [README](../../README.md#known-issues) and the [manual](../../docs/known-issues.md) list what is open now.
+
+## With a script that still shows the bug
+
+- [A region that could not flush refused every shuffled write](closed_region_refuses_shuffled_writes.md)
+- [A controller that is cut from its standby and the store stays active](cut_controller_without_store_stays_active.md)
+- [A damaged manifest keeps the gateways unready for five minutes](damaged_manifest_unreadies_gateways.md)
+- [A delete waits for the other regions of a split](delete_waits_for_split_sibling.md)
+- [Open: a founder's drain returns after a split's put that failed but landed](drain_returns_beside_unanswered_split.md)
+- [Each retry of a flush waits a whole round of the refused regions](each_retry_waits_a_round.md)
+- [An export fails through a link into a folder that is not writable](export_fails_through_link_into_closed_folder.md)
+- [A follower without its store fails reads](follower_without_store_fails_reads.md)
+- [Open: `hung_uploads_stop_shuffled_writes`](hung_uploads_stop_shuffled_writes.md)
+- [Still open. \[A later record\](../forced-recovery-asks.md#two-cases-that-cannot-be-mended) has what was done about it.](idle_topic_on_other_log_nodes.md)
+- [SIGTERM to a storage node broke exports](known_export_breaks_on_sigterm.md)
+- [OTLP resources that differ in spelling or type share a series](known_otlp_resources_share_series.md)
+- [A split in a store outage leaves its range unreadable](known_split_unreadable_in_store_outage.md)
+- [A failover in a store outage waits for the store](known_storage_dies_in_store_outage.md)
+- [Still open. \[A later record\](../forced-recovery-asks.md#two-cases-that-cannot-be-mended) has what was done about it.](known_two_cloned_voters.md)
+- [Open: `large_failover_waits_for_flushes`](large_failover_waits_for_flushes.md)
+- [Open: `light_writers_first_request_refused`](light_writers_first_request_refused.md)
+- [Open: `log_restart_at_the_moment_of_a_death`](log_restart_at_the_moment_of_a_death.md)
+- [The wait in a mass silence ends once a third of the nodes are back](mass_silence_ends_with_first_back.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_delete_hides_sample_outside.md)
+- [Open: a pair's newest scrape can count once too often](pair_newest_scrape_counted_twice.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_skew_lowers_raw_counter.md)
+- [Founders that die between the placing and the opening of a split's children stop flushes](placed_children_stop_flushes.md)
+- [Open: the wait for a place uses up a read's minute, and old rows pass the limit](queued_read_frees_old_rows.md)
+- [A gateway gets ready without a route that the others have](ready_gateway_lacks_followers.md)
+- [Open: `refused_manifests_stop_shuffled_writes`](refused_manifests_stop_shuffled_writes.md)
+- [A delete by replica uncovers an overwritten point](replica_delete_uncovers_overwritten.md)
+- [Open: old rows pass the limit on new series after a read that failed slowly](slow_failure_frees_old_rows.md)
+- [Open: a store that takes 12 to 15 s for each read fails every export of uncached files](slow_store_fails_every_export.md)
+- [Open: `stuttering_heir_not_set_aside`](stuttering_heir_not_set_aside.md)
+- [In a store outage a tied region fails over past its follower](tied_region_passes_over_follower.md)
+- [Open: old rows pass the limit on new series while their files cannot be read](unreadable_file_lets_old_rows_pass.md)
+
+## The others, by name
+
+- [`absent_over_time` refuses a nested subquery that 0.5.0 answers](absent_over_nested_subquery_refused.md)
+- [`--accept-data-loss` took merged files for lost](accepting_restore_drops_merged_files.md)
+- [Superseded: the added rules and the step are gone, and \[the raise of a stopped cluster warns instead\](../old-releases.md).](added_rule_outlasts_longer_default.md)
+- [The audit omitted a recent purge of an old delete](audit_omits_recent_purge.md)
+- [The stored series of a backlog counted as new after a move](backfill_counted_new_after_move.md)
+- [A backlog after a pause undid corrections](backlog_after_pause_undoes_correction.md)
+- [A backlog's reads of older files let another region's new series pass the limit](backlog_frees_other_regions_series.md)
+- [Superseded by \[backup tokens\](../backup-tokens.md).](backup_catalog_keeps_clear_expression.md)
+- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](backup_copies_masked_page_for_last_release.md)
+- [A backup left out a region whose manifest was lost](backup_omits_region_without_manifest.md)
+- [A backup took an older manifest for the newest](backup_takes_older_manifest.md)
+- [`skerry bench` let its timestamps fall behind the clock](bench_timestamps_fall_behind.md)
+- [A node that was short of memory never purged](busy_node_never_purges.md)
+- [A gateway that was called down outlived all that knew the election](called_down_gateway_outlives_election.md)
+- [Calm buffers kept a replay from its room](calm_buffers_block_replay.md)
+- [`status/tsdb` lost metrics with long names](cardinality_low_for_long_names.md)
+- [The check for clashing names forgot after 16 sets of fields](clash_guard_forgets_early.md)
+- [The check for clashing names refused points that clashed with nothing stored](clash_with_point_not_stored.md)
+- [Clocks that went back uncovered leftovers, with no warning](clocks_set_back_show_leftovers.md)
+- [A collector's ordinary batch of histograms got 413](collector_batch_passes_row_limit.md)
+- [`--config` before the role gave a node a command's heap](config_before_role_gets_small_heap.md)
+- [Completion offered no values for quoted label names](console_completion_cuts_label_names.md)
+- [Completion deleted a neighbouring name or alternative](console_completion_eats_neighbour.md)
+- [Completion kept the tail of the old value](console_completion_keeps_tail.md)
+- [Completion after `=~` did not escape the value](console_completion_not_escaped.md)
+- [The console dropped its problems when the gateway failed](console_drops_problems_without_gateway.md)
+- [The console searched only the first 10,000 names](console_finder_misses_metrics.md)
+- [The graph showed infinities and NaN as missing data](console_hides_infinity_and_nan.md)
+- [A late answer to "Find a series" replaced a newer one](console_late_answer_names_wrong_region.md)
+- [A long range said "0 series" with no reason](console_long_range_misses_points.md)
+- [The console looked live while its gateway was silent](console_looks_live_without_gateway.md)
+- [Rows swapped under a resting pointer](console_rows_swap_under_pointer.md)
+- [The console said that an undrained node may be stopped](console_says_undrained_node_may_stop.md)
+- [Failovers to a dead node were listed as under way](console_shows_moves_of_dead_nodes.md)
+- [Regions without a leader showed their last write rates](console_shows_rates_of_dead_nodes.md)
+- [A change of time zone moved a fixed start](console_zone_moves_fixed_start.md)
+- [A controller that the store refused stayed active](controller_without_store_stays_active.md)
+- [Superseded by \[backup tokens\](../backup-tokens.md).](copied_cluster_prunes_originals_backups.md)
+- [A delete that was purged during a copy was never applied](copy_misses_delete_purged_meanwhile.md)
+- [Superseded by \[backup tokens\](../backup-tokens.md).](copy_passes_while_original_prunes.md)
+- [`count_values` kept a label that its `without` names](count_values_keeps_dropped_label.md)
+- [Two controllers that were cut from each other took turns](cut_controllers_take_turns.md)
+- [A gateway that was cut from the controller served by replaced settings](cut_gateway_keeps_old_settings.md)
+- [A storage node that was cut from the controller dropped a backfill](cut_storage_drops_backfill.md)
+- [Damage that a log node found as it started raised no alert](damage_at_start_raises_no_alert.md)
+- [A backup copied a damaged audit page over the good one](damaged_audit_page_spoils_backups.md)
+- [One bad bit in a claim stopped every backup](damaged_claim_stops_backups.md)
+- [A damaged file made a node rewrite a later file without end](damaged_file_starts_endless_merges.md)
+- [One damaged file stopped a region's merges and every purge](damaged_file_stops_merges.md)
+- [A token of one db was shown other dbs' purged deletes](db_token_lists_others_deletes.md)
+- [A tenant's delete showed in a neighbour's list](db_token_sees_neighbours_delete.md)
+- [Two storage nodes that died together left harmless regions held](dead_follower_gets_region_held.md)
+- [A delete just after the finalize was audited in clear](delete_after_finalize_audited_in_clear.md)
+- [The audit kept in clear the expression of a delete from before the finalize](delete_before_finalize_audited_in_clear.md)
+- [A delete was refused as a late copy after a controller's clock was ahead](delete_refused_after_clock_step.md)
+- [A delete that waits out a lease runs twice if the controller changes](delete_runs_twice_after_takeover.md)
+- [Look-ups named a series that had no points left](deleted_series_still_listed.md)
+- [Listings failed after a delete in a series of long texts](deleted_text_fails_listings.md)
+- [A deposed leader's late append put erased points back in the log's journals](deposed_leader_logs_erased_points.md)
+- [A deposed leader reported a purge as done](deposed_leader_reports_purge_done.md)
+- [A doubled slash made a full store look empty](doubled_slash_empties_listings.md)
+- [An empty log node's drain got no answer in a store outage that met the end of a split](drain_waits_for_finished_split.md)
+- [A drain counted a sick node as a taker](drain_without_taker_hangs.md)
+- [Two drains returned while a split was naming their nodes as founders](drained_founders_block_split.md)
+- [An order to drop an unknown child region stopped a storage node](drop_of_unknown_child_stops_node.md)
+- [A topic that splits had dropped raised a critical alert for good](dropped_topic_alerts_for_good.md)
+- [Dropped topics stopped log drains and repairs](dropped_topics_block_log_repairs.md)
+- [A listing that a replacement overtakes loses the settings](empty_listing_drops_settings.md)
+- [`backup --keep` deletes what another run's backup needs](empty_listing_prunes_other_backup.md)
+- [An empty page closed a flooded region to its light senders](empty_page_closes_region.md)
+- [One remote write of 1.5 MB left all large writes unanswered](empty_series_hold_large_parser.md)
+- [An erased label stayed in a file that was cut within its keys](erased_label_survives_in_cut_file.md)
+- [What an interrupted backup had copied stayed for good](erased_points_stay_in_backup_target.md)
+- [Erased points stayed in a target's `.staging`](erased_points_stay_in_target_staging.md)
+- [One cluster's erasure displaced another's with the same id](erasures_of_two_clusters_share_ids.md)
+- [Certificates expired unseen, and renewing them stopped writes](expired_certificates_unseen.md)
+- [An export failed in a folder that could not be listed, and with a long name](export_fails_in_write_only_folder.md)
+- [A finished export was empty after a loss of power](export_file_not_synced.md)
+- [A slow export held up a purge](export_holds_up_purge.md)
+- [`import` refused its own export of early 1970, long names or many labels](export_not_importable.md)
+- [An export through a link made a private file readable](export_through_link_widens_mode.md)
+- [A copy through a gateway of 0.4.0 was not exact](export_through_old_gateway_not_exact.md)
+- [`export -o /dev/stdout >> file` emptied the file](export_to_descriptor_truncates.md)
+- [`export -o /dev/stdout` wrote its report into the data](export_to_dev_stdout_is_garbled.md)
+- [From a folder that cannot be listed, an export or a backup went under /tmp](export_vanishes_from_write_only_folder.md)
+- [An export waited too long for a silent store](export_waits_on_silent_store.md)
+- [A query with several `extra_filters\[\]` showed half of a batch](extra_filters_two_snapshots.md)
+- [A failed `init` left its retention to the next](failed_init_leaves_retention.md)
+- [One failed read let old rows pass the limit on new series during the next](failed_read_frees_old_rows.md)
+- [A `--failure-timeout` over 6 s had no effect](failure_timeout_capped_at_six_seconds.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](fast_pair_fails_query_beside_correction.md)
+- [A short query of a fast pair failed beside what 0.5.0 had stored](fast_pair_fails_query_in_upgrade.md)
+- [A short query of a fast pair was refused](fast_pair_fails_short_query.md)
+- [A finalize ended a new node that was just starting](finalize_fences_starting_node.md)
+- [A first flush was taken for a lost manifest](first_flush_taken_for_lost_manifest.md)
+- [Old rows passed the limit on new series if a leader was asked about them first](first_old_rows_pass_series_limit.md)
+- [The read that ended a handshake was not counted](first_read_not_counted.md)
+- [A cluster's first split was reported as an outage](first_split_shown_as_outage.md)
+- [A flag turned off the switch that the settings had turned on](flag_inverts_setting.md)
+- [After a failover, calm regions' reads waited for a flood's flushes](flood_failover_holds_other_reads.md)
+- [Each change of leader restarted a region's flush age](flush_age_moves.md)
+- [The notes of flushes took all of a controller's blocking threads](flush_notes_starve_controller.md)
+- [A storm of small flushes starved a refused region](flush_storm_starves_replay.md)
+- [A flush wrote a file that no query could open](flushed_file_too_big_to_open.md)
+- [In the simulator, a follower's read meets a deleted file](follower_read_outlives_short_deletion_delay.md)
+- [`force-recovery --all-topics` left out a demoted survivor](force_all_topics_drops_survivor.md)
+- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](forced_recovery_before_finalize_takes_other_manifest.md)
+- [Entries written just after the finalize could not be read past a lost one](forced_recovery_drops_entries_after_finalize.md)
+- [A forced recovery dropped all that followed damage in the newest journal file](forced_recovery_drops_journal_tail.md)
+- [One lost entry cost a region all its unflushed writes](forced_recovery_drops_sound_entries.md)
+- [A forced recovery drops a topic that began behind damage](forced_recovery_drops_topic_behind_damage.md)
+- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](forced_recovery_drops_writes_after_delete.md)
+- [A region stayed unreadable after a forced recovery if its survivor lacked an entry](forced_recovery_leaves_region_unreadable.md)
+- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](forced_recovery_replays_other_history.md)
+- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](forced_recovery_shows_deleted_point.md)
+- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](forced_recovery_takes_lower_epochs_manifest.md)
+- [Another file's block in `floors-0` ended a log node](foreign_floors_file_stops_log_node.md)
+- [A change did not wait for a gateway that had been forgotten](forgotten_gateway_misses_change.md)
+- [A forgotten node of an earlier release rejoined a finalized cluster](forgotten_old_node_rejoins.md)
+- [A form ended at its first `#`](form_cut_at_hash.md)
+- [A delete does not wait for a follower of an earlier controller](former_follower_shows_deleted_points.md)
+- [A founder that died just before a split blocked it for good](founder_dies_before_new_topic.md)
+- [A founder that died while a topic's birth was being stored stopped it for good](founder_dies_during_birth.md)
+- [A mistaken start took a founding log node's id for good](founder_id_taken_for_good.md)
+- [Long field names escaped flow control, and ended a gateway](frame_of_long_names.md)
+- [Superseded by \[backup tokens\](../backup-tokens.md).](fresh_copy_prunes_originals_backups.md)
+- [A full learner was promoted beside a spare with room](full_learner_is_promoted.md)
+- [A large log disk that other files filled stayed full](full_log_disk_stays_full.md)
+- [A replica was rebuilt on a full spare for ever](full_spare_blocks_rebuild.md)
+- [A count that was stored by a clock ahead did not lapse](gateway_clock_freezes_stored_usage.md)
+- [A gateway that missed the end of an upgrade counted a pair twice](gateway_misses_finalize_counts_pair_twice.md)
+- [Gateways overshot the log's reserve](gateways_overshoot_log_reserve.md)
+- [Two gateways ended each other's rule for a renamed bucket](gateways_overtake_each_others_rule.md)
+- [Labels that a join copied ended the gateway](group_left_labels_fill_gateway.md)
+- [A gzip body of empty members held up other large writes](gzip_empty_members_hold_parser.md)
+- [A damaged gzip member was judged by a later one's trailer](gzip_fast_path_drops_members.md)
+- [Damage between gzip members dropped the rest behind a success](gzip_tail_silently_dropped.md)
+- [A write whose client shut its sending side was dropped](half_closed_write_is_dropped.md)
+- [A controller blamed a healthy machine as its own cut healed](healing_cut_blames_machine.md)
+- [Harmless regions stayed held after a change of controller](held_for_good_after_controller_restart.md)
+- [A delete took a sample for the twin of a hidden leftover](hidden_leftover_voids_backfill.md)
+- [A client of HTTP/1.0 got chunk sizes among its rows](http10_client_gets_chunks.md)
+- [Pipelining over HTTP/1.0 cuts an export's end](http10_pipelining_cuts_export.md)
+- [One hung cache disk stopped all writes](hung_cache_disk_stops_writes.md)
+- [A log node whose disk hung kept its vote](hung_disk_keeps_its_vote.md)
+- [A hung link to the store stopped a log node's trimming](hung_store_link_stops_trimming.md)
+- [A controller with a storage node's id stranded that node's regions](id_of_another_role_strands_regions.md)
+- [Idle topics refused the latest disks after a start on old ones](idle_topic_blocked_without_a_write.md)
+- [An idle topic stopped waiting for the topic that would have exposed its old disks](idle_topic_outwaits_its_neighbour.md)
+- [`import` let an earlier line win](import_lets_earlier_line_win.md)
+- [`import` named only some of the lines that it left out](import_names_only_some_lines.md)
+- [Open: a region that is held by mistake can be unreadable for 20 s](innocent_region_held_for_twenty_seconds.md)
+- [InfluxDB's Java client for 1.x resent a batch with one bad point at every flush](java_client_repeats_partial_write.md)
+- [`--keep` deleted another store's files](keep_deletes_store_under_backup_folder.md)
+- [A prune failed a backup that overlapped it](keep_fails_overlapping_backup.md)
+- [The audit kept a delete's regular expression in clear](known_audit_reveals_erased_value.md)
+- [A backup kept a rotted copy without reading it](known_backup_keeps_damaged_copy.md)
+- [A restart lost both copies when senders were ahead of the clock](known_both_copies_lost_slow_clock.md)
+- [A store outage and a restart lost both copies](known_both_copies_lost_store_outage.md)
+- [A copy's log directory passed after 16 starts](known_copys_directory_after_16_starts.md)
+- [A delete that was held up on the network followed its repeat](known_delete_overtakes_its_repeat.md)
+- [A delete waited for a region that could not hold its series](known_delete_waits_for_unrelated_region.md)
+- [A delete that waited in a paused gateway took later writes](known_delete_waits_in_paused_gateway.md)
+- [One entry lost everywhere kept a region's flushed points unreadable](known_entry_damaged_on_all_replicas.md)
+- [A follower that was cut from the log's leader showed deleted points](known_follower_shows_deleted_points.md)
+- [A node without tokens served a foreign `Host`](known_foreign_host_header.md)
+- [Two full log disks and a restart waited for an operator](known_full_log_disks_and_restart.md)
+- [A held region soon refused every write that touched it](known_held_region_stops_writes.md)
+- [An idle topic went on from disks that another had shown to be old](known_idle_topic_serves_from_old_disks.md)
+- [A late upload made the restore of a sound store fail](known_late_manifest_fails_restore.md)
+- [A restart soon after another log node's death waited for the dead one](known_log_restart_soon_after_death.md)
+- [A longer retention showed leftovers as if they were whole](known_longer_retention_shows_gaps.md)
+- [Two InfluxDB series with one joined name overwrite each other](known_measurement_and_field_clash.md)
+- [A takeover counted one scrape twice](known_pair_counted_twice_at_takeover.md)
+- [A pair was counted twice while gateways were cut apart](known_pair_counted_twice_gateways_cut.md)
+- [A restore that could not read the old store brought erased points back](known_restore_brings_back_erased.md)
+- [A restart of all gateways renewed the limit on new series](known_series_limit_renewed_by_restart.md)
+- [A late witness did not stop a topic that had been rolled back](known_short_rollback_paused_writer.md)
+- [A short rollback went unseen though the gateway knew](known_short_rollback_restarted_writer.md)
+- [A silence of under 2 minutes was never filled](known_standby_backlog_for_short_hole.md)
+- [A gateway's restart dropped a standby's samples](known_standby_lost_by_gateway_restart.md)
+- [Any delete dropped a standby's samples](known_standby_lost_by_unrelated_delete.md)
+- [One cut link to a log leader stopped every shuffled write](known_storage_cut_from_log_leader.md)
+- [One cut link to a storage node stopped a gateway, which stayed ready](known_storage_cut_from_one_gateway.md)
+- [PromQL was refused for text that it would skip](known_strings_fail_promql.md)
+- [A gateway whose clocks stood still undid a correction](known_suspended_gateway_undoes_correction.md)
+- [Two pairs were taken for one](known_two_pairs_taken_for_one.md)
+- [A long name in `label_replace` ended the gateway](label_replace_name_kills_gateway.md)
+- [`label_replace` read names otherwise than Prometheus](label_replace_names_differ.md)
+- [`/labels` listed `__name__` after every series was deleted](labels_lists_name_after_delete.md)
+- [A large entry was sent again while it was still on the wire](large_append_sent_many_times.md)
+- [A large pipelined write outlasted a pause](large_pipelined_in_pause_undoes_correction.md)
+- [A short query with a huge plan ended its gateway](large_plan_kills_gateway.md)
+- [One large plan made all other reads fail](large_plan_stops_all_reads.md)
+- [One large request made its topic elect leaders without end](large_write_stops_topic.md)
+- [Many large requests at once ended the log nodes](large_writes_kill_log_nodes.md)
+- [Large writes ended log nodes with a small heap](large_writes_kill_small_log_heap.md)
+- [0.5.0 restored a backup that it cannot read](last_release_restores_pairs.md)
+- [A region that killed its leaders late hid behind one that failed over with it](late_killer_hides_behind_neighbour.md)
+- [A region whose leaders died over 5 s after its replay was never held](late_killer_region_never_held.md)
+- [Superseded by \[what a restore asks\](../restore-asks.md).](late_restore_delete_takes_new_file.md)
+- [Two latest log disks were set aside for one old one](latest_disks_set_aside_for_old_one.md)
+- [A selector in Latin-1 deleted the series that it was to spare](latin1_selector_deletes_spared_series.md)
+- [One line from the JVM made the launcher exit with 0](launcher_exits_0_on_jvm_output.md)
+- [A light writer was refused with a flood from its address](light_writer_waits_with_flood.md)
+- [A drain onto a full spare neither ended nor said why](log_drain_onto_full_spare_hangs.md)
+- [A log drain returned before the removal was stored](log_drain_returns_early.md)
+- [Up to half of a lone sender's samples were hidden after an upgrade](lone_replica_hidden_behind_balancer.md)
+- [A long history could not be read](long_history_unreadable.md)
+- [Two series with long labels made their file unreadable](long_labels_spoil_file.md)
+- [A very long value of a partition label got 500](long_partition_value_gets_500.md)
+- [Look-ups rounded `start` up, past points](lookup_start_rounded_up.md)
+- [A storage node that was slow only towards the log was never set aside](lossy_link_to_log_never_set_aside.md)
+- [A target that had lost an audit page passed `--verify`](lost_audit_page_passes_verify.md)
+- [A splitting region with a lost entry stayed unreadable](lost_entry_in_splitting_region.md)
+- [No critical alert fired when all replicas of a topic were down](lost_topic_raises_no_alert.md)
+- [Low log disks stopped the failover that would have freed them](low_disks_stop_the_controller.md)
+- [Nine shortenings in one grace made retention forget what it had dropped](many_rules_then_longer_retention_shows_gaps.md)
+- [The fivefold wait for a mass silence ended at 6 s, or at one failure timeout](mass_silence_ends_at_one_timeout.md)
+- [Superseded in part by \[what a restore asks\](../restore-asks.md).](match_restore_applies_older_erasure.md)
+- [`restore --match` applied the receiver's plain deletes](match_restore_applies_receivers_delete.md)
+- [A region that always had a merge due never purged](merges_starve_purge.md)
+- [A locale that was not installed garbled selectors](missing_locale_garbles_selectors.md)
+- [Superseded by \[what a restore asks\](../restore-asks.md).](moved_cluster_restores_erased_by_clock.md)
+- [A look-up listed the marks of replicas](nameless_label_lists_marks.md)
+- [A new certificate authority stopped writes, with no cause shown](new_authority_stops_writes.md)
+- [Superseded by \[backup tokens\](../backup-tokens.md).](new_backup_spoils_audit_for_last_release.md)
+- [`up` and `init` formatted a store of backups](new_cluster_overwrites_backups.md)
+- [A new controller answered 404 to the move of a split's child](new_controller_denies_split_region.md)
+- [A follower that had just restarted showed deleted points](new_follower_shows_deleted_points.md)
+- [An expression that only the new engine takes stopped a node that was rolled back](new_regex_breaks_rollback.md)
+- [A gateway out of descriptors takes a pause's backlog for new](no_descriptors_undo_correction.md)
+- [A node that a gateway of 0.5.0 had forgotten ran on after the finalize](node_forgotten_by_old_gateway_outlives_finalize.md)
+- [A token outside ASCII got 401 as Bearer or Token](non_ascii_token_gets_401.md)
+- [A disk from before a forced recovery replaced later writes](old_disk_after_forced_recovery.md)
+- [The last release's force-recovery had flushed files deleted](old_force_recovery_deletes_flushed_files.md)
+- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](old_gateway_fails_standby_beside_new.md)
+- [An old namesake held up `upgrade --finalize`](old_namesake_blocks_finalize.md)
+- [An old node that started as it was forgotten was missed by `upgrade --finalize`](old_node_starts_as_it_is_forgotten.md)
+- [A cluster that 0.4.0 restored kept a purged delete's points](old_restore_keeps_missed_delete.md)
+- [One old row and one unreadable file stopped a sender's live series](old_row_and_bad_file_block_known_series.md)
+- [Old rows passed the limit on new series while the store was slow](old_rows_pass_series_limit.md)
+- [One missing file cost a restored region all its others](one_missing_file_drops_restored_region.md)
+- [One short key among long ones failed scans](one_short_key_fails_scans.md)
+- [One region that could not open kept every gateway unready](one_unopened_region_unreadies_gateways.md)
+- [One site's pending deletes made another's reads time out](other_regions_deletes_slow_reads.md)
+- [Eight OTLP requests of 8 KB ended a gateway](otlp_attribute_kills_gateway.md)
+- [The check for clashing names dropped a whole histogram](otlp_clash_drops_whole_histogram.md)
+- [An OTLP histogram without its last bucket was dropped](otlp_histogram_without_last_bucket.md)
+- [Huge OTLP attributes that differed shared a series](otlp_huge_attributes_share_series.md)
+- [One odd attribute refused a whole OTLP request in JSON](otlp_json_one_attribute_refuses_all.md)
+- [A sender's own `target_info` was left out under a 200](otlp_own_target_info_not_counted.md)
+- [A replaced OTLP histogram counted once for each of its series](otlp_replaced_histogram_miscounted.md)
+- [OTLP answered 200 when a limit had left out every point](otlp_success_with_nothing_stored.md)
+- [Two exports to one name garbled the file](overlapping_exports_garble_file.md)
+- [A restore from a cluster's own store took an older manifest for the newest](own_store_restore_takes_older_manifest.md)
+- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](pair_backlog_counted_twice_before_finalize.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_blip_hides_other_replica.md)
+- [A claim hid a correction](pair_claim_hides_correction.md)
+- [Corrections of a pair's points hid the points between them](pair_correction_hides_neighbours.md)
+- [A pair's correction of an unmarked point never showed](pair_correction_never_shows.md)
+- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](pair_counted_twice_behind_balancer.md)
+- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](pair_counted_twice_by_old_gateway.md)
+- [A pair was counted twice until an upgrade was finalized](pair_counted_twice_in_upgrade.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_days_apart_counted_twice.md)
+- [A dead replica's last sample hid the survivor's stale marker](pair_death_hides_stale_marker.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_delete_hides_point_before.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_delete_uncovers_twin.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_fakes_reset_within_skew.md)
+- [A sample half an hour away hid a stale marker](pair_far_sample_hides_stale_marker.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_hides_gauge_dip.md)
+- [One late scrape made a pair count a scrape twice](pair_late_scrape_counted_twice.md)
+- [A short export of a pair's long texts lost a sample](pair_long_text_depends_on_range.md)
+- [A takeover lost the series whose timestamps lag](pair_loses_lagging_series.md)
+- [A pair's margin could end among deleted points](pair_margin_ends_in_deleted_points.md)
+- [A pair with over 1,024 devices was counted twice](pair_of_many_devices_stored_twice.md)
+- [A real reset beside a change of replica counted twice](pair_real_reset_counts_twice.md)
+- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](pair_same_time_overwrites_before_finalize.md)
+- [A silence inside one batch was never filled](pair_silence_within_batch.md)
+- [Skew of over two intervals faked a counter's reset](pair_skew_fakes_reset.md)
+- [Replicas that cut their batches differently lost a series](pair_split_by_batch_labels.md)
+- [A stale marker at the finalize ended a series that the other replica went on with](pair_stale_marker_at_finalize.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_void_outlives_purge.md)
+- [Writes on their way together each paid for the same new series](parallel_writes_count_series_again.md)
+- [Listings of many files failed while a delete awaited its purge](pending_delete_fails_listings.md)
+- [Pending deletes filled a storage node's heap](pending_deletes_exhaust_heap.md)
+- [A node dropped settings that came through a pipe](piped_config_is_dropped.md)
+- [A write that was pipelined in a paused gateway undid its correction](pipelined_in_pause_undoes_correction.md)
+- [A pipelined write undid its correction](pipelined_write_undoes_correction.md)
+- [Pipelined requests could stop a gateway for good](pipelines_exhaust_network_memory.md)
+- [Rare queries had other answers than in Prometheus](promql_corners_differ.md)
+- [After a rollback to 0.4.0, purges waited for good](purge_hangs_after_rollback.md)
+- [A purge left a broken upload in a directory store](purge_leaves_broken_upload.md)
+- [A purge made reads of older time a hundred times slower](purge_makes_old_reads_time_out.md)
+- [A purge missed the logs set aside, on a node that was rolled back](purge_misses_aside_after_rollback.md)
+- [A purge misses a remnant on a node that was rolled back](purge_misses_remnant_after_rollback.md)
+- [A purge did not wait for the old version of a page that was masked](purge_overlooks_old_audit_version.md)
+- [A purge passed over a node that returned before an upgrade was finalized](purge_passes_over_returning_node.md)
+- [Dozens of masked rules still make reads of older time fail](purge_slows_reads_by_many_rules.md)
+- [A purge that forgot a rule uncovered the leftovers of every series](purge_uncovers_other_series_leftovers.md)
+- [`--purge` hung on a log node that was up but not ready](purge_waits_for_unready_log_node.md)
+- [An erased label stayed in the current manifest](purged_label_stays_in_manifest.md)
+- [A power loss brought wiped files back](purged_points_return_after_power_loss.md)
+- [Purges failed a slow backup](purges_fail_slow_backup.md)
+- [A stream of purges never let one end](purges_starve_each_other.md)
+- [A range query listed one series twice](range_query_lists_series_twice.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](rare_pair_counted_twice.md)
+- [A log node that was rebuilt from large entries ran out of heap](rebuild_exhausts_log_heap.md)
+- [An `init` that was refused changed the cluster](refused_init_changes_cluster.md)
+- [Refused starts of 0.5.0 locked a node out of its own directory](refused_old_release_locks_out_disks.md)
+- [Refused regions delayed a healthy region's flush](refused_regions_delay_rested_flush.md)
+- [Refused writes kept a replica elected](refused_write_elects_replica.md)
+- [A write that got 503 paid for its series](refused_write_spends_series_limit.md)
+- [`^` held after any character outside ASCII](regex_anchor_after_non_ascii.md)
+- [An expression kept a gateway's thread for good](regex_fold_spins_forever.md)
+- [One regular expression ended every storage node](regex_kills_storage_nodes.md)
+- [Classes and case folding missed newer letters](regex_misses_newer_letters.md)
+- [Alternatives took each other's case](regex_mixed_case_alternatives.md)
+- [A query with `.{1,1000}` was never answered](regex_repeat_never_answered.md)
+- [Costly expressions held up reads of one series](regex_scan_blocks_glances.md)
+- [One request's expressions filled a storage node's heap](regex_selectors_fill_heap.md)
+- [An upgrade shortened a renamed bucket that had a rule of its own](renamed_bucket_with_own_rule_shortened.md)
+- [Renamed buckets ran out of rules](renamed_buckets_run_out_of_rules.md)
+- [A query of many files timed out after the upgrade](reopened_files_time_out.md)
+- [Log nodes that topic 0 had left vouched for replaced settings](replaced_witnesses_vouch_for_old_settings.md)
+- [A plan that was sent again and again held up writes](resent_plan_stops_writes.md)
+- [A new controller ended a log drain before it began](restarted_controller_ends_log_drain_early.md)
+- [A log follower that restarted on a full disk stayed full](restarted_log_follower_stays_full.md)
+- [Superseded in part by \[what a restore asks\](../restore-asks.md).](restore_beside_prune_skips_erasures.md)
+- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](restore_breaks_its_format_level.md)
+- [Superseded by \[what a restore asks\](../restore-asks.md).](restore_cannot_take_over_from_another_cluster.md)
+- [A restore deleted other programs' files under `manifests/`](restore_deletes_foreign_manifests.md)
+- [Superseded by \[backup tokens\](../backup-tokens.md).](restore_into_copy_skips_unreadable_original.md)
+- [Superseded by \[what a restore asks\](../restore-asks.md).](restore_of_last_release_takes_older_manifest.md)
+- [A restore applies an erasure of 0.5.0 with its expression's corrected meaning](restore_rereads_old_erasure.md)
+- [A repeated restore kept the first run's baselines](restore_rerun_breaks_later_split.md)
+- [A short file failed a restore in spite of `--accept-data-loss`](restore_stops_at_short_file.md)
+- [A restored cluster placed its regions anew at each restart](restored_cluster_replaces_regions.md)
+- [A limit that was set again refused stored series](restored_limit_refuses_known_series.md)
+- [A cluster restored from an old backup counted a pair twice](restored_old_backup_counts_pair_twice.md)
+- [A repeated flag dropped the earlier one](retention_drops_repeated_match.md)
+- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](retention_lengthened_before_finalize_shows_gaps.md)
+- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](retention_lengthened_before_upgrade_looks_whole.md)
+- [A retention rule ended every storage node](retention_rule_kills_nodes.md)
+- [A retry starved behind refused regions](retry_starves_behind_refused_regions.md)
+- [An often overwritten text could not be exported](rewritten_point_not_exportable.md)
+- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](rollback_shows_pair_claims.md)
+- [After a rollback, a store outage stopped writes and reads](rollback_store_outage_stops_writes.md)
+- [One start on old disks made the latest ones useless](rolled_back_log_beats_latest.md)
+- [A rule on the replica label let points in that expired at once](rule_on_replica_label_loses_writes.md)
+- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_after_restore_replays_over_delete.md)
+- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_drops_writes_after_damaged_checkpoint.md)
+- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_drops_writes_after_flush_and_move.md)
+- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_drops_writes_after_restore_and_old_delete.md)
+- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_drops_writes_after_two_flushes_and_move.md)
+- [After a salvage the cluster never started, if two regions had lost an entry](salvage_hangs_after_two_lost_entries.md)
+- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_replays_over_purged_delete.md)
+- [The log's scrub read the page cache, not the disk](scrub_misses_bad_sectors.md)
+- [A second pause let old writes undo their corrections](second_pause_undoes_correction.md)
+- [A plain `up` could not start a second time](second_plain_up_refused.md)
+- [Settings were expanded as templates](settings_expand_variables.md)
+- [Full log disks were not freed after an append was shed](shed_append_leaves_log_full.md)
+- [Points in random order exported in quadratic time](shuffled_points_export_quadratic.md)
+- [A silent store stopped reads of buffered points](silent_store_blocks_buffer_reads.md)
+- [After a forced recovery, 204 meant one copy](single_voter_acknowledges.md)
+- [A delete of the bucket `grid/west` also took the db `grid/west`](slash_bucket_delete_takes_other_db.md)
+- [A token whose db has a slash got 204 for a delete of nothing](slash_db_delete_deletes_nothing.md)
+- [A slow gateway clock blocked takeovers](slow_gateway_clock_blocks_takeover.md)
+- [A follower on a slow link stayed a voter](slow_log_follower_never_demoted.md)
+- [A log leader on a slow link kept its topic](slow_log_leader_keeps_topic.md)
+- [A pair that polls slowly was counted twice](slow_pair_stored_twice.md)
+- [A slow read put an erased file back in the cache](slow_read_recaches_erased_file.md)
+- [Slow readers ended a gateway](slow_readers_end_gateway.md)
+- [Requests that waited for a starting gateway undid corrections](slow_start_undoes_correction.md)
+- [A slow store had a backlog's series charged again](slow_store_charges_backlog_again.md)
+- [Small flushes kept a busy region waiting](small_flushes_keep_busy_region_waiting.md)
+- [Superseded by \[backup tokens\](../backup-tokens.md).](snapshot_in_originals_place_prunes_backups.md)
+- [Superseded by \[backup tokens\](../backup-tokens.md).](snapshot_prunes_originals_backups.md)
+- [Kills from outside got a harmless region held](spaced_kills_hold_harmless_region.md)
+- [An export of sparse fields took quadratic time, and outlived its client](sparse_fields_export_unstoppable.md)
+- [Shared files that had lost their first part blocked all purges](split_blocks_purges.md)
+- [A count of new series that had ended came back at a restart](stale_usage_returns_at_restart.md)
+- [Superseded in part by \[what a restore asks\](../restore-asks.md).](stalled_restore_overwrites_cluster.md)
+- [A gateway that started beside a paused one never learnt its count](started_gateway_never_learns_limit_use.md)
+- [A starting gateway answered queries with the default lookback](starting_gateway_default_lookback.md)
+- [A starting gateway parsed writes under default settings](starting_gateway_ignores_settings.md)
+- [The status called a used topic new, and advised empty directories](status_calls_used_topic_unborn.md)
+- [`status` showed a healthy cluster while full log disks refused every write](status_hides_full_log_disks.md)
+- [A steady pipeline of writes was refused](steady_pipeline_is_refused.md)
+- [A storage node's wrong clock made live series new](storage_clock_makes_series_new.md)
+- [A store that answered in 12 to 15 s took no flush](store_that_answers_in_13_s_never_serves.md)
+- [A stray file stopped every node's start, or every restore](stray_file_stops_nodes.md)
+- [A file server's folder among the uploads failed every prune](stray_in_staging_stops_keep.md)
+- [A written string passed for a journal batch](string_passes_for_journal_batch.md)
+- [A region that was stuck in its replay blocked later ones](stuck_region_blocks_later_replays.md)
+- [One stuck region failed queries of all regions](stuck_region_fails_fleet_queries.md)
+- [One stuck region filled the log's disks for all](stuck_region_fills_log_for_all.md)
+- [A stuck region's new leader ran out of heap as the store healed](stuck_region_heals_out_of_heap.md)
+- [A region that could not flush stayed unreadable after a failover](stuck_region_unreadable_beside_calm_buffers.md)
+- [A gateway that stuttered refused every write](stuttering_gateway_refuses_all.md)
+- [A subquery failed if it held a metric with and without its name](subquery_join_conflicts_with_named_row.md)
+- [A subquery's join can need three rows for two](subquery_join_keeps_third_row.md)
+- [A subquery's join kept empty rows, and was refused memory](subquery_join_needs_more_memory.md)
+- [A subquery joined different metrics that a filter left no common step](subquery_joins_distinct_metrics.md)
+- [A subquery that joined, inside one that did not, split a series](subquery_nested_join_splits_series.md)
+- [A subquery saw metrics that had lost their names as separate series](subquery_over_or_of_two_metrics.md)
+- [A subquery saw the two sides of `or` as two series](subquery_over_or_splits_series.md)
+- [A subquery sees a renamed metric as two series](subquery_over_renamed_metric.md)
+- [A step of a range query can differ from the instant query](subquery_step_differs_from_instant.md)
+- [Subqueries with no exact metric name got 422 or timed out](subquery_without_name_refused.md)
+- [Short pauses under a storm of connections refuse every fresh write](sweep_refuses_fresh_writes.md)
+- [A takeover faked a counter reset](takeover_fakes_counter_reset.md)
+- [A standby that took over marked healthy nodes down](takeover_marks_late_nodes_down.md)
+- [A throttled store made reads fail](throttled_store_fails_reads.md)
+- [A command with `--tls-ca` could send its token in clear](tls_command_sends_token_in_clear.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](twin_purge_merges_across_lapse.md)
+- [A copied settings file ended the healthy node](twin_with_same_address_takes_over.md)
+- [A twin that could not verify a certificate ended the healthy node](twin_without_tls_takes_over.md)
+- [A new topic without two of its founders stopped every flush and backup](unborn_topic_stops_backups.md)
+- [Heads of many short headers stalled a gateway](unfinished_heads_end_gateway.md)
+- [Nodes flushed into the mount point of an unmounted store](unmounted_store_taken_for_empty.md)
+- [`up` forgot its nodes in an early loss of power](up_forgets_layout_in_power_loss.md)
+- [Superseded: the added rules and the step are gone, and \[the raise of a stopped cluster warns instead\](../old-releases.md).](upgrade_puts_bucket_under_other_rule.md)
+- [The step for a renamed bucket deleted it after a failed export](upgrade_step_deletes_unmoved_bucket.md)
+- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](upgrade_step_fails_on_exported_rp_tag.md)
+- [The step for a renamed bucket failed on a tag named `rp`](upgrade_step_fails_on_rp_tag.md)
+- [Superseded: the added rules and the step are gone, and \[the raise of a stopped cluster warns instead\](../old-releases.md).](upgrade_step_stops_at_retention.md)
+- [Superseded: the added rules and the step are gone, and \[the raise of a stopped cluster warns instead\](../old-releases.md).](upgrade_step_undoes_correction.md)
+- [Halfway through an upgrade, reads stopped without the controller and the store](upgrade_store_outage_stops_reads.md)
+- [`--verify` took a failed read for damage](verify_takes_throttling_for_damage.md)
+- [A lengthening that timed out left a delete, which took a backfill](waiting_delete_takes_backfill.md)
+- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](weekly_pair_counted_twice.md)
+- [After a whole start on old log disks, two of the latest were not enough](whole_start_sets_latest_disks_aside.md)
+- [A woken leader uploaded erased points after the purge](woken_leader_uploads_erased_points.md)
+- [A write token could spell out labels through `/query`](write_token_reads_labels.md)
+- [A wrong certificate stopped all writes some restarts later](wrong_certificate_stops_writes_later.md)

@@ -1,0 +1,18 @@
+# OTLP resources that differ in spelling or type share a series
+
+**Open.** A fix was built (922bed33) and [taken out again](known_measurement_and_field_clash.md) (710e6340). Admitted in the manual, and shown on real processes by an independent test. `meter.id` and `meter_id`,
+or 1 and "1", become one label, so the later point replaced the earlier. So did `req` and `req.total`, even within one request.
+
+**Cause.** `OtlpAttributes` and `OtlpNames` name things as Prometheus does, which is not one to one, and the original is not stored.
+
+**What was built.** Each point has a hash of how it was sent: its metric's name and unit, and the key, type, value and level of each
+attribute, in any order. A gateway leaves out a point that it lately took with another hash, and counts it in `partialSuccess`.
+A value may still replace a stale marker. A sender may change its spelling for later points, and its series goes on.
+
+**What it left,** and why, is [as for line protocol](known_measurement_and_field_clash.md): another gateway, a restart or a
+table that has turned over. Keeping the spelling in the labels would end nearly every stored series, since nearly every attribute has a dot.
+The manual used to say that resources which differ never share a series, and now names this exception.
+
+**Within one request** (08c1789d), a point that a later one replaces with another value is now counted in `partialSuccess`. That is where an SDK's `req` and `req.total` meet. Nothing that is stored changes, so no sound point is lost,
+and spellings are not compared at all. Equal numbers and replaced stale markers are not counted. It sees only points within the same 4 MiB of parsed rows, and costs one look-up for each row.
+Two cases of `OtlpTest` failed without it. Across requests the bug stands.

@@ -1,0 +1,9 @@
+# Open: `light_writers_first_request_refused`
+
+Found by an independent test. No fix has been tried. [Its script](../../testing/known-bugs/scripts/light_writers_first_request_refused.py) shows it, and the finder's note follows.
+
+- Kind: left open by a90baf2a.
+- Trigger: light writers share address and request size with a flood over many keys.
+- Expected: 204 at once. Got: the first request of each of four writers gets 503, after 2 to 4 s.
+- Runs: 1 of 1, and the first request of light_writer_waits_with_flood shows it too. Control holds. 0.5.0: not run.
+- Cause: `RegionLimit.returns` needs an earlier request with the same keys within 16 s.

@@ -1,0 +1,33 @@
+# A delete by replica uncovers an overwritten point
+
+**Open.** A point without the replica label is flushed. A replica overwrites it, and is then deleted by its label. The first value shows again. Had the two been in one buffer, or merged before the delete, nothing would show.
+
+**Cause.** The two writes have different keys. Until a flush or a merge sees both and [writes a void](pair_correction_never_shows.md), the later point is the only record that the earlier one was replaced.
+Any other delete takes both keys. One by replica takes only that record. 081fdddc mended the other half of the report, a void that an export showed as `null`.
+
+**Rules that would remove the case.** All were judged on paper, and none was built.
+
+| Rule | Why not |
+| --- | --- |
+| Copies never overwrite one another, and a fixed rank decides what shows | Either a pair's correction of older data never shows, or a correction of a pair's sample never does. What 0.6.0 stored would read otherwise |
+| A delete by replica also takes unmarked points in its range | It loses corrections and older data that the selector spares |
+| It takes those at the deleted samples' times | The same, for a correction that came after the sample |
+| A flush voids what it overwrites in older files | Each flush of a pair would read older files, and 0.6.0's files have no such voids |
+| A deleted sample always leaves a void | No purge would remove a replica's labels or times |
+
+**A guard.** The gateway could refuse a delete that takes one kind of copy of a series that has both. A read cannot tell an overwritten point from none, so it would have to go by listings. That refuses every pair with a correction or with older data, and
+races with writes.
+
+**What would work:** a deleted point goes on replacing earlier ones until they are voids. That takes three changes, which must come together.
+
+1. Reads and merges look for a point's rivals before deletes are applied. Today `ErasingScan` does not even list a piece that is wholly deleted.
+2. No rewrite drops a point that was deleted by replica while an older file holds its loser. `ExpiryOrder` does the like for retention, by leaving expired points in place. A merge cannot leave deleted ones, since it mixes them with later writes that
+   the tombstone must not cover. So merges, the rewrites after a split and those for retention rules would each wait for the purge, or take in every older file that shares their times. After a backfill that is a region's whole history.
+3. The purge, which goes oldest file first, also rewrites a file that holds only losers, with the later files in view.
+
+The first alone is small, and worse than the bug. The value would stay hidden at the delete, when someone looks, and come back at a later merge.
+
+**The void that stays.** Where the two writes did meet, the void has the unmarked key, which the delete does not select. So the series stays listed, and its labels outlive the purge (`void_keeps_labels_after_purge`).
+A merge may drop a void only if no older file has a point beneath it, which is the same knowledge that the second change needs.
+
+**Meanwhile,** a delete of that time without the replica matcher takes both the value and the labels.
