@@ -324,6 +324,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A stale marker at the finalize ended a series that the other replica went on with](pair_stale_marker_at_finalize.md)
 - [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_void_outlives_purge.md)
 - [Writes on their way together each paid for the same new series](parallel_writes_count_series_again.md)
+- [A log node that was paused during a write was set aside for a slow disk](paused_log_node_taken_for_slow_disk.md)
 - [Listings of many files failed while a delete awaited its purge](pending_delete_fails_listings.md)
 - [Pending deletes filled a storage node's heap](pending_deletes_exhaust_heap.md)
 - [A node dropped settings that came through a pipe](piped_config_is_dropped.md)

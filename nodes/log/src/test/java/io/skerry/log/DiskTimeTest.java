@@ -63,6 +63,22 @@ class DiskTimeTest {
     assertThat(told.getLast()).isGreaterThan(Duration.ofSeconds(1));
   }
 
+  /** That is how a pause of the process looks, if it begins during a write. */
+  @Test
+  void oneVeryLongWriteIsSoonForgotten() {
+    node.disk().setWriteCost(Duration.ofSeconds(4));
+    write(1);
+    node.disk().setWriteCost(Duration.ofMillis(1));
+    for (int second = 0; second < 20; second++) {
+      write(1);
+      cluster.world.runFor(Duration.ofSeconds(1));
+    }
+    Duration longest = told.stream().max(Duration::compareTo).orElseThrow();
+    assertThat(longest).isGreaterThanOrEqualTo(Duration.ofSeconds(4));
+    // It is told of once it has ended, to a ping every 20 ms.
+    assertThat(told.stream().filter(longest::equals).count()).isBetween(40L, 55L);
+  }
+
   @Test
   void aLoopThatIsBusyOrCollectingIsNoSlowDisk() {
     node.disk().setWriteCost(Duration.ofMillis(2));

@@ -25,7 +25,12 @@ final class WriteTimes {
   /** What a write took on its own thread, and how much of that is the disk's. */
   record Took(long nanos, long diskNanos) {}
 
-  private record Write(long waitNanos, long diskNanos, long endedNanos) {}
+  private record Write(long waitNanos, long diskNanos, long endedNanos) {
+    /** A longer write was told of while it ran, unless the whole process was paused. */
+    long tellsForNanos() {
+      return Math.min(diskNanos, HUNG_NANOS);
+    }
+  }
 
   private final Loop loop;
   private Write telling;
@@ -60,8 +65,8 @@ final class WriteTimes {
   }
 
   /**
-   * A slow write tells the time for as long again as it took. Otherwise a disk that takes turns at
-   * slow and quick writes would show the quick ones nearly all the time.
+   * A slow write tells the time for as long again as it took, up to a second. Otherwise a disk that
+   * takes turns at slow and quick writes would show the quick ones nearly all the time.
    */
   void end(Took took) {
     long nowNanos = loop.nowNanos();
@@ -69,7 +74,8 @@ final class WriteTimes {
     if (took.nanos > SLOW_NANOS) {
       scrutinyEndsNanos = nowNanos + SCRUTINY_NANOS;
     }
-    if (took.diskNanos >= telling.diskNanos || nowNanos - telling.endedNanos >= telling.diskNanos) {
+    if (took.diskNanos >= telling.diskNanos
+        || nowNanos - telling.endedNanos >= telling.tellsForNanos()) {
       telling = new Write(nowNanos - beganNanos, took.diskNanos, nowNanos);
     }
   }
@@ -89,6 +95,6 @@ final class WriteTimes {
   }
 
   private boolean lately() {
-    return loop.nowNanos() - telling.endedNanos < Math.max(LATELY_NANOS, telling.diskNanos);
+    return loop.nowNanos() - telling.endedNanos < Math.max(LATELY_NANOS, telling.tellsForNanos());
   }
 }
