@@ -42,11 +42,38 @@ A slice still flatters waits, because a read waits for the slowest of 12 nodes a
 So a server cannot know a rule by its agent's name. Grafana was not run: its form, its aligned range and its `X-Dashboard-Uid` and `X-Panel-Id` headers follow its public issues.
 One thing differs on purpose. vmalert rounds a rule's time down to the interval, and here it is the current second, which is the harder test of freshness.
 
-## What the first runs showed
+## The first runs
+
+The full shape on a quiet host, in seconds 110 to 150 after a cold start. The releases took turns.
+
+| | Aim | 0.6.0 | bba41820 |
+| --- | --: | --- | --- |
+| M points per CPU-second | 0.5 | 0.22, 0.22, 0.22 | 0.19, 0.20, 0.22¹ |
+| Grouped lines, p99 wait in s | 0.1 | 8.7, 0.76, over 26 | 0.41, 0.48, 1.9 |
+| Shuffled gzip | 0.1 | 1.0, 1.1, 1.2 | 0.48, 0.69, 0.51 |
+| Remote write | 0.1 | Over 40, 26 and 40 | 0.57, 2.1, over 30 |
+| A site's rule | 0.1 | 0.59, 0.36, 0.52 | 0.25, 0.29, 0.32 |
+| Another rule | 1 | 1.3, 0.74, 1.1 | 4.8, 8.3, 15² |
+| A whole board | 1 | 1.4, 0.76, 1.2 | 39, 40, 36 |
+| A board of the fleet | 2 | 4.0, 1.8, 2.2 | 36, 40, 37 |
+| Writes still unsent at the end, of 124,000 | 0 | 40,000; 15,509; 77,520 | 0; 24; 27,411 |
+| Panels that failed, of 3,600 | 0 | 0, 0, 0 | 19, 49, 137 |
+| Cores | | 25, 25, 25 | 25, 25, 24 |
+| GiB resident | | 51, 47, 47 | 46, 46, 44 |
+
+¹ The machine waited 490 s for its host's cores in this run, against at most 8 s in the others.
+
+² These runs also counted the rules that slow groups sent after the end, which weights the slow ones.
+
+No write was refused in the measured time, though some were before it. In each run, all of 32,000 or more answers and a sample of 18M or more points were right.
+0.6.0's cost looks lower because it was still writing its backlog, in larger batches. Both had only 150 s of points behind their panels of an hour, and had merged no files.
 
 At the full shape both 0.6.0 and bba41820 use 24 to 25 cores, 18 of them in storage nodes, where the aim allows 10. From a cold start, 0.6.0's writes wait for 43 to 69 s at worst, and it is still behind after 150 s.
 bba41820 has the ahead-of-time caches and the first admission of reads. Its worst waits were 20, 21 and 42 s, and in its two quiet runs it had caught up after 80 and 120 s.
 But its reads of all nodes waited for up to 40 s while a quarter of the machine was idle. A slice of the same commit had shown nothing of that: a p99 of 62 and 71 ms for such rules.
+
+An hour later 402794a2 ran on a busy host, and [the manual](../docs/benchmarks.md#at-the-full-shape) has those runs. Its rules of all nodes no longer starved, but its writes never caught up.
+0.6.0 fell from 0.22M to between 0.01 and 0.17M there, so the two sets cannot be compared with each other. Whether 402794a2's writes are worse than bba41820's is open.
 
 ## What it does not show
 
