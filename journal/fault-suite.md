@@ -445,3 +445,17 @@ One run each, on a machine that ran other tests too. After 8eb2c5f4 only the lau
 
 On d5fd3dca, on a loaded machine, the default suite had kept every safety promise and missed two time limits: `dead-log-and-roll-back` paused for 6.1 s of 5, and `delete-stutter-storage` for 11.4 s of 10. No fix was aimed at them.
 The suite's other modes, such as `--neighbours` and `--full-disks`, were not run on these commits.
+
+## After the first changes for 0.7.0
+
+One run each, on a machine that ran other tests too.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| Default | 9c4856ec | Every rule on answers held. Two scenarios failed, and both causes were then fixed: [a pause taken for a slow disk](bugs/paused_log_node_taken_for_slow_disk.md), and [a late failover after a lack of CPU](overload.md) |
+| `--upgrade-from` 0.6.0, with `--only 'upgrade-.*'` | bba70bdc | Passed |
+| The simulator, 2,000 seeds from 7000000 | 9c4856ec | Passed |
+| The simulator, 1,000 seeds from 7200000 | 05246a0a | Passed |
+
+Two shorter runs, at load averages of 135 to 200 on 32 cores, had kept every rule on answers and missed time limits, with pauses of 10.7 to 16.3 s. The default run above passed those scenarios.
+Its check of the history took over three minutes, mostly in `longestPauseMillis`.

@@ -107,6 +107,9 @@ Each heartbeat now says whether the loop waited for a core for a quarter of the 
 as it does when most are silent (bd9bcbb1). No later run had a failover. The kernel's pressure figures were turned down: they count other programs' cores too.
 The price is that a node that freezes on a starved cluster is replaced after 5 s, not 1. Balancing goes on, or a starved cluster could never fill new nodes.
 
+At first a node's word held for 5 s. The fault suite's `move-freeze-leader` then failed its limit of 2 s, since a new cluster is short of CPU while it compiles. On eight cores writes paused for 4.3 to 5.2 s in four runs of four.
+Now each heartbeat replaces the word, which needs no timer, and three runs paused for 1.1 to 1.3 s. One of 0.6.0 paused for 1.0 s. The storms in this record ran before that change.
+
 ## Making a wide read cheaper
 
 On 12 warm nodes with 12 topics, a wide read cost each node about 0.4 ms on its loop and 0.5 ms on a scan thread, and the log 0.05 ms. Of a node's samples in Java code, opening regions took 25%,

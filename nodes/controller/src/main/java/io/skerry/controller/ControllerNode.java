@@ -157,9 +157,7 @@ public final class ControllerNode implements Node {
       if (message instanceof ControlMessage.Heartbeat heartbeat) {
         sawEpoch(heartbeat.session().epoch());
         around.liveness().heard(heartbeat.node());
-        if (heartbeat.starved()) {
-          around.liveness().starved(heartbeat.node());
-        }
+        around.liveness().setStarved(heartbeat.node(), heartbeat.starved());
         around.certificates().onHeartbeat(heartbeat);
         if (duty instanceof Standby standby) {
           standby.onHeartbeat(heartbeat);

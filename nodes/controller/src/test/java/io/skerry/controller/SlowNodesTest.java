@@ -118,6 +118,19 @@ final class SlowNodesTest {
     assertThat(slow()).extracting(AdminReply.NodeView::id).containsExactly("s1");
   }
 
+  @Test
+  void aNodeThatFreezesJustAfterALackOfCpuIsReplacedAsSoonAsEver() {
+    start(6);
+    starving = true;
+    cluster.world.hosts(Role.STORAGE).forEach(this::starve);
+    cluster.world.hosts(Role.GATEWAY).forEach(this::starve);
+    cluster.run(3_000);
+    starving = false;
+    cluster.run(1_500);
+    cluster.world.host("s1").pause();
+    cluster.await("its regions to fail over", 2_000, () -> cluster.ledBy("s1").isEmpty());
+  }
+
   private void starve(SimHost node) {
     if (starving) {
       if (!node.paused()) {

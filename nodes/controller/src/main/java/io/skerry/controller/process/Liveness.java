@@ -29,9 +29,6 @@ public final class Liveness {
   /** Fewer processes than this may stall together by chance. */
   private static final int PLACE_QUORUM = 3;
 
-  /** A node's word that it is starved of CPU holds for this long. */
-  private static final int STARVED_TICKS = 5 * Ticks.PER_SECOND;
-
   private static final class Pulse {
     NodeInfo node;
     long heardAt;
@@ -40,7 +37,7 @@ public final class Liveness {
     long resumedAt;
 
     long excusedUntil;
-    long starvedUntil;
+    boolean starved;
     int breaks;
     boolean alive = true;
 
@@ -93,9 +90,9 @@ public final class Liveness {
     pulse.alive = true;
   }
 
-  /** Notes that a node which has just been {@link #heard} waits long for a core. */
-  public void starved(NodeInfo node) {
-    Objects.requireNonNull(pulses.get(node.id())).starvedUntil = ticks.now() + STARVED_TICKS;
+  /** Notes whether a node that has just been {@link #heard} waits long for a core. */
+  public void setStarved(NodeInfo node, boolean starved) {
+    Objects.requireNonNull(pulses.get(node.id())).starved = starved;
   }
 
   /**
@@ -186,7 +183,7 @@ public final class Liveness {
       if (pulse.alive) {
         alive++;
         quiet += ticks.since(pulse.heardAt) > timeoutTicks / 2 ? 1 : 0;
-        starved += ticks.now() < pulse.starvedUntil ? 1 : 0;
+        starved += pulse.starved ? 1 : 0;
       }
     }
     shortOfCpu = 2 * starved > alive;
