@@ -7,6 +7,7 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.plan.Planner;
+import io.skerry.promql.plan.PushDown;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.plan.Run;
 import io.skerry.promql.plan.ScalarPlan;
@@ -14,6 +15,7 @@ import io.skerry.promql.plan.ValueType;
 import io.skerry.promql.syntax.Expr;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.QueryTimes;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -23,10 +25,10 @@ import java.util.function.Function;
  * hands the outputs to {@link #finish}. Nothing here waits or does I/O.
  */
 public final class Query {
-  /** The most steps in a range query, as in Prometheus. */
-  public static final int STEPS_MAX = 11_000;
+  /** A query is planned once for each run of equal steps. This bounds the characters in all. */
+  private static final int PLANNED_TEXT_MAX = 1 << 18;
 
-  private final List<Fragment> fragments;
+  private final List<Fragment> fragments = new ArrayList<>();
   private final Function<Run, Result> remainder;
   private final QueryBudget budget;
   private final Notes notes = new Notes();
@@ -37,25 +39,38 @@ public final class Query {
    * @throws QueryException if the query is malformed or past a limit
    */
   public static Query plan(String text, QueryTimes times, long lookbackMillis, QueryBudget budget) {
-    return new Query(text, times, lookbackMillis, true, budget);
+    return plan(text, times, lookbackMillis, PushDown.UNPARTITIONED, budget);
   }
 
-  /** The same, with bare selectors for fragments, so that the caller sees every series. */
-  public static Query planWithoutPushDown(
-      String text, QueryTimes times, long lookbackMillis, QueryBudget budget) {
-    return new Query(text, times, lookbackMillis, false, budget);
+  /** The same, for a cluster of which more is known. */
+  public static Query plan(
+      String text, QueryTimes times, long lookbackMillis, PushDown pushDown, QueryBudget budget) {
+    return new Query(text, times, lookbackMillis, pushDown, budget);
   }
 
   private Query(
-      String text, QueryTimes times, long lookbackMillis, boolean pushDown, QueryBudget budget) {
+      String text, QueryTimes times, long lookbackMillis, PushDown pushDown, QueryBudget budget) {
     this.budget = budget;
-    var planner = new Planner(times, lookbackMillis, pushDown, budget, notes);
-    Expr expr = Parser.parse(text, times);
+    if (times.isInstant()) {
+      var planner = new Planner(times, lookbackMillis, pushDown, fragments, budget, notes);
+      remainder = instant(planner, Parser.parse(text, times), times.startMillis());
+      return;
+    }
+    List<Function<Run, List<Result.Series>>> parts = new ArrayList<>();
+    List<Grid> runs = times.runs();
+    if ((long) runs.size() * text.length() > PLANNED_TEXT_MAX) {
+      throw QueryException.badRequest(
+          "the step changes its length too often for a query this long: use a shorter range");
+    }
+    for (Grid steps : runs) {
+      var even = new QueryTimes(times.startMillis(), times.endMillis(), steps.stepMillis());
+      var planner = new Planner(even, lookbackMillis, pushDown, fragments, budget, notes);
+      parts.add(range(planner, Parser.parse(text, even), steps));
+    }
     remainder =
-        times.isInstant()
-            ? instant(planner, expr, times.startMillis())
-            : range(planner, expr, grid(times));
-    fragments = List.copyOf(planner.fragments());
+        run ->
+            sortedMatrix(
+                Result.Series.concat(parts.stream().map(part -> part.apply(run)).toList(), budget));
   }
 
   public List<Fragment> fragments() {
@@ -92,27 +107,15 @@ public final class Query {
     };
   }
 
-  private static Function<Run, Result> range(Planner planner, Expr expr, Grid times) {
+  private static Function<Run, List<Result.Series>> range(Planner planner, Expr expr, Grid times) {
     Expr vector =
         ValueType.of(expr) == ValueType.SCALAR ? new Expr.Call("vector", List.of(expr)) : expr;
     var rows = planner.planVector(vector, times);
-    return run -> sortedMatrix(Result.Series.of(rows.apply(run), times, run.budget()));
+    return run -> Result.Series.of(rows.apply(run), times, run.budget());
   }
 
   private static Result sortedMatrix(List<Result.Series> series) {
     return new Result.Matrix(
         series.stream().sorted(Comparator.comparing(Result.Series::labels)).toList());
-  }
-
-  private static Grid grid(QueryTimes times) {
-    if (times.endMillis() < times.startMillis()) {
-      throw QueryException.badRequest("end timestamp must not be before start time");
-    }
-    long intervals = (times.endMillis() - times.startMillis()) / times.stepMillis();
-    if (intervals > STEPS_MAX) {
-      throw QueryException.badRequest(
-          "exceeded maximum resolution of 11,000 points per timeseries: use a larger step");
-    }
-    return new Grid(times.startMillis(), times.stepMillis(), (int) intervals + 1);
   }
 }

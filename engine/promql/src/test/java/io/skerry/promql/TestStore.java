@@ -10,6 +10,7 @@ import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.promql.plan.Planner;
+import io.skerry.promql.plan.PushDown;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.series.Labels;
@@ -30,13 +31,15 @@ import java.util.stream.Stream;
 final class TestStore {
   record Answer(Result result, Notes notes) {}
 
+  private static final PushDown BY_ZONE = new PushDown(true, true, List.of("zone"), "replica");
+
   private final Map<Labels, TreeMap<Long, Double>> series = new LinkedHashMap<>();
 
   void add(Labels labels, long millis, double value) {
     series.computeIfAbsent(labels, _ -> new TreeMap<>()).put(millis * 1_000_000, value);
   }
 
-  /** Deals the series out to this many snapshots, ignoring metric names as partitioning does. */
+  /** Deals the series out to this many snapshots, by their zone or else by all their labels. */
   List<SeriesSnapshot> shards(int count, Random random) {
     List<Map<Labels, Points>> shards =
         Stream.<Map<Labels, Points>>generate(LinkedHashMap::new).limit(count).toList();
@@ -46,18 +49,20 @@ final class TestStore {
           var points = new Points();
           values.forEach(points::addFloat);
           shards
-              .get(
-                  homes.computeIfAbsent(
-                      labels.without(Labels.METRIC_NAME), _ -> random.nextInt(count)))
+              .get(homes.computeIfAbsent(partitionOf(labels), _ -> random.nextInt(count)))
               .put(labels, points);
         });
     return shards.stream().<SeriesSnapshot>map(MemorySnapshot::new).toList();
   }
 
+  private static Labels partitionOf(Labels labels) {
+    String zone = labels.get("zone");
+    return zone.isEmpty() ? labels.without(Labels.METRIC_NAME) : Labels.of("zone", zone);
+  }
+
   static Query plan(String text, QueryTimes times, boolean pushDown, QueryBudget budget) {
-    return pushDown
-        ? Query.plan(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, budget)
-        : Query.planWithoutPushDown(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, budget);
+    return Query.plan(
+        text, times, Planner.LOOKBACK_DEFAULT_MILLIS, pushDown ? BY_ZONE : PushDown.NONE, budget);
   }
 
   static QueryBudget budget() {

@@ -16,6 +16,7 @@ import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.plan.Planner;
+import io.skerry.promql.plan.PushDown;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.series.Labels;
@@ -143,7 +144,7 @@ class RandomQueriesTest {
 
   private static List<Result.Series> plain(String text, QueryTimes times, SeriesSnapshot store) {
     QueryBudget budget = new QueryMemory(256 << 20).newBudget();
-    Query query = Query.planWithoutPushDown(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, budget);
+    Query query = Query.plan(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, PushDown.NONE, budget);
     List<List<Partial>> outputs = new ArrayList<>();
     for (Fragment fragment : query.fragments()) {
       List<Partial> output = new ArrayList<>();

@@ -4,6 +4,7 @@ import io.skerry.promql.Query;
 import io.skerry.promql.model.Notes;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.plan.PushDown;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.Chunks;
@@ -23,16 +24,13 @@ final class QueryEndpoints {
   }
 
   void instant(Request request, JsonResponse out) throws IOException {
+    request.parameters().refuseUnless(RangeParameters.TIMEZONE, RangeParameters.UTC);
     long time = request.parameters().millis("time").orElseGet(request::nowMillis);
     serve(request, QueryTimes.instant(time), out);
   }
 
   void range(Request request, JsonResponse out) throws IOException {
-    Parameters parameters = request.parameters();
-    long start = parameters.millis("start").orElseThrow(() -> Parameters.missing("start"));
-    long end = parameters.millis("end").orElseThrow(() -> Parameters.missing("end"));
-    long step = parameters.durationMillis("step").orElseThrow(() -> Parameters.missing("step"));
-    serve(request, new QueryTimes(start, end, step), out);
+    serve(request, RangeParameters.times(request.parameters()), out);
   }
 
   private void serve(Request request, QueryTimes times, JsonResponse out) throws IOException {
@@ -70,13 +68,14 @@ final class QueryEndpoints {
 
   private static Evaluated evaluate(Request request, String text, QueryTimes times, long lookback)
       throws IOException {
-    Query query = Query.plan(text, times, lookback, request.budget());
+    PushDown pushDown = request.pushDown();
+    Query query = Query.plan(text, times, lookback, pushDown, request.budget());
     warnOfGaps(query, request);
     ReadTask task = taskOf(query, request);
     if (!SeriesStoredTwice.mayBeIn(task, request)) {
       return new Evaluated(query.finish(outputsOf(task, query, request)), query.notes());
     }
-    Query bare = Query.planWithoutPushDown(text, times, lookback, request.budget());
+    Query bare = Query.plan(text, times, lookback, pushDown.disabled(), request.budget());
     warnOfGaps(bare, request);
     List<List<Partial>> outputs =
         outputsOf(taskOf(bare, request), bare, request).stream()

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
+import io.skerry.promql.plan.PushDown;
 import io.skerry.query.fanout.ClusterReader;
 import io.skerry.query.fanout.Read;
 import io.skerry.query.fanout.ReadListener;
@@ -99,6 +100,15 @@ final class Request implements AutoCloseable {
   /** The cluster's lookback. */
   long defaultLookbackMillis() {
     return defaultLookbackMillis;
+  }
+
+  /** Several {@code extra_filters[]} divide a region's series, so partners may not meet there. */
+  PushDown pushDown() {
+    return new PushDown(
+        true,
+        context.formats().level() >= PushDown.LEVEL,
+        parameters.scope().alternatives().size() == 1 ? context.cluster().partitionBy() : List.of(),
+        replicas.label());
   }
 
   RetentionGaps gaps() {

@@ -1,6 +1,7 @@
 package io.skerry.api.read;
 
 import io.skerry.promql.Query;
+import io.skerry.promql.model.Matching;
 import io.skerry.promql.plan.Planner;
 import io.skerry.promql.plan.ValueType;
 import io.skerry.promql.syntax.Expr;
@@ -40,8 +41,12 @@ final class SyntaxEndpoints {
           out.raw("\"numberLiteral\",\"val\":\"").number(value).raw('"');
       case Expr.StringLiteral(String value) -> out.raw("\"stringLiteral\",\"val\":").string(value);
       case Expr.Selector selector -> writeSelector(selector, out.string("vectorSelector"));
-      case Expr.RangeSelector(Expr.Selector selector, long range) ->
-          writeSelector(selector, out.raw("\"matrixSelector\",\"range\":").integer(range));
+      case Expr.RangeSelector(Expr.Selector selector, long range, boolean anchored) ->
+          writeSelector(
+              selector,
+              out.raw("\"matrixSelector\",\"range\":")
+                  .integer(range)
+                  .raw(anchored ? ",\"anchored\":true" : ""));
       case Expr.Subquery subquery -> {
         out.raw("\"subquery\",\"range\":").integer(subquery.rangeMillis());
         writeShift(subquery.shift(), out.raw(",\"step\":").integer(subquery.stepMillis()));
@@ -115,7 +120,7 @@ final class SyntaxEndpoints {
         || ValueType.of(binary.right()) == ValueType.SCALAR) {
       out.raw("null");
     } else {
-      Expr.Matching matching = binary.matching();
+      Matching matching = binary.matching();
       String cardinality = matching.cardinality().name().toLowerCase(Locale.ROOT).replace('_', '-');
       out.raw("{\"card\":")
           .string(binary.operator().isSetOperator() ? "many-to-many" : cardinality);

@@ -11,6 +11,8 @@ import io.skerry.series.ScanGuard;
  *
  * @param times when each step is evaluated
  * @param ends where each step's window ends, after {@code offset} and {@code @}
+ * @param anchorMillis for an {@code anchored} range, how far before it its first point may be. Else
+ *     0
  */
 public record RangeCall(
     RangeFunction function,
@@ -18,12 +20,13 @@ public record RangeCall(
     Grid ends,
     long rangeMillis,
     Scalars first,
-    Scalars second) {
+    Scalars second,
+    long anchorMillis) {
   /** Points that a window may hold before each step checks for cancellation. */
   private static final int LARGE_WINDOW = 256;
 
   public long minNanos() {
-    return Grid.firstNano(ends.startMillis() - rangeMillis + 1);
+    return Grid.firstNano(ends.startMillis() - rangeMillis - anchorMillis + 1);
   }
 
   public long maxNanos() {
@@ -42,6 +45,7 @@ public record RangeCall(
     window.nanos = nanos;
     window.values = samples.values;
     window.rangeMillis = rangeMillis;
+    window.anchored = anchorMillis > 0;
     int from = 0;
     int to = 0;
     for (int step = 0; step < out.length; step++) {
@@ -62,7 +66,11 @@ public record RangeCall(
       if (to - from > LARGE_WINDOW) {
         guard.check();
       }
-      window.from = from;
+      boolean hasAnchor =
+          anchorMillis > 0
+              && from > 0
+              && nanos[from - 1] > Grid.lastNano(end - rangeMillis - anchorMillis);
+      window.from = hasAnchor ? from - 1 : from;
       window.to = to;
       window.endMillis = end;
       window.evaluationMillis = times.at(step);

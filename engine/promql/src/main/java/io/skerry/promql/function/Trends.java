@@ -13,7 +13,7 @@ final class Trends {
 
   /** The change between the first and last point, stretched to the window's edges. */
   static double extrapolatedChange(Window window, boolean counter, double divisor) {
-    if (window.count() < 2) {
+    if (window.count() < 2 && !window.anchored) {
       return Row.ABSENT;
     }
     double[] values = window.values;
@@ -22,6 +22,9 @@ final class Trends {
       if (values[i] < values[i - 1]) {
         change += values[i - 1];
       }
+    }
+    if (window.anchored) {
+      return change / divisor;
     }
     double sampled = window.secondsBetween(window.from, window.to - 1);
     double usualGap = sampled / (window.count() - 1);

@@ -11,6 +11,10 @@ public final class Window {
   int to;
   long endMillis;
   long rangeMillis;
+
+  /** Whether the series is taken to be level between the window's edges and its points. */
+  boolean anchored;
+
   long evaluationMillis;
   double firstArgument;
   double secondArgument;

@@ -17,6 +17,10 @@ public record Row(Labels labels, boolean dropName, double[] values) {
   /** Prometheus' words for two values of one series at one step. */
   public static final String SAME_LABELS = "vector cannot contain metrics with the same labelset";
 
+  /** The same, for the results of a join. */
+  public static final String SAME_RESULT =
+      "multiple matches for labels: grouping labels must ensure unique matches";
+
   /** A row without a name has none to lose, so rows with equal labels are then the same series. */
   public Row {
     dropName = dropName && !labels.metric().isEmpty();

@@ -39,12 +39,9 @@ public final class FinalAggregation {
     }
   }
 
+  /** Adds a node's state of a group. The series that a node has picked come as rows instead. */
   public void merge(Partial partial, boolean dropName) {
-    switch (groups) {
-      case Picks _ -> add(new Row(partial.labels(), dropName, partial.values()));
-      case Groups.Folding folding ->
-          folding.merge(find(partial.labels(), dropName), partial.values());
-    }
+    ((Groups.Folding) groups).merge(find(partial.labels(), dropName), partial.values());
   }
 
   /**

@@ -4,6 +4,7 @@ import io.skerry.promql.function.RangeCall;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A part of a query that runs beside the data. However the series are divided among runners, the
@@ -13,6 +14,10 @@ import java.util.List;
 public record Fragment(List<Matcher> matchers, Pipeline pipeline) {
   public Fragment then(Stage stage) {
     return new Fragment(matchers, pipeline.then(stage));
+  }
+
+  public Fragment narrowed(Matcher matcher) {
+    return new Fragment(Stream.concat(matchers.stream(), Stream.of(matcher)).toList(), pipeline);
   }
 
   public Fragment yielding(Pipeline.Output output) {

@@ -10,6 +10,7 @@ import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ public final class FragmentRunner {
     final RowsByKey partners = new RowsByKey();
     final RowsByKey joining = new RowsByKey();
     long batch;
+
+    /** The later fragment's stage whose partners its series are, and that join in this region. */
+    Stage.@Nullable Joined joinedBy;
+
+    @Nullable RegionJoin join;
     @Nullable GroupedSeries grouped;
 
     Lane(Pipeline pipeline) {
@@ -45,12 +51,19 @@ public final class FragmentRunner {
               .toList();
     }
 
-    double[] run(int fromStage, int toStage, double[] input) {
-      double[] values = input;
-      for (int i = fromStage; i < toStage; i++) {
-        values = stages.get(i).apply(values);
+    RegionJoin join() {
+      if (join == null) {
+        join = new RegionJoin(Objects.requireNonNull(joinedBy), budget);
       }
-      return values;
+      return join;
+    }
+
+    void endRegion() {
+      partners.clear();
+      if (join != null) {
+        join.close();
+        join = null;
+      }
     }
 
     GroupedSeries grouped() {
@@ -78,6 +91,13 @@ public final class FragmentRunner {
     this.guard = guard;
     this.budget = budget;
     pipelines.forEach(pipeline -> lanes.add(new Lane(pipeline)));
+    for (Pipeline pipeline : pipelines) {
+      for (Stage stage : pipeline.stages()) {
+        if (stage instanceof Stage.Joined joined) {
+          lanes.get(joined.fragment()).joinedBy = joined;
+        }
+      }
+    }
   }
 
   /**
@@ -102,8 +122,27 @@ public final class FragmentRunner {
     }
     current.set(lane.erasesName ? "" : key.metric(), key.bytes(), key.offset(), key.length());
     source.evaluate(samples, window, lane.sourceValues, guard);
-    double[] values = lane.run(0, lane.stagesBeforeJoin, lane.sourceValues);
-    if (lane.stagesBeforeJoin == lane.stages.size()) {
+    run(fragment, 0, lane.stagesBeforeJoin, lane.sourceValues, sink);
+  }
+
+  /** Takes the current series through some stages, to its output or to wait for other metrics. */
+  private void run(int fragment, int fromStage, int toStage, double[] input, Partial.Sink sink) {
+    Lane lane = lanes.get(fragment);
+    double[] values = input;
+    for (int stage = fromStage; stage < toStage; stage++) {
+      if (lane.pipeline.stages().get(stage) instanceof Stage.Joined joined) {
+        int next = stage + 1;
+        if (Row.anyPresent(values)) {
+          lanes
+              .get(joined.fragment())
+              .join()
+              .pair(current, values, result -> run(fragment, next, toStage, result, sink));
+        }
+        return;
+      }
+      values = lane.stages.get(stage).apply(values);
+    }
+    if (toStage == lane.stages.size()) {
       emit(fragment, values, sink);
     } else if (Row.anyPresent(values)) {
       lane.joining.add(current, values, budget);
@@ -121,9 +160,7 @@ public final class FragmentRunner {
   private void endBatch(int fragment, Partial.Sink sink) {
     Lane lane = lanes.get(fragment);
     lane.joining.drain(
-        current,
-        values ->
-            emit(fragment, lane.run(lane.stagesBeforeJoin, lane.stages.size(), values), sink));
+        current, values -> run(fragment, lane.stagesBeforeJoin, lane.stages.size(), values, sink));
   }
 
   private void emit(int fragment, double[] values, Partial.Sink sink) {
@@ -134,6 +171,8 @@ public final class FragmentRunner {
     Pipeline.Output output = lane.pipeline.output();
     if (output instanceof Pipeline.Aggregation) {
       lane.grouped().add(current, values);
+    } else if (lane.joinedBy != null) {
+      lane.join().addPartner(current, values);
     } else if (output instanceof Pipeline.KeptAsPartner) {
       lane.partners.add(current, values, budget);
     } else {
@@ -150,7 +189,7 @@ public final class FragmentRunner {
     for (int fragment = 0; fragment < lanes.size(); fragment++) {
       endBatch(fragment, sink);
     }
-    lanes.forEach(lane -> lane.partners.clear());
+    lanes.forEach(Lane::endRegion);
   }
 
   /** The memory that {@link #drain} would release. */

@@ -45,6 +45,22 @@ final class GroupFinder {
     if (names.length == 0 && !without && table.size() == 1) {
       return 0;
     }
+    encode(key);
+    int known = table.size();
+    int group = table.intern(scratch.array(), 0, scratch.size());
+    if (group == known) {
+      budget.reserve(128 + 3L * scratch.size());
+    }
+    return group;
+  }
+
+  /** The number of a group that was found before, or -1. */
+  int lookUp(SeriesKey key) {
+    encode(key);
+    return table.find(scratch.array(), 0, scratch.size());
+  }
+
+  private void encode(SeriesKey key) {
     if (keepsMetric && !key.metric().equals(scratchMetric)) {
       startWith(key.metric());
     }
@@ -61,12 +77,6 @@ final class GroupFinder {
       }
       position = end;
     }
-    int known = table.size();
-    int group = table.intern(scratch.array(), 0, scratch.size());
-    if (group == known) {
-      budget.reserve(128 + 3L * scratch.size());
-    }
-    return group;
   }
 
   Labels labels(int group) {

@@ -26,7 +26,10 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
   public record Aggregation(Aggregator aggregator, Grouping grouping, Scalars parameter)
       implements Output {}
 
-  /** Nothing: the series wait for a later fragment's {@link Stage.WithPartner}. */
+  /**
+   * Nothing: the series wait for a later fragment's {@link Stage.WithPartner} or {@link
+   * Stage.Joined}.
+   */
   @Tag(4)
   public record KeptAsPartner() implements Output {}
 
@@ -44,15 +47,12 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
 
   /** The same, for a task in which so many other pipelines come before those of its query. */
   public Pipeline after(int others) {
-    List<Stage> renumbered =
-        stages.stream()
-            .map(
-                stage ->
-                    stage instanceof Stage.WithPartner(var operator, var returnBool, int fragment)
-                        ? new Stage.WithPartner(operator, returnBool, others + fragment)
-                        : stage)
-            .toList();
-    return new Pipeline(source, renumbered, output);
+    return new Pipeline(source, stages.stream().map(stage -> stage.after(others)).toList(), output);
+  }
+
+  /** Whether it has a {@link Stage.Joined}, and so may yield a series in pieces. */
+  public boolean joins() {
+    return stages.stream().anyMatch(Stage.Joined.class::isInstance);
   }
 
   public boolean dropsName() {

@@ -6,6 +6,7 @@ import io.skerry.promql.function.Samples;
 import io.skerry.promql.function.ValueFunction;
 import io.skerry.promql.function.Window;
 import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.Matching;
 import io.skerry.promql.model.Operator;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
@@ -23,6 +24,17 @@ public sealed interface Stage {
   }
 
   boolean dropsName();
+
+  /** See {@link Pipeline#after}. */
+  default Stage after(int others) {
+    return switch (this) {
+      case WithPartner(var operator, var returnBool, int fragment) ->
+          new WithPartner(operator, returnBool, others + fragment);
+      case Joined(var operator, var returnBool, var matching, int fragment) ->
+          new Joined(operator, returnBool, matching, others + fragment);
+      default -> this;
+    };
+  }
 
   /** Makes the function that does it, for one thread. Its result may be reused by its next call. */
   UnaryOperator<double[]> start(
@@ -108,6 +120,27 @@ public sealed interface Stage {
       return Row.present(left) && Row.present(right)
           ? operator.applyOrFilter(left, right, returnBool, left)
           : Row.ABSENT;
+    }
+  }
+
+  /**
+   * A binary operator whose other side is an earlier fragment's series in the same region. Each
+   * side has one metric name. Results have other labels, so the {@link FragmentRunner} does the
+   * work. A series may come out in several pieces, which share no step.
+   */
+  @Tag(5)
+  record Joined(Operator operator, boolean returnBool, Matching matching, int fragment)
+      implements Stage {
+    /** It removes the name at once, if at all. */
+    @Override
+    public boolean dropsName() {
+      return false;
+    }
+
+    @Override
+    public UnaryOperator<double[]> start(
+        QueryBudget budget, ScanGuard guard, Window window, PartnerSource partners) {
+      return UnaryOperator.identity();
     }
   }
 

@@ -61,6 +61,7 @@ final class CallPlanner {
       case "absent_over_time" ->
           absent(
               rangeCall(RangeFunction.PRESENT_OVER_TIME, call, times), onlyArgument(call), times);
+      case "info" -> InfoPlanner.plan(call, times, planner);
       case "sort", "sort_desc" -> sort(call, times);
       case "label_replace", "label_join" -> relabel(call, times);
       case "histogram_quantile", "histogram_fraction" -> histogram(call, times);

@@ -20,7 +20,6 @@ import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.syntax.Expr;
 import io.skerry.promql.syntax.QueryTimes;
-import io.skerry.promql.vector.Join;
 import io.skerry.promql.vector.RowSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Plans one query. It pushes as much as it can into fragments: each selector, the per-series
@@ -46,33 +46,34 @@ public final class Planner {
   private static final int SENT_VALUES_MAX = 600_000;
 
   private final long lookbackMillis;
-  private final boolean pushDown;
+  private final PushDown pushDown;
   private final QueryBudget budget;
   private final Notes notes;
-  private final List<Fragment> fragments = new ArrayList<>();
+  private final List<Fragment> fragments;
   private final RangePlanner ranges = new RangePlanner(this);
   private final ScalarPlanner scalars;
   private final CallPlanner calls;
+  private final CarriedFilters filters;
+  private final JoinPlanner joins;
   private int sentValues;
 
-  /**
-   * Starts planning.
-   *
-   * @param pushDown false to leave all but the selectors to the gateway
-   */
+  /** It adds to the fragments what must be fetched, in the order of {@link Run#outputs}. */
   public Planner(
-      QueryTimes times, long lookbackMillis, boolean pushDown, QueryBudget budget, Notes notes) {
+      QueryTimes times,
+      long lookbackMillis,
+      PushDown pushDown,
+      List<Fragment> fragments,
+      QueryBudget budget,
+      Notes notes) {
+    this.fragments = fragments;
     this.notes = notes;
     this.lookbackMillis = lookbackMillis;
     this.pushDown = pushDown;
     this.budget = budget;
+    filters = new CarriedFilters(pushDown.replicaLabel());
+    joins = new JoinPlanner(this, pushDown);
     scalars = new ScalarPlanner(this, times, budget);
     calls = new CallPlanner(this, ranges, scalars, times);
-  }
-
-  /** What must be fetched for the plans made so far, in the order of {@link Run#outputs}. */
-  public List<Fragment> fragments() {
-    return fragments;
   }
 
   public Function<Run, List<Row>> planVector(Expr expr, Grid times) {
@@ -85,6 +86,18 @@ public final class Planner {
 
   public Function<Run, List<Result.Series>> planRange(Expr expr, Grid time) {
     return ranges.result(expr, time);
+  }
+
+  long lookbackMillis() {
+    return lookbackMillis;
+  }
+
+  PushDown pushDown() {
+    return pushDown;
+  }
+
+  CarriedFilters filters() {
+    return filters;
   }
 
   VectorPlan vector(Expr expr, Grid times) {
@@ -112,7 +125,8 @@ public final class Planner {
             selector.shift().apply(times),
             lookbackMillis,
             Scalars.UNUSED,
-            Scalars.UNUSED);
+            Scalars.UNUSED,
+            0);
     return new VectorPlan.Pushed(new Fragment(selector.matchers(), Pipeline.of(source)));
   }
 
@@ -127,7 +141,13 @@ public final class Planner {
       ScalarPlan first,
       ScalarPlan second,
       BiFunction<Scalars, Scalars, Stage> bind) {
-    if (pushDown
+    if (input instanceof VectorPlan.Divided(VectorPlan placed, VectorPlan rest)
+        && first.known() != null
+        && second.known() != null) {
+      return new VectorPlan.Divided(
+          addStage(placed, first, second, bind), addStage(rest, first, second, bind));
+    }
+    if (pushDown.enabled()
         && input instanceof VectorPlan.Pushed(Fragment fragment)
         && takeForSending(first, second)) {
       Stage stage = bind.apply(first.requireKnown(), second.requireKnown());
@@ -154,22 +174,40 @@ public final class Planner {
     return true;
   }
 
+  /** A plan that yields each series once, where a join in regions may yield it in pieces. */
+  VectorPlan inWholeSeries(VectorPlan plan) {
+    return plan instanceof VectorPlan.Pushed(Fragment fragment) && !fragment.pipeline().joins()
+        ? plan
+        : new VectorPlan.Local(rows(plan));
+  }
+
   /** Ends push-down for this plan. */
   Function<Run, List<Row>> rows(VectorPlan plan) {
     return switch (plan) {
       case VectorPlan.Local local -> local.rows();
-      case VectorPlan.Pushed(Fragment fragment) -> {
-        int output = fetch(fragment);
-        boolean dropName = fragment.pipeline().dropsName();
-        yield run -> {
-          List<Row> rows = new ArrayList<>();
-          for (Partial series : run.outputs().get(output)) {
-            rows.add(new Row(series.labels(), dropName, series.values()));
-          }
-          rows.sort(Comparator.comparing(Row::labels));
-          return rows;
-        };
+      case VectorPlan.Pushed(Fragment fragment) -> fetchRows(fragment);
+      case VectorPlan.Divided(VectorPlan placedPlan, VectorPlan restPlan) -> {
+        var placed = rows(placedPlan);
+        var rest = rows(restPlan);
+        yield run ->
+            Stream.concat(placed.apply(run).stream(), rest.apply(run).stream())
+                .sorted(Comparator.comparing(Row::labels))
+                .toList();
       }
+    };
+  }
+
+  private Function<Run, List<Row>> fetchRows(Fragment fragment) {
+    int output = fetch(fragment);
+    boolean dropName = fragment.pipeline().dropsName();
+    boolean inPieces = fragment.pipeline().joins();
+    return run -> {
+      List<Row> rows = new ArrayList<>();
+      for (Partial series : run.outputs().get(output)) {
+        rows.add(new Row(series.labels(), dropName, series.values()));
+      }
+      rows.sort(Comparator.comparing(Row::labels));
+      return inPieces ? RowSet.relabel(rows, row -> row, budget) : rows;
     };
   }
 
@@ -210,20 +248,7 @@ public final class Planner {
       ScalarPlan parameter,
       String valueLabel,
       Grid times) {
-    BiConsumer<Run, FinalAggregation> feed;
-    if (pushDown
-        && input instanceof VectorPlan.Pushed(Fragment fragment)
-        && takeForSending(parameter, ScalarPlan.UNUSED)) {
-      var aggregation = new Pipeline.Aggregation(aggregator, grouping, parameter.requireKnown());
-      int output = fetch(fragment.yielding(aggregation));
-      boolean dropName = fragment.pipeline().dropsName();
-      feed =
-          (run, into) ->
-              run.outputs().get(output).forEach(partial -> into.merge(partial, dropName));
-    } else {
-      var rows = rows(input);
-      feed = (run, into) -> rows.apply(run).forEach(into::add);
-    }
+    var feed = feed(input, aggregator, grouping, parameter);
     return run -> {
       Scalars values = parameter.evaluate(run);
       checkParameter(aggregator, values, run);
@@ -233,6 +258,31 @@ public final class Planner {
       feed.accept(run, aggregation);
       return aggregation.finish(valueLabel);
     };
+  }
+
+  private BiConsumer<Run, FinalAggregation> feed(
+      VectorPlan input, Aggregator aggregator, Grouping grouping, ScalarPlan parameter) {
+    if (input instanceof VectorPlan.Divided(VectorPlan placed, VectorPlan rest)) {
+      return feed(placed, aggregator, grouping, parameter)
+          .andThen(feed(rest, aggregator, grouping, parameter));
+    }
+    VectorPlan series = input;
+    if (pushDown.enabled()
+        && input instanceof VectorPlan.Pushed(Fragment fragment)
+        && takeForSending(parameter, ScalarPlan.UNUSED)) {
+      Fragment aggregated =
+          fragment.yielding(
+              new Pipeline.Aggregation(aggregator, grouping, parameter.requireKnown()));
+      if (!aggregator.picksSeries()) {
+        int output = fetch(aggregated);
+        boolean dropName = fragment.pipeline().dropsName();
+        return (run, into) ->
+            run.outputs().get(output).forEach(partial -> into.merge(partial, dropName));
+      }
+      series = new VectorPlan.Pushed(aggregated);
+    }
+    var rows = rows(series);
+    return (run, into) -> rows.apply(run).forEach(into::add);
   }
 
   private VectorPlan aggregate(Expr.Aggregate aggregate, Grid times) {
@@ -271,23 +321,16 @@ public final class Planner {
           (scalar, _) ->
               new Stage.WithScalar(binary.operator(), binary.returnBool(), scalarOnLeft, scalar));
     }
-    VectorPlan leftPlan = vector(binary.left(), times);
-    VectorPlan rightPlan = vector(binary.right(), times);
-    if (pushDown
-        && binary.operator() != Operator.OR
-        && binary.matching().equals(Expr.Matching.DEFAULT)
-        && leftPlan instanceof VectorPlan.Pushed(Fragment main)
-        && main.hasOneMetric()
-        && rightPlan instanceof VectorPlan.Pushed(Fragment partner)
-        && partner.hasOneMetric()) {
-      int kept = fetch(partner.yielding(new Pipeline.KeptAsPartner()));
-      return new VectorPlan.Pushed(
-          main.then(new Stage.WithPartner(binary.operator(), binary.returnBool(), kept)));
+    Expr left = binary.left();
+    Expr right = binary.right();
+    if (binary.operator() != Operator.OR) {
+      Grouping matched = binary.matching().grouping();
+      right = filters.carry(binary.left(), matched, right);
+      if (binary.operator() != Operator.UNLESS) {
+        left = filters.carry(binary.right(), matched, left);
+      }
     }
-    var left = rows(leftPlan);
-    var right = rows(rightPlan);
-    return new VectorPlan.Local(
-        run -> Join.evaluate(binary, left.apply(run), right.apply(run), budget));
+    return joins.plan(binary, vector(left, times), vector(right, times));
   }
 
   private static List<Row> runStage(Stage stage, List<Row> input, Run run) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -24,6 +25,8 @@ import java.util.function.Function;
 final class RangePlanner {
   private static final long SUBQUERY_STEP_DEFAULT_MILLIS = 60_000;
   private static final int SUBQUERY_STEPS_MAX = 1_000_000;
+  private static final List<String> ANCHORED_FUNCTIONS =
+      List.of("changes", "delta", "increase", "rate", "resets");
 
   private final Planner planner;
 
@@ -46,15 +49,16 @@ final class RangePlanner {
           (a, b) ->
               new Stage.OverSubquery(
                   inner,
-                  new RangeCall(function, times, ends, subquery.rangeMillis(), a, b),
+                  new RangeCall(function, times, ends, subquery.rangeMillis(), a, b, 0),
                   joinsMetrics));
     }
     if (!(range instanceof Expr.RangeSelector selector)) {
       throw ValueType.RANGE_VECTOR.mismatch(range);
     }
     Grid ends = selector.selector().shift().apply(times);
+    long anchorMillis = selector.anchored() ? anchorMillis(function) : 0;
     BiFunction<Scalars, Scalars, RangeCall> bind =
-        (a, b) -> new RangeCall(function, times, ends, selector.rangeMillis(), a, b);
+        (a, b) -> new RangeCall(function, times, ends, selector.rangeMillis(), a, b, anchorMillis);
     if (planner.takeForSending(first, second)) {
       var pipeline = Pipeline.of(bind.apply(first.requireKnown(), second.requireKnown()));
       return new VectorPlan.Pushed(new Fragment(selector.selector().matchers(), pipeline));
@@ -79,6 +83,25 @@ final class RangePlanner {
         });
   }
 
+  private long anchorMillis(RangeFunction function) {
+    String name = function.name().toLowerCase(Locale.ROOT);
+    if (!ANCHORED_FUNCTIONS.contains(name)) {
+      throw notAnchored(name);
+    }
+    if (!planner.pushDown().finalized()) {
+      throw QueryException.badRequest(
+          "anchored needs format level %d; run 'skerry upgrade --finalize'"
+              .formatted(PushDown.LEVEL));
+    }
+    return planner.lookbackMillis();
+  }
+
+  private static QueryException notAnchored(String use) {
+    return QueryException.badRequest(
+        "anchored modifier can only be used with: %s - not with %s"
+            .formatted(String.join(", ", ANCHORED_FUNCTIONS), use));
+  }
+
   /** A range vector as a query's whole result. */
   Function<Run, List<Result.Series>> result(Expr range, Grid time) {
     if (range instanceof Expr.Subquery subquery) {
@@ -99,6 +122,9 @@ final class RangePlanner {
   }
 
   private int fetchPoints(Expr.RangeSelector range, Grid times) {
+    if (range.anchored()) {
+      throw notAnchored("a bare range");
+    }
     Grid ends = range.selector().shift().apply(times);
     var source =
         new RangeCall(
@@ -107,7 +133,8 @@ final class RangePlanner {
             ends,
             range.rangeMillis(),
             Scalars.UNUSED,
-            Scalars.UNUSED);
+            Scalars.UNUSED,
+            0);
     return planner.fetch(
         new Fragment(
             range.selector().matchers(), Pipeline.of(source).yielding(new Pipeline.RawPoints())));
@@ -115,7 +142,7 @@ final class RangePlanner {
 
   private VectorPlan innerPlan(Expr.Subquery subquery, Grid inner) {
     if (inner.count() > 0) {
-      return planner.vector(subquery.inner(), inner);
+      return planner.inWholeSeries(planner.vector(subquery.inner(), inner));
     }
     planner.checkOnly(subquery.inner());
     return new VectorPlan.Local(_ -> new ArrayList<>());

@@ -8,6 +8,7 @@ import io.skerry.series.Labels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** A query's answer. */
 public sealed interface Result {
@@ -22,6 +23,29 @@ public sealed interface Result {
 
   /** One series of an answer, with at least one point. */
   record Series(Labels labels, long[] millis, double[] values) {
+    /** Puts together the answers for ranges that follow one another. */
+    public static List<Series> concat(List<List<Series>> answers, QueryBudget budget) {
+      if (answers.size() == 1) {
+        return answers.getFirst();
+      }
+      List<Series> whole = new ArrayList<>();
+      answers.stream()
+          .flatMap(List::stream)
+          .collect(Collectors.groupingBy(Series::labels))
+          .forEach(
+              (labels, parts) -> {
+                budget.reserve(16L * parts.stream().mapToInt(part -> part.values.length).sum());
+                whole.add(
+                    new Series(
+                        labels,
+                        parts.stream().flatMapToLong(part -> Arrays.stream(part.millis)).toArray(),
+                        parts.stream()
+                            .flatMapToDouble(part -> Arrays.stream(part.values))
+                            .toArray()));
+              });
+      return whole;
+    }
+
     /** Finishes rows: removes the names that are due to go, and leaves out absent values. */
     public static List<Series> of(List<Row> rows, Grid times, QueryBudget budget) {
       List<Series> finished = new ArrayList<>();

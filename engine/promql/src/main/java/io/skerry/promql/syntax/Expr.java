@@ -3,6 +3,7 @@ package io.skerry.promql.syntax;
 import io.skerry.promql.model.Aggregator;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Grouping;
+import io.skerry.promql.model.Matching;
 import io.skerry.promql.model.Operator;
 import io.skerry.series.Matcher;
 import java.util.List;
@@ -30,7 +31,8 @@ public sealed interface Expr {
     }
   }
 
-  record RangeSelector(Selector selector, long rangeMillis) implements Expr {}
+  /** An anchored range also has the last point before it, within the lookback. */
+  record RangeSelector(Selector selector, long rangeMillis, boolean anchored) implements Expr {}
 
   /** A step of zero asks for the default. */
   record Subquery(Expr inner, long rangeMillis, long stepMillis, Shift shift) implements Expr {}
@@ -57,7 +59,7 @@ public sealed interface Expr {
    * @param atFunction {@code start} or {@code end}, if the time was written as one of those
    */
   record Shift(long offsetMillis, @Nullable Long atMillis, @Nullable String atFunction) {
-    static final Shift NONE = new Shift(0, null, null);
+    public static final Shift NONE = new Shift(0, null, null);
 
     /** The times at which data is read when evaluating at the given ones. */
     public Grid apply(Grid times) {
@@ -65,21 +67,5 @@ public sealed interface Expr {
           ? new Grid(times.startMillis() - offsetMillis, times.stepMillis(), times.count())
           : new Grid(atMillis - offsetMillis, 0, times.count());
     }
-  }
-
-  /**
-   * How a binary operator pairs series.
-   *
-   * @param included the labels that {@code group_left} or {@code group_right} copies
-   */
-  record Matching(Grouping grouping, Cardinality cardinality, List<String> included) {
-    public static final Matching DEFAULT =
-        new Matching(new Grouping(true, List.of()), Cardinality.ONE_TO_ONE, List.of());
-  }
-
-  enum Cardinality {
-    ONE_TO_ONE,
-    MANY_TO_ONE,
-    ONE_TO_MANY
   }
 }

@@ -2,6 +2,7 @@ package io.skerry.promql.syntax;
 
 import io.skerry.promql.model.Aggregator;
 import io.skerry.promql.model.Grouping;
+import io.skerry.promql.model.Matching;
 import io.skerry.promql.model.Operator;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.syntax.Lexer.Kind;
@@ -28,7 +29,6 @@ public final class Parser {
           "fill_left",
           "fill_right",
           "limit_ratio",
-          "info",
           "histogram_quantiles",
           "sort_by_label",
           "sort_by_label_desc",
@@ -119,6 +119,9 @@ public final class Parser {
     int tallestSibling = tallest;
     tallest = 0;
     Expr left = unary();
+    if (lexer.at("anchored")) {
+      throw lexer.error("anchored must follow a selector's range, once");
+    }
     addLevel();
     while (lexer.peek().kind() != Kind.STRING) {
       Operator operator = Operator.withSymbol(lexer.peek().text());
@@ -134,7 +137,7 @@ public final class Parser {
       if (returnBool && !operator.isComparison()) {
         throw lexer.error("bool modifier can only be used on comparison operators");
       }
-      Expr.Matching matching = matching(operator);
+      Matching matching = matching(operator);
       Expr right = expression(operator.precedence() + (operator == Operator.POWER ? 0 : 1));
       left = new Expr.Binary(operator, returnBool, matching, left, right);
       addLevel();
@@ -153,17 +156,17 @@ public final class Parser {
     }
   }
 
-  private Expr.Matching matching(Operator operator) {
-    Expr.Matching matching = Expr.Matching.DEFAULT;
+  private Matching matching(Operator operator) {
+    Matching matching = Matching.DEFAULT;
     if (lexer.at("on") || lexer.at("ignoring")) {
       var grouping = new Grouping(lexer.next().text().equalsIgnoreCase("ignoring"), labelList());
       var cardinality =
           lexer.accept("group_left")
-              ? Expr.Cardinality.MANY_TO_ONE
+              ? Matching.Cardinality.MANY_TO_ONE
               : lexer.accept("group_right")
-                  ? Expr.Cardinality.ONE_TO_MANY
-                  : Expr.Cardinality.ONE_TO_ONE;
-      boolean grouped = cardinality != Expr.Cardinality.ONE_TO_ONE;
+                  ? Matching.Cardinality.ONE_TO_MANY
+                  : Matching.Cardinality.ONE_TO_ONE;
+      boolean grouped = cardinality != Matching.Cardinality.ONE_TO_ONE;
       if (grouped && operator.isSetOperator()) {
         throw lexer.error("no grouping allowed for \"" + operator.symbol() + "\" operation");
       }
@@ -171,7 +174,7 @@ public final class Parser {
       if (!grouping.without() && included.stream().anyMatch(grouping::keeps)) {
         throw lexer.error("a label must not occur in ON and GROUP clause at once");
       }
-      matching = new Expr.Matching(grouping, cardinality, included);
+      matching = new Matching(grouping, cardinality, included);
     }
     return matching;
   }
@@ -198,7 +201,9 @@ public final class Parser {
           throw lexer.error("no offset or @ modifiers allowed before range");
         }
         lexer.expect("]");
-        return new Expr.RangeSelector(new Expr.Selector(selector.matchers(), shift()), range);
+        boolean anchored = lexer.accept("anchored");
+        var shifted = new Expr.Selector(selector.matchers(), shift());
+        return new Expr.RangeSelector(shifted, range, anchored || lexer.accept("anchored"));
       }
     } else if (lexer.accept("[")) {
       return subquery(expr, timeParser.positiveMillis());
@@ -227,7 +232,7 @@ public final class Parser {
       } else if (at == null && lexer.accept("@")) {
         atFunction = lexer.at("start") ? "start" : lexer.at("end") ? "end" : null;
         at = timeParser.atMillis();
-      } else if (lexer.at("anchored") || lexer.at("smoothed")) {
+      } else if (lexer.at("smoothed")) {
         throw lexer.error("experimental modifier " + lexer.peek().text() + " is not supported");
       } else {
         return new Expr.Shift(offset == null ? 0 : offset, at, atFunction);
@@ -269,7 +274,24 @@ public final class Parser {
       throw lexer.errorAt(
           word.start(), "experimental function " + word.text() + " is not supported");
     }
+    if (word.text().equals("info")) {
+      return info();
+    }
     return new Expr.Call(word.text(), list("(", ")", () -> expression(0)));
+  }
+
+  /** Its second argument is matchers alone, which may all accept an empty value. */
+  private Expr info() {
+    lexer.expect("(");
+    List<Expr> arguments = new ArrayList<>(List.of(expression(0)));
+    if (lexer.accept(",") && !lexer.at(")")) {
+      if (!lexer.at("{")) {
+        throw lexer.unexpected("label selectors, such as {__name__=\"build_info\"}");
+      }
+      arguments.add(new Expr.Selector(matchers(""), Expr.Shift.NONE));
+    }
+    lexer.expect(")");
+    return new Expr.Call("info", arguments);
   }
 
   private boolean atGrouping() {

@@ -1,6 +1,7 @@
 package io.skerry.promql.syntax;
 
 import io.skerry.promql.model.Grouping;
+import io.skerry.promql.model.Matching;
 import io.skerry.promql.model.Numbers;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
@@ -59,8 +60,12 @@ public final class Printer {
       case Expr.NumberLiteral(double value) -> Numbers.format(value);
       case Expr.StringLiteral(String value) -> Labels.quote(value);
       case Expr.Selector selector -> selector(selector) + shift(selector.shift());
-      case Expr.RangeSelector(Expr.Selector selector, long range) ->
-          selector(selector) + "[" + duration(range) + "]" + shift(selector.shift());
+      case Expr.RangeSelector(Expr.Selector selector, long range, boolean anchored) ->
+          selector(selector)
+              + "["
+              + duration(range)
+              + (anchored ? "] anchored" : "]")
+              + shift(selector.shift());
       case Expr.Subquery subquery -> line(subquery.inner()) + window(subquery);
       case Expr.Call call -> call.function() + inParentheses(call.arguments());
       case Expr.Aggregate aggregate -> head(aggregate) + inParentheses(arguments(aggregate));
@@ -144,14 +149,16 @@ public final class Printer {
     if (binary.returnBool()) {
       words.add("bool");
     }
-    Expr.Matching matching = binary.matching();
-    if (!matching.equals(Expr.Matching.DEFAULT)) {
+    Matching matching = binary.matching();
+    if (!matching.equals(Matching.DEFAULT)) {
       words.add(matching.grouping().without() ? "ignoring" : "on");
       words.add(names(matching.grouping().names()));
     }
-    if (matching.cardinality() != Expr.Cardinality.ONE_TO_ONE) {
+    if (matching.cardinality() != Matching.Cardinality.ONE_TO_ONE) {
       words.add(
-          matching.cardinality() == Expr.Cardinality.MANY_TO_ONE ? "group_left" : "group_right");
+          matching.cardinality() == Matching.Cardinality.MANY_TO_ONE
+              ? "group_left"
+              : "group_right");
       words.add(names(matching.included()));
     }
     return String.join(" ", words);

@@ -1,0 +1,62 @@
+package io.skerry.promql.plan;
+
+import io.skerry.promql.function.RangeFunction;
+import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.syntax.Expr;
+import io.skerry.promql.vector.Info;
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Plans {@code info}. */
+final class InfoPlanner {
+  private InfoPlanner() {}
+
+  static VectorPlan plan(Expr.Call call, Grid times, Planner planner) {
+    List<Expr> arguments = CallPlanner.arguments(call, 1, 2);
+    Expr input = arguments.getFirst();
+    List<Matcher> matchers = new ArrayList<>();
+    if (arguments.size() == 2) {
+      if (!(arguments.getLast() instanceof Expr.Selector selector)) {
+        throw QueryException.badRequest("the second argument of info must be label selectors");
+      }
+      matchers.addAll(selector.matchers());
+    }
+    nameInfoMetrics(matchers);
+    var rows = planner.planVector(input, times);
+    var all = new Expr.Selector(matchers, shifts(input).findFirst().orElse(Expr.Shift.NONE));
+    var needed = (Expr.Selector) planner.filters().carry(input, Info.IDENTITY, all);
+    var infos = planner.rows(planner.latest(needed, RangeFunction.LATEST_TIMESTAMP, times));
+    return new VectorPlan.Local(
+        run -> new Info(matchers, run.budget()).enrich(rows.apply(run), infos.apply(run)));
+  }
+
+  private static void nameInfoMetrics(List<Matcher> matchers) {
+    List<Matcher.Type> types =
+        matchers.stream().filter(Matcher::onMetricName).map(Matcher::type).toList();
+    if (types.isEmpty()) {
+      matchers.add(Matcher.metric("target_info"));
+    } else if (!types.contains(Matcher.Type.EQUAL) && !types.contains(Matcher.Type.REGEX)) {
+      matchers.add(new Matcher(Matcher.Type.REGEX, Labels.METRIC_NAME, ".+_info"));
+    }
+  }
+
+  /** Those of its selectors. Info series are read at the times of the first. */
+  private static Stream<Expr.Shift> shifts(Expr expr) {
+    return switch (expr) {
+      case Expr.Selector selector -> Stream.of(selector.shift());
+      case Expr.RangeSelector range -> shifts(range.selector());
+      case Expr.Subquery subquery -> shifts(subquery.inner());
+      case Expr.Call call -> call.arguments().stream().flatMap(InfoPlanner::shifts);
+      case Expr.Aggregate aggregate -> shifts(aggregate.operand());
+      case Expr.Negation(Expr operand) -> shifts(operand);
+      case Expr.Plus(Expr operand) -> shifts(operand);
+      case Expr.Binary binary ->
+          Stream.of(binary.left(), binary.right()).flatMap(InfoPlanner::shifts);
+      default -> Stream.of();
+    };
+  }
+}

@@ -1,0 +1,126 @@
+package io.skerry.promql.vector;
+
+import io.skerry.promql.model.Grouping;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.Row;
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The function {@code info}, which gives series the labels of their targets' info series. */
+public final class Info {
+  /** The labels that name a target. */
+  public static final Grouping IDENTITY = new Grouping(false, List.of("instance", "job"));
+
+  private final List<Matcher> onName;
+  private final List<Matcher> onData;
+  private final QueryBudget budget;
+
+  /** The matchers select the info series. If any are on other labels, only those are copied. */
+  public Info(List<Matcher> matchers, QueryBudget budget) {
+    onName = matchers.stream().filter(Matcher::onMetricName).toList();
+    onData = matchers.stream().filter(matcher -> !matcher.onMetricName()).toList();
+    this.budget = budget;
+  }
+
+  /**
+   * Adds the labels.
+   *
+   * @param infos in order of their labels, with the time of the latest point for a value
+   */
+  public List<Row> enrich(List<Row> rows, List<Row> infos) {
+    Map<Labels, List<Row>> byTarget = new HashMap<>();
+    for (Row info : infos) {
+      Labels target = IDENTITY.of(info.labels());
+      budget.reserve(96 + target.heapBytes());
+      byTarget.computeIfAbsent(target, _ -> new ArrayList<>(1)).add(info);
+    }
+    byTarget.remove(Labels.EMPTY);
+    try (var result = new RowSet(Row.SAME_LABELS, budget)) {
+      for (Row row : rows) {
+        budget.check();
+        if (onName.stream().allMatch(matcher -> matcher.matches(row.labels().metric()))) {
+          result.add(row, row);
+        } else {
+          divide(row, byTarget.getOrDefault(IDENTITY.of(row.labels()), List.of()), result);
+        }
+      }
+      return result.rows();
+    }
+  }
+
+  /** Adds a series for each set of info series that is in force at some step of a row. */
+  private void divide(Row row, List<Row> infos, RowSet result) {
+    boolean needsInfo = onData.stream().anyMatch(matcher -> !matcher.matchesEmpty());
+    double[] values = row.values();
+    Map<List<Row>, Row> parts = new LinkedHashMap<>();
+    for (int step = 0; step < values.length; step++) {
+      double value = values[step];
+      values[step] = Row.ABSENT;
+      List<Row> inForce = Row.present(value) ? newestOfEachMetric(infos, step) : List.of();
+      if (Row.present(value) && !(needsInfo && inForce.isEmpty())) {
+        Row part = parts.get(inForce);
+        if (part == null) {
+          Labels labels = labelsOf(row.labels(), inForce);
+          part =
+              parts.isEmpty()
+                  ? row.withLabels(labels, row.dropName())
+                  : Row.empty(labels, row.dropName(), values.length, budget);
+          parts.put(inForce, part);
+        }
+        part.values()[step] = value;
+      }
+    }
+    parts.values().forEach(part -> result.add(part, row));
+  }
+
+  private static List<Row> newestOfEachMetric(List<Row> infos, int step) {
+    List<Row> newest = new ArrayList<>(1);
+    for (Row info : infos) {
+      double time = info.values()[step];
+      if (!Row.present(time)) {
+        continue;
+      }
+      if (newest.isEmpty() || !newest.getLast().labels().metric().equals(info.labels().metric())) {
+        newest.add(info);
+      } else if (time > newest.getLast().values()[step]) {
+        newest.set(newest.size() - 1, info);
+      } else if (time == newest.getLast().values()[step]) {
+        throw QueryException.execution(
+            "found duplicate series for info metric: %s and %s"
+                .formatted(newest.getLast().labels(), info.labels()));
+      }
+    }
+    return newest;
+  }
+
+  private Labels labelsOf(Labels own, List<Row> infos) {
+    Map<String, String> copied = new HashMap<>();
+    for (Row info : infos) {
+      info.labels()
+          .without(Labels.METRIC_NAME)
+          .forEach(
+              (name, value) -> {
+                if (isWanted(name)
+                    && own.get(name).isEmpty()
+                    && !copied.computeIfAbsent(name, _ -> value).equals(value)) {
+                  throw QueryException.execution("conflicting label: " + name);
+                }
+              });
+    }
+    Labels labels = own;
+    for (Map.Entry<String, String> label : copied.entrySet()) {
+      labels = labels.with(label.getKey(), label.getValue());
+    }
+    return labels;
+  }
+
+  private boolean isWanted(String name) {
+    return onData.isEmpty() || onData.stream().anyMatch(matcher -> matcher.name().equals(name));
+  }
+}

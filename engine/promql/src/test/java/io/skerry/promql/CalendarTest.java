@@ -1,0 +1,101 @@
+package io.skerry.promql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.promql.plan.PushDown;
+import io.skerry.promql.plan.Result;
+import io.skerry.promql.syntax.CalendarStep;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.series.Labels;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.Period;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CalendarTest {
+  private final TestStore store = new TestStore();
+
+  /** Havana's and Santiago's clocks change at midnight, and Lord Howe's by half an hour. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Europe/Berlin", "America/Havana", "America/Santiago", "Australia/Lord_Howe"})
+  void aYearsDaysAndMonthsHoldEachReadingOnce(String name) {
+    ZoneId zone = ZoneId.of(name);
+    var random = new Random(1);
+    Map<LocalDate, Double> days = new TreeMap<>();
+    Map<Integer, Double> months = new TreeMap<>();
+    long first = midnight("2026-01-01", zone);
+    long end = midnight("2027-01-01", zone);
+    double total = 0;
+    store.add(Labels.of("__name__", "register"), first, 0);
+    for (long begins = first; begins < end; begins += 900_000) {
+      double used = random.nextInt(100);
+      total += used;
+      store.add(Labels.of("__name__", "used"), begins + 900_000, used);
+      store.add(Labels.of("__name__", "register"), begins + 900_000, total);
+      LocalDate day = LocalDate.ofInstant(Instant.ofEpochMilli(begins), zone);
+      days.merge(day, used, Double::sum);
+      months.merge(day.getMonthValue(), used, Double::sum);
+    }
+    for (String text :
+        new String[] {"sum(sum_over_time(used[step()]))", "increase(register[step()] anchored)"}) {
+      assertThat(answer(text, midnight("2026-01-02", zone), end, Period.ofDays(1), zone).values())
+          .containsExactly(days.values().toArray(Double[]::new));
+      assertThat(answer(text, midnight("2026-02-01", zone), end, Period.ofMonths(1), zone).values())
+          .containsExactly(months.values().toArray(Double[]::new));
+    }
+  }
+
+  @Test
+  void monthsAreCountedFromTheStartAndNotFromOneAnother() {
+    ZoneId zone = ZoneId.of("Europe/Berlin");
+    Result.Series hours =
+        answer(
+            "step() / 3600",
+            midnight("2026-01-31", zone),
+            midnight("2026-04-29", zone),
+            Period.ofMonths(1),
+            zone);
+    assertThat(hours.millis())
+        .containsExactly(
+            millis("2026-01-31T00:00+01:00"),
+            millis("2026-02-28T00:00+01:00"),
+            millis("2026-03-31T00:00+02:00"));
+    assertThat(hours.values()).containsExactly(31 * 24, 28 * 24, 31 * 24 - 1);
+  }
+
+  @Test
+  void anchoredWaitsForTheFinalizeSinceAnOlderNodeWouldIgnoreIt() {
+    var mixed = new PushDown(true, false, List.of(), "");
+    assertThatThrownBy(
+            () ->
+                Query.plan(
+                    "rate(a[5m] anchored)", QueryTimes.instant(0), 1, mixed, TestStore.budget()))
+        .hasMessageContaining("--finalize");
+  }
+
+  private Result.Series answer(String text, long start, long end, Period period, ZoneId zone) {
+    var times = new QueryTimes(start, end, 0, new CalendarStep(period, zone));
+    return Results.series(
+            TestStore.run(text, times, true, store.shards(2, new Random(1)), TestStore.budget())
+                .result())
+        .getFirst();
+  }
+
+  private static long midnight(String date, ZoneId zone) {
+    return LocalDate.parse(date).atStartOfDay(zone).toInstant().toEpochMilli();
+  }
+
+  private static long millis(String time) {
+    return OffsetDateTime.parse(time).toInstant().toEpochMilli();
+  }
+}
