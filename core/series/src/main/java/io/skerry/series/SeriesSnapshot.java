@@ -46,7 +46,8 @@ public interface SeriesSnapshot extends AutoCloseable {
   /** A blocking job that brings into the caches what some scans will read from one file. */
   @FunctionalInterface
   interface Prefetch {
-    void run(ScanGuard guard);
+    /** Returns the jobs that it has found to be needed too. */
+    List<Prefetch> run(ScanGuard guard);
   }
 
   /** Jobs, to be run side by side, after which these scans seldom wait for the object store. */

@@ -2,9 +2,11 @@ package io.skerry.lsm;
 
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
+import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import java.util.List;
 
@@ -33,14 +35,17 @@ record FilePrefetch(OpenFiles opener, FileInfo file, List<Selection> selections)
   }
 
   @Override
-  public void run(ScanGuard guard) {
+  public List<SeriesSnapshot.Prefetch> run(ScanGuard guard) {
     Source source = opener.source(file);
     for (Selection selection : selections) {
-      if (touches(selection, file)
-          && source
-              .scan(selection, guard)
-              .filter(scan -> scan.keyCount() <= KEYS_MAX)
-              .isPresent()) {
+      SourceScan scan =
+          touches(selection, file) ? source.scan(selection, guard).orElse(null) : null;
+      if (scan != null
+          && selection.need() == Selection.Need.LABELS
+          && selection.matchers().isEmpty()) {
+        // Such a look-up reads only the labels, which follow the keys.
+        scan.key(scan.keyCount() - 1, "", new SeriesKey());
+      } else if (scan != null && scan.keyCount() <= KEYS_MAX) {
         try (SeriesCursor cursor = MergingCursor.open(List.of(source), selection, guard)) {
           for (int points = 0; points < POINTS_MAX && cursor.next(); ) {
             points += 1 + cursor.points().size();
@@ -48,5 +53,6 @@ record FilePrefetch(OpenFiles opener, FileInfo file, List<Selection> selections)
         }
       }
     }
+    return List.of();
   }
 }

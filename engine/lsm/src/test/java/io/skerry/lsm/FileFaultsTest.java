@@ -7,6 +7,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.Compaction.Coding;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -167,6 +169,19 @@ final class FileFaultsTest {
     assertThat(Model.read(view, selection)).hasSize(1);
     assertThat(fetches()).isEqualTo(fetched).isLessThan(8);
     assertThat(fixtures.metrics.sum("skerry_file_fetched_bytes_total")).isLessThan(150 << 10);
+  }
+
+  @Test
+  void aColdListOfLabelsFetchesNoChunks() throws IOException {
+    List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 400, 1000));
+    var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
+    Selection all = Selection.of().withNeed(Selection.Need.LABELS);
+    view.prefetches(List.of(all)).forEach(job -> job.run(ScanGuard.NONE));
+    Set<String> devices = new HashSet<>();
+    view.labelValues("device", all, ScanGuard.NONE, LabelSink.of(devices::add));
+    assertThat(devices).hasSize(400);
+    assertThat(fixtures.metrics.sum("skerry_file_fetched_bytes_total"))
+        .isLessThan(files.getFirst().bytes() / 50.0);
   }
 
   @Test

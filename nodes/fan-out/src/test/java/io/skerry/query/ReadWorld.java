@@ -250,7 +250,13 @@ final class ReadWorld {
 
                 @Override
                 public List<Prefetch> prefetches(List<Selection> selections) {
-                  return List.of(_ -> prefetched.add(region));
+                  return List.of(
+                      _ ->
+                          List.of(
+                              _ -> {
+                                prefetched.add(region);
+                                return List.of();
+                              }));
                 }
 
                 @Override

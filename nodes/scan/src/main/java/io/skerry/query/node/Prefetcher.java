@@ -6,7 +6,6 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.SeriesSnapshot.Prefetch;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -24,7 +23,7 @@ final class Prefetcher {
     final List<Selection> selections;
     final QueryBudget budget;
     final Runnable onDone;
-    Iterator<Prefetch> ofRegion = Collections.emptyIterator();
+    final Deque<Prefetch> waiting = new ArrayDeque<>();
 
     /** The jobs that run, and one for those that are yet to start. */
     int unfinished = 1;
@@ -41,10 +40,10 @@ final class Prefetcher {
     }
 
     boolean hasNext() {
-      while (!budget.isStopped() && !ofRegion.hasNext() && regions.hasNext()) {
-        ofRegion = regions.next().prefetches(selections).iterator();
+      while (!budget.isStopped() && waiting.isEmpty() && regions.hasNext()) {
+        waiting.addAll(regions.next().prefetches(selections));
       }
-      return !budget.isStopped() && ofRegion.hasNext();
+      return !budget.isStopped() && !waiting.isEmpty();
     }
 
     void finishOne() {
@@ -77,7 +76,7 @@ final class Prefetcher {
       Batch batch = batches.remove();
       if (batch.hasNext()) {
         batches.add(batch);
-        run(batch, batch.ofRegion.next());
+        run(batch, batch.waiting.remove());
       } else {
         batch.finishOne();
       }
@@ -91,11 +90,16 @@ final class Prefetcher {
         Loop.Pool.FETCH,
         () -> {
           try (QueryBudget part = batch.budget.newPart()) {
-            job.run(part);
+            return job.run(part);
           }
-          return batch;
         },
-        this::onEnd,
+        more -> {
+          if (batch.waiting.addAll(more) && !batches.contains(batch)) {
+            batch.unfinished++;
+            batches.add(batch);
+          }
+          onEnd(batch);
+        },
         failure -> {
           LOG.debug("Cannot read ahead", failure);
           onEnd(batch);
