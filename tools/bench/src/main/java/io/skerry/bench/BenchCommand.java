@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -22,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
     description = "Write a simulated power grid to a store, measure it and check every point.",
     mixinStandardHelpOptions = true,
     sortOptions = false,
-    subcommands = DayCommand.class)
+    subcommands = {DayCommand.class, HistoryCommand.class})
 public final class BenchCommand implements Callable<Integer> {
   @Mixin private BenchOptions options = new BenchOptions();
 
@@ -67,6 +69,16 @@ public final class BenchCommand implements Callable<Integer> {
     } catch (IOException | IllegalArgumentException e) {
       System.err.println("skerry bench: " + e.getMessage());
       return 2;
+    }
+  }
+
+  /** Options before a subcommand would be ignored, and its load might go to the wrong store. */
+  static void refuseOptionsBefore(CommandSpec subcommand) {
+    for (OptionSpec option : subcommand.parent().commandLine().getParseResult().matchedOptions()) {
+      if (!option.inherited()) {
+        throw new IllegalArgumentException(
+            "put " + option.longestName() + " after `" + subcommand.name() + "`");
+      }
     }
   }
 

@@ -16,7 +16,6 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.node.ObjectNode;
@@ -101,7 +100,7 @@ public final class DayCommand implements Callable<Integer> {
   }
 
   private boolean runAndPrint() throws IOException, InterruptedException {
-    refuseOptionsOfTheParent();
+    BenchCommand.refuseOptionsBefore(requireNonNull(spec));
     Day day = new Day(plan(), store.open());
     if (progress) {
       System.err.println("Requests that have ended so far:\n" + Period.HEADING);
@@ -115,16 +114,6 @@ public final class DayCommand implements Callable<Integer> {
       System.out.println(report.timelineText() + "\n\n" + report.text());
     }
     return report.passed();
-  }
-
-  /** They would be ignored, and the load might then go to the wrong store. */
-  private void refuseOptionsOfTheParent() {
-    CommandLine parent = requireNonNull(spec).parent().commandLine();
-    for (OptionSpec option : parent.getParseResult().matchedOptions()) {
-      if (!option.inherited()) {
-        throw new IllegalArgumentException("put " + option.longestName() + " after `day`");
-      }
-    }
   }
 
   private Plan plan() {

@@ -6,14 +6,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.LongPredicate;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One series of a query's JSON answer, with its values at the times that will be checked. */
-record Answer(Map<String, String> labels, Map<Long, Double> valueAtMillis) {
-  static List<Answer> read(InputStream body, Set<Long> timesMillis) throws IOException {
+public record Answer(Map<String, String> labels, Map<Long, Double> valueAtMillis) {
+  public static List<Answer> read(InputStream body, LongPredicate timesMillis) throws IOException {
     try (JsonParser json = JsonMapper.shared().createParser(body)) {
       while (!"result".equals(json.nextName())) {
         if (json.currentToken() == null) {
@@ -29,7 +29,7 @@ record Answer(Map<String, String> labels, Map<Long, Double> valueAtMillis) {
     }
   }
 
-  private static Answer readSeries(JsonParser json, Set<Long> timesMillis) throws IOException {
+  private static Answer readSeries(JsonParser json, LongPredicate timesMillis) throws IOException {
     Answer answer = new Answer(new HashMap<>(), new HashMap<>());
     for (String key = json.nextName(); key != null; key = json.nextName()) {
       json.nextToken();
@@ -51,11 +51,11 @@ record Answer(Map<String, String> labels, Map<Long, Double> valueAtMillis) {
     return answer;
   }
 
-  private void readPoint(JsonParser json, Set<Long> timesMillis) throws IOException {
+  private void readPoint(JsonParser json, LongPredicate timesMillis) throws IOException {
     json.nextToken();
     long millis = Math.round(json.getDoubleValue() * 1000);
     json.nextToken();
-    if (timesMillis.contains(millis)
+    if (timesMillis.test(millis)
         && valueAtMillis.put(
                 millis, Double.parseDouble(json.getString().replace("Inf", "Infinity")))
             != null) {

@@ -62,7 +62,7 @@ public final class AnswerCheck {
   public static Finding check(Read read, InputStream body, Set<Long> timesMillis) {
     AnswerCheck check = new AnswerCheck(read);
     try {
-      List<Answer> answer = Answer.read(body, timesMillis);
+      List<Answer> answer = Answer.read(body, timesMillis::contains);
       // The peer's rate is another function than Prometheus'.
       if (!read.peer || read.query.over() != Over.RATE) {
         timesMillis.forEach(time -> check.compare(answer, time));

@@ -4,17 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.bench.answers.Query;
 import io.skerry.bench.day.Catalogue.Panel;
+import io.skerry.bench.store.ConnectionPool;
 import io.skerry.bench.store.StoreClient;
 import io.skerry.bench.wire.Connection;
 import java.io.IOException;
-import java.net.URI;
-import java.util.Deque;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Sends reads as vmalert 1.79 and Grafana 11 do, to each gateway in turn. Like them it opens
@@ -77,14 +71,12 @@ final class ReadClient implements AutoCloseable {
     }
   }
 
-  private final StoreClient client;
+  private final ConnectionPool connections;
   private final AnswerTally answers;
-  private final Map<URI, Deque<Connection>> idle = new ConcurrentHashMap<>();
   private final Semaphore open = new Semaphore(MAX_OPEN_READS);
-  private final AtomicInteger turn = new AtomicInteger();
 
   ReadClient(StoreClient client, AnswerTally answers) {
-    this.client = client;
+    this.connections = new ConnectionPool(client);
     this.answers = answers;
   }
 
@@ -96,7 +88,8 @@ final class ReadClient implements AutoCloseable {
     }
     try {
       long askedNanos = System.nanoTime();
-      Connection.Reply reply = post(request);
+      byte[] form = request.form.getBytes(UTF_8);
+      Connection.Reply reply = connections.post(request.path, request.headers, form, form.length);
       if (reply.status() == 200) {
         answers.check(request, askedNanos, reply);
         return Outcome.ANSWERED;
@@ -112,34 +105,8 @@ final class ReadClient implements AutoCloseable {
     }
   }
 
-  private Connection.Reply post(Request request) throws IOException {
-    List<URI> urls = client.urls();
-    URI url = urls.get(Math.floorMod(turn.getAndIncrement(), urls.size()));
-    Deque<Connection> pool = idle.computeIfAbsent(url, _ -> new ConcurrentLinkedDeque<>());
-    Connection connection = pool.pollFirst();
-    while (connection != null && connection.isStale()) {
-      connection.close();
-      connection = pool.pollFirst();
-    }
-    connection = connection != null ? connection : new Connection(url);
-    boolean reusable = false;
-    try {
-      byte[] form = request.form.getBytes(UTF_8);
-      String headers = request.headers + client.authorizationHeader();
-      Connection.Reply reply = connection.post(request.path, headers, form, form.length);
-      reusable = reply.keepAlive();
-      return reply;
-    } finally {
-      if (reusable) {
-        pool.addFirst(connection);
-      } else {
-        connection.close();
-      }
-    }
-  }
-
   @Override
   public void close() {
-    idle.values().forEach(pool -> pool.forEach(Connection::close));
+    connections.close();
   }
 }
