@@ -35,6 +35,14 @@ public interface SeriesCursor extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Whether the scan has met an HA pair's copies, so that points near its range bear on what it
+   * shows. It is known from the start.
+   */
+  default boolean joinsCopies() {
+    return false;
+  }
+
   /** Goes back to the series' first part. The same points come again. */
   default void rewind() {}
 

@@ -1,6 +1,7 @@
 package io.skerry.series;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +22,11 @@ public interface SeriesSnapshot extends AutoCloseable {
   /** Reports the values that one label has among the selected series, maybe repeatedly. */
   default void labelValues(String name, Selection selection, ScanGuard guard, LabelSink values) {
     DistinctLabels.values(this, name, selection, guard, values);
+  }
+
+  /** The state of the region that this shows, held until it is closed. Empty if none is kept. */
+  default Optional<ChangeLog.Version> version() {
+    return Optional.empty();
   }
 
   /** How far a snapshot reached. It pins none of the snapshot's data. */

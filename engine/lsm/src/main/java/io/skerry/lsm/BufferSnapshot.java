@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import io.skerry.lsm.buffer.BufferContents;
 import io.skerry.lsm.buffer.Inbox;
 import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.series.ChangedTimes;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -30,6 +31,11 @@ public final class BufferSnapshot {
   /** The buffer's {@link WriteBuffer#memoryBytes} at that moment. */
   public long memoryBytes() {
     return memoryBytes;
+  }
+
+  /** Adds a range that covers the times of its rows. */
+  public void addTimesTo(ChangedTimes times) {
+    contents().addTimesTo(times);
   }
 
   /** For a reader outside a region. */

@@ -157,6 +157,7 @@ public final class StorageNode implements Node {
   private void onSettings(ClusterSettings settings) {
     services.lineage().update(settings);
     regions.all().forEach(region -> region.owedDeletes().update());
+    regions.all().forEach(region -> region.data().changes().onSettings());
     List.copyOf(early.values()).forEach(orders()::onOrder);
   }
 

@@ -8,6 +8,7 @@ import io.skerry.lsm.file.PackedKeys;
 import io.skerry.lsm.scan.Overwritten;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
+import io.skerry.series.ChangedTimes;
 import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -63,6 +64,12 @@ public final class BufferContents implements Source {
     this.identity = identity;
     this.minNanos = minNanos;
     this.maxNanos = maxNanos;
+  }
+
+  public void addTimesTo(ChangedTimes times) {
+    if (rowCount > 0) {
+      times.add(minNanos, maxNanos);
+    }
   }
 
   /** Whether some row may be in an inclusive range. */

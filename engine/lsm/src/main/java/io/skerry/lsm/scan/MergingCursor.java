@@ -210,6 +210,11 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   @Override
+  public boolean joinsCopies() {
+    return hasCopies;
+  }
+
+  @Override
   public long batch() {
     return batch;
   }

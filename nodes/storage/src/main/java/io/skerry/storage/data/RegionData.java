@@ -49,6 +49,7 @@ public final class RegionData {
 
   private final Services services;
   private final boolean child;
+  private final RegionChanges changes;
   private final List<Frozen> frozen = new ArrayList<>();
   private final KnownNumbers numbers = new KnownNumbers();
   private Checkpoint checkpoint = Checkpoint.NONE;
@@ -78,6 +79,7 @@ public final class RegionData {
     spellings = new Spellings(manifest.spellings(), services.namesKeptApart());
     tombstones = new TombstoneIndex(Tombstones.NONE, services.removals().selectors());
     child = services.lineage().isChild(region);
+    changes = new RegionChanges(services.removals());
   }
 
   public Checkpoint checkpoint() {
@@ -98,6 +100,10 @@ public final class RegionData {
    */
   public boolean awaitsParent() {
     return child && checkpoint.version() == 0;
+  }
+
+  public RegionChanges changes() {
+    return changes;
   }
 
   public Marks marks() {
@@ -226,6 +232,11 @@ public final class RegionData {
     } else if (live == null) {
       live = new Buffer(services.memory(), spellings);
     }
+    if (part.numbered()) {
+      changes.onRows(rows);
+    } else {
+      changes.onUnknownChange();
+    }
     return part.numbered() ? live.append(numbers.definitions(), rows) : live.append(rows);
   }
 
@@ -339,6 +350,11 @@ public final class RegionData {
     Invariant.check(
         next.version() > checkpoint.version() && next.sequence() >= checkpoint.sequence(),
         "checkpoints only advance");
+    changes.onManifest(
+        manifest,
+        nextManifest,
+        next.sequence() > applied,
+        next.version() == checkpoint.version() + 1);
     boolean inherits = awaitsParent();
     long covered = checkpoint.sequence();
     while (!frozen.isEmpty() && frozen.getFirst().lastSequence <= next.sequence()) {
@@ -371,6 +387,7 @@ public final class RegionData {
 
   /** Goes back to the checkpoint. */
   public void dropBuffers() {
+    changes.onDropped(buffers());
     buffers().forEach(Buffer::drop);
     frozen.clear();
     live = null;

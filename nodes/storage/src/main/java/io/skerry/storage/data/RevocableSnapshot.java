@@ -1,5 +1,6 @@
 package io.skerry.storage.data;
 
+import io.skerry.series.ChangeLog;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
@@ -9,6 +10,7 @@ import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RevocableSnapshot implements SeriesSnapshot {
   private final List<Cursor> cursors = new ArrayList<>();
+  private final ChangeLog.Version version;
   private final Runnable onClose;
   private volatile @Nullable SeriesSnapshot snapshot;
 
-  RevocableSnapshot(SeriesSnapshot snapshot, Runnable onClose) {
+  RevocableSnapshot(SeriesSnapshot snapshot, ChangeLog.Version version, Runnable onClose) {
+    this.version = version;
     this.snapshot = snapshot;
     this.onClose = onClose;
   }
@@ -47,6 +51,11 @@ final class RevocableSnapshot implements SeriesSnapshot {
   }
 
   @Override
+  public Optional<ChangeLog.Version> version() {
+    return Optional.of(version);
+  }
+
+  @Override
   public Extent seriesBeyond(Extent earlier, long sinceNanos, Consumer<SeriesKey> found) {
     return valid(snapshot).seriesBeyond(earlier, sinceNanos, found);
   }
@@ -66,6 +75,7 @@ final class RevocableSnapshot implements SeriesSnapshot {
       cursors.forEach(cursor -> cursor.cursor = null);
       cursors.clear();
       closing.close();
+      version.release();
       onClose.run();
     }
   }
@@ -98,6 +108,11 @@ final class RevocableSnapshot implements SeriesSnapshot {
     @Override
     public Points points() {
       return valid(cursor).points();
+    }
+
+    @Override
+    public boolean joinsCopies() {
+      return valid(cursor).joinsCopies();
     }
 
     @Override

@@ -43,7 +43,8 @@ public final class Snapshots {
                     services.removals().lapses()),
                 () -> {});
     long id = nextId++;
-    RevocableSnapshot snapshot = new RevocableSnapshot(view, () -> release(id));
+    RevocableSnapshot snapshot =
+        new RevocableSnapshot(view, data.changes().now(), () -> release(id));
     buffers.forEach(Buffer::pin);
     readers.put(id, new Reader(snapshot, buffers, data.manifest().files()));
     return snapshot;

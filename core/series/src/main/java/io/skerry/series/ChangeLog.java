@@ -1,0 +1,122 @@
+package io.skerry.series;
+
+import io.skerry.base.Invariant;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The times at which one node's copy of a region has changed, between the versions of it that
+ * snapshots and cached results hold. While none is held it keeps nothing. Thread-safe.
+ */
+public final class ChangeLog {
+  private volatile @Nullable Version newest;
+  private long versions;
+
+  /**
+   * The region as it is now, held once.
+   *
+   * @param pairReachNanos how far a sample of an HA pair bears on which others show
+   */
+  public synchronized Version now(long pairReachNanos) {
+    Version last = newest;
+    if (last != null && last.changedAfter.size() == 0 && last.pairReachNanos == pairReachNanos) {
+      last.holders++;
+      return last;
+    }
+    var added = new Version(++versions, pairReachNanos, last);
+    if (last != null) {
+      last.newer = added;
+    }
+    newest = added;
+    return added;
+  }
+
+  /** Has a change add its times, if anybody will ask. For the thread that calls {@link #now}. */
+  public void record(Consumer<ChangedTimes> change) {
+    if (newest != null) {
+      synchronized (this) {
+        Version last = newest;
+        if (last != null) {
+          change.accept(last.changedAfter);
+        }
+      }
+    }
+  }
+
+  /** One state of the region. It refers to none of the region's data. */
+  public final class Version {
+    private final long number;
+    private final long pairReachNanos;
+
+    /** Up to the next version. */
+    private final ChangedTimes changedAfter = new ChangedTimes();
+
+    private @Nullable Version older;
+    private @Nullable Version newer;
+    private int holders = 1;
+
+    private Version(long number, long pairReachNanos, @Nullable Version older) {
+      this.number = number;
+      this.pairReachNanos = pairReachNanos;
+      this.older = older;
+    }
+
+    /** Holds it once more, unless all its holders have let go. */
+    public boolean tryHold() {
+      synchronized (log()) {
+        holders += holders > 0 ? 1 : 0;
+        return holders > 0;
+      }
+    }
+
+    public void release() {
+      synchronized (log()) {
+        Invariant.check(holders > 0, "a version is released once for each hold");
+        if (--holders > 0) {
+          return;
+        }
+        if (older != null) {
+          older.changedAfter.addAll(changedAfter, 0);
+          older.newer = newer;
+        }
+        if (newer != null) {
+          newer.older = older;
+        } else {
+          newest = older;
+        }
+        older = null;
+        newer = null;
+      }
+    }
+
+    /**
+     * The times at which a read of this version and of an earlier or later one may show different
+     * points. Empty if that is not known, as for another copy of the region.
+     *
+     * @param joinsCopies whether the read {@linkplain SeriesCursor#joinsCopies has an HA pair}
+     */
+    public Optional<ChangedTimes> differenceFrom(Version other, boolean joinsCopies) {
+      synchronized (log()) {
+        if (!log().equals(other.log())
+            || holders == 0
+            || other.holders == 0
+            || (joinsCopies && pairReachNanos != other.pairReachNanos)) {
+          return Optional.empty();
+        }
+        var times = new ChangedTimes();
+        for (Version each = number < other.number ? this : other;
+            each.number < Math.max(number, other.number);
+            each = Objects.requireNonNull(each.newer)) {
+          times.addAll(each.changedAfter, joinsCopies ? pairReachNanos : 0);
+        }
+        return Optional.of(times);
+      }
+    }
+
+    private ChangeLog log() {
+      return ChangeLog.this;
+    }
+  }
+}

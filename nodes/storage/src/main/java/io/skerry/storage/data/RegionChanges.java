@@ -1,0 +1,117 @@
+package io.skerry.storage.data;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.Tombstones;
+import io.skerry.rows.NumberedRows;
+import io.skerry.series.ChangeLog;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Lapses;
+import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.services.Removals;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Turns everything that changes what a region shows into the times that it touches, for the result
+ * cache. A flush or a merge changes nothing.
+ */
+public final class RegionChanges {
+  private final ChangeLog log = new ChangeLog();
+  private final Removals removals;
+  private Cutoffs cutoffs;
+  private Lapses lapses;
+
+  RegionChanges(Removals removals) {
+    this.removals = removals;
+    cutoffs = removals.visible();
+    lapses = removals.lapses().lapses();
+  }
+
+  ChangeLog.Version now() {
+    return log.now(removals.pairInterval().toNanos());
+  }
+
+  /** Takes in the node's new settings. */
+  public void onSettings() {
+    Cutoffs before = cutoffs;
+    cutoffs = removals.visible();
+    if (cutoffs.followFrom(before)) {
+      long[] from = before.all().toArray();
+      long[] to = cutoffs.all().toArray();
+      for (int rule = 0; rule < from.length; rule++) {
+        changedUntil(from[rule], to[rule]);
+      }
+    } else {
+      changedUntil(
+          Math.min(before.earliestNanos(), cutoffs.earliestNanos()),
+          Math.max(before.latestNanos(), cutoffs.latestNanos()));
+    }
+    if (!lapses.equals(removals.lapses().lapses())) {
+      lapses = removals.lapses().lapses();
+      onUnknownChange();
+    }
+  }
+
+  void onRows(Slice numberedRows) {
+    log.record(
+        times -> {
+          var rows = new NumberedRows();
+          rows.reset(numberedRows.array(), numberedRows.offset(), numberedRows.length());
+          long last = 0;
+          for (boolean first = true; rows.next(); first = false) {
+            if (first || rows.nanos() != last) {
+              last = rows.nanos();
+              times.add(last, last);
+            }
+          }
+        });
+  }
+
+  /** The buffers go, and no file is known to have just their rows. */
+  void onDropped(List<Buffer> buffers) {
+    log.record(times -> buffers.forEach(buffer -> buffer.snapshot().addTimesTo(times)));
+  }
+
+  /**
+   * Takes in a manifest's deletes, and any entries in it that this copy never applied.
+   *
+   * @param consecutive whether no manifest came between, in which a file or tombstone came and went
+   */
+  void onManifest(Manifest before, Manifest next, boolean skipsEntries, boolean consecutive) {
+    long deletedThrough = before.tombstones().appliedThrough();
+    boolean deletes = next.tombstones().appliedThrough() != deletedThrough;
+    if (!consecutive && (deletes || skipsEntries)) {
+      onUnknownChange();
+    }
+    if (deletes) {
+      log.record(
+          times ->
+              next.tombstones().list().stream()
+                  .filter(stone -> stone.id() > deletedThrough)
+                  .map(Tombstones.Tombstone::deletion)
+                  .forEach(deletion -> times.add(deletion.minNanos(), deletion.maxNanos())));
+    }
+    if (skipsEntries) {
+      log.record(
+          times -> {
+            Set<FileInfo> known = new HashSet<>(before.files());
+            next.files().stream()
+                .filter(file -> !known.contains(file))
+                .flatMap(file -> file.spans().stream())
+                .forEach(span -> times.add(span.minNanos(), span.maxNanos()));
+          });
+    }
+  }
+
+  void onUnknownChange() {
+    log.record(times -> times.add(Long.MIN_VALUE, Long.MAX_VALUE));
+  }
+
+  private void changedUntil(long fromNanos, long endNanos) {
+    if (fromNanos < endNanos) {
+      log.record(times -> times.add(fromNanos, endNanos - 1));
+    }
+  }
+}
