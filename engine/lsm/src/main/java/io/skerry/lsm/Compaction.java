@@ -5,7 +5,7 @@ import io.skerry.series.retention.Erasure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
 
 /**
  * A plan to replace files with their merge.
@@ -14,9 +14,14 @@ import java.util.stream.IntStream;
  *     left out could lift an old value over that file's correction of it.
  * @param retainFromNanos earlier points are dropped
  * @param erasures what else is dropped, for each input
+ * @param purgedThrough the id of the latest delete that those apply
  */
 public record Compaction(
-    List<FileInfo> inputs, long retainFromNanos, Coding coding, List<Erasure> erasures) {
+    List<FileInfo> inputs,
+    long retainFromNanos,
+    Coding coding,
+    List<Erasure> erasures,
+    long purgedThrough) {
   /** How much CPU the output's size is worth. */
   public enum Coding {
     /** For files that a later merge will replace. */
@@ -33,17 +38,23 @@ public record Compaction(
   }
 
   public Compaction(List<FileInfo> inputs, long retainFromNanos, Coding coding) {
-    this(inputs, retainFromNanos, coding, Collections.nCopies(inputs.size(), Erasure.NONE));
+    this(inputs, retainFromNanos, coding, Collections.nCopies(inputs.size(), Erasure.NONE), 0);
   }
 
   /** The same merge, of some of a region's files, without the points that are gone from them. */
-  public Compaction erasing(List<FileInfo> files, Erasures ofRegion) {
-    int first = files.indexOf(inputs.getFirst());
+  public Compaction erasing(Erasures ofRegion) {
     List<Erasure> each =
-        IntStream.range(0, inputs.size())
-            .mapToObj(at -> ofRegion.of(inputs.get(at), first + at, Long.MIN_VALUE, Long.MAX_VALUE))
-            .toList();
-    return new Compaction(inputs, retainFromNanos, coding, each);
+        inputs.stream().map(input -> ofRegion.of(input, Long.MIN_VALUE, Long.MAX_VALUE)).toList();
+    return new Compaction(inputs, retainFromNanos, coding, each, ofRegion.lastDelete());
+  }
+
+  /** Gives one of its outputs what that takes over from the inputs. */
+  FileInfo place(FileInfo output, Optional<FileInfo.Span> window) {
+    int serial = inputs.stream().mapToInt(FileInfo::serial).max().orElseThrow();
+    long table = inputs.getFirst().table();
+    return output
+        .placed(serial, purgedThrough, window)
+        .withTable(inputs.stream().allMatch(input -> input.table() == table) ? table : 0);
   }
 
   /** The {@link FileInfo#lapsesBefore} of its outputs. */

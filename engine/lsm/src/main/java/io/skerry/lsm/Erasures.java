@@ -36,19 +36,24 @@ public final class Erasures {
     return cutoffs;
   }
 
+  /** The id of the latest of its deletes, or zero. */
+  long lastDelete() {
+    return tombstones.lastId();
+  }
+
   Erasures withoutRules() {
     return new Erasures(Cutoffs.NONE, tombstones, ownership);
   }
 
   /**
-   * For a file at a position in the list, as far as a range of time goes. It may leave out the
-   * earliest cutoff, which is cheaper to apply as a bound on that range.
+   * For a file, as far as a range of time goes. It may leave out the earliest cutoff, which is
+   * cheaper to apply as a bound on that range.
    */
-  Erasure of(FileInfo file, int position, long minNanos, long maxNanos) {
-    DeletedPoints deleted = tombstones.in(file, position, minNanos, maxNanos);
+  Erasure of(FileInfo file, long minNanos, long maxNanos) {
+    DeletedPoints deleted = tombstones.in(file, minNanos, maxNanos);
     boolean ruled = rulesMatter(minNanos) && file.overlaps(minNanos, cutoffs.latestNanos() - 1);
     List<Cutoffs> lapsed = new ArrayList<>(lapses.in(file, minNanos));
-    lapsed.addAll(tombstones.lapsedIn(file, position, minNanos));
+    lapsed.addAll(tombstones.lapsedIn(file, minNanos));
     return new Erasure(ruled ? cutoffs : Cutoffs.NONE, deleted, ownership.foreignIn(file), lapsed);
   }
 

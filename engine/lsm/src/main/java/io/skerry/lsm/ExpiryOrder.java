@@ -22,7 +22,7 @@ public final class ExpiryOrder {
     boolean rulesAreSafe = sharedNanos >= erasures.cutoffs().latestNanos();
     return new Compaction(
             plan.inputs(), Math.min(plan.retainFromNanos(), sharedNanos), plan.coding())
-        .erasing(files, rulesAreSafe ? erasures : erasures.withoutRules());
+        .erasing(rulesAreSafe ? erasures : erasures.withoutRules());
   }
 
   /** The cutoff by which to plan for some neighbours alone, when the older files must stay. */

@@ -1,8 +1,10 @@
 package io.skerry.lsm;
 
+import io.skerry.base.format.Since;
 import io.skerry.lsm.file.FileImage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a manifest records of a file: enough to plan compaction, to skip the file by time, and to
@@ -14,6 +16,12 @@ import java.util.List;
  * @param provisional whether it has the quick coding, in the expectation of being rewritten
  * @param medianNanos about half of the points are older than this
  * @param spans up to three stretches of time, ascending, that cover all the points
+ * @param serial the number of the region's latest flush that it may have points of. Of two values
+ *     for one point, that of the higher serial wins.
+ * @param purgedThrough the id of the latest delete that its merge applied, or zero
+ * @param window the stretch of time that it is settled in, which holds all its points. A region's
+ *     windows are equal or apart.
+ * @param table the id of a table of the region's that has all its keys, or zero
  */
 public record FileInfo(
     String name,
@@ -25,12 +33,95 @@ public record FileInfo(
     int part,
     boolean provisional,
     long medianNanos,
-    List<Span> spans) {
-
+    List<Span> spans,
+    @Since(4) int serial,
+    @Since(4) long purgedThrough,
+    @Since(4) Optional<Span> window,
+    @Since(4) long table) {
   private static final String AFTER = ".after";
 
   /** An inclusive range of time. */
   public record Span(long minNanos, long maxNanos) {}
+
+  /** A file that has no place in a region yet. */
+  public FileInfo(
+      String name,
+      long bytes,
+      int indexBytes,
+      int indexChecksum,
+      long points,
+      long series,
+      int part,
+      boolean provisional,
+      long medianNanos,
+      List<Span> spans) {
+    this(
+        name,
+        bytes,
+        indexBytes,
+        indexChecksum,
+        points,
+        series,
+        part,
+        provisional,
+        medianNanos,
+        spans,
+        0,
+        0,
+        Optional.empty(),
+        0);
+  }
+
+  /** The same file, as a recent one that no delete has been purged from. */
+  public FileInfo withSerial(int newSerial) {
+    return placed(newSerial, 0, Optional.empty());
+  }
+
+  /** Only what is the same in every manifest that lists it. Below level 4 its serial is not. */
+  public FileInfo unplaced() {
+    return withSerial(0);
+  }
+
+  FileInfo placed(int newSerial, long deleteId, Optional<Span> newWindow) {
+    return new FileInfo(
+        name,
+        bytes,
+        indexBytes,
+        indexChecksum,
+        points,
+        series,
+        part,
+        provisional,
+        medianNanos,
+        spans,
+        newSerial,
+        deleteId,
+        newWindow,
+        table);
+  }
+
+  public FileInfo withTable(long id) {
+    return new FileInfo(
+        name,
+        bytes,
+        indexBytes,
+        indexChecksum,
+        points,
+        series,
+        part,
+        provisional,
+        medianNanos,
+        spans,
+        serial,
+        purgedThrough,
+        window,
+        id);
+  }
+
+  /** Whether it belongs to a window. If not it is recent, and newer than every settled file. */
+  public boolean isSettled() {
+    return window.isPresent();
+  }
 
   static FileInfo of(String name, FileImage image, int part, boolean provisional) {
     Span[] spans = new Span[image.spans().length / 2];

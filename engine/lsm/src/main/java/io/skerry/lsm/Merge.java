@@ -100,8 +100,10 @@ public final class Merge {
       return Optional.empty();
     }
     FileInfo file =
-        FileInfo.of(
-            name, image.get(), outputs.size(), compaction.coding() == Compaction.Coding.QUICK);
+        compaction.place(
+            FileInfo.of(
+                name, image.get(), outputs.size(), compaction.coding() == Compaction.Coding.QUICK),
+            compaction.inputs().getFirst().window());
     sink.store(name, image.get());
     outputs.add(file);
     return Optional.of(file);

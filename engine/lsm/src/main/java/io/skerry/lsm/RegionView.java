@@ -150,11 +150,10 @@ record RegionView(
     long erasedTo = listsLabels ? Long.MAX_VALUE : to;
     List<Part> parts = new ArrayList<>();
     if (from <= to) {
-      for (int position = 0; position < files.size(); position++) {
-        FileInfo file = files.get(position);
+      for (FileInfo file : files) {
         if (file.overlaps(from, to)) {
           Source stored = opener.source(file);
-          Erasure erasure = erasures.of(file, position, erasedFrom, erasedTo);
+          Erasure erasure = erasures.of(file, erasedFrom, erasedTo);
           parts.add(
               new Part(
                   stored,

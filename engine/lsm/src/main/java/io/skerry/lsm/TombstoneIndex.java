@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * nothing to make: the first read that meets a covered file does the work. Thread-safe.
  */
 public final class TombstoneIndex {
-  private record Place(String file, int position) {}
+  private record Place(String file, int serial) {}
 
   /**
    * A spared key fails a condition of each selector but those {@link Part#onMetrics}, so it is
@@ -60,20 +60,24 @@ public final class TombstoneIndex {
     return next.list().equals(tombstones.list()) ? this : new TombstoneIndex(next, shared);
   }
 
+  long lastId() {
+    return tombstones.list().isEmpty() ? 0 : tombstones.list().getLast().id();
+  }
+
   /** Null if nothing in the range of time can have been deleted from the file. */
-  @Nullable DeletedPoints in(FileInfo file, int position, long minNanos, long maxNanos) {
+  @Nullable DeletedPoints in(FileInfo file, long minNanos, long maxNanos) {
     if (tombstones.list().isEmpty()) {
       return null;
     }
     InFile deleted =
-        byFile.computeIfAbsent(new Place(file.name(), position), _ -> new InFile(file, position));
+        byFile.computeIfAbsent(new Place(file.name(), file.serial()), _ -> new InFile(file));
     long from = Math.max(minNanos, deleted.minNanos);
     long to = Math.min(maxNanos, deleted.maxNanos);
     return from <= to && file.overlaps(from, to) ? new InScan(deleted) : null;
   }
 
   /** The cutoffs of the deleted lapses that may hide a file's points from a time on. */
-  List<Cutoffs> lapsedIn(FileInfo file, int position, long minNanos) {
+  List<Cutoffs> lapsedIn(FileInfo file, long minNanos) {
     List<Tombstone> known = ofLapses;
     if (known == null) {
       known =
@@ -83,7 +87,7 @@ public final class TombstoneIndex {
     return known.isEmpty()
         ? List.of()
         : known.stream()
-            .filter(stone -> stone.covers(position))
+            .filter(stone -> stone.covers(file))
             .flatMap(stone -> shared.lapsesOf(stone.deletion()).in(file, minNanos).stream())
             .toList();
   }
@@ -102,7 +106,7 @@ public final class TombstoneIndex {
   /** What the scans of one file share. */
   private final class InFile {
     private final FileInfo file;
-    private final int position;
+
     private final Map<String, ByteKeyTable> vanished = new ConcurrentHashMap<>();
     private volatile @Nullable Spared spared;
 
@@ -111,9 +115,9 @@ public final class TombstoneIndex {
 
     private long maxNanos = Long.MIN_VALUE;
 
-    InFile(FileInfo file, int position) {
+    InFile(FileInfo file) {
       this.file = file;
-      this.position = position;
+
       for (Tombstone stone : tombstones.list()) {
         if (isCoveredBy(stone)) {
           minNanos = Math.min(minNanos, stone.deletion().minNanos());
@@ -123,7 +127,7 @@ public final class TombstoneIndex {
     }
 
     private boolean isCoveredBy(Tombstone stone) {
-      return stone.covers(position)
+      return stone.covers(file)
           && !stone.deletion().selectors().isEmpty()
           && file.overlaps(stone.deletion().minNanos(), stone.deletion().maxNanos());
     }

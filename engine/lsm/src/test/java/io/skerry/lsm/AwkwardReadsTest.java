@@ -311,7 +311,8 @@ final class AwkwardReadsTest {
   }
 
   private void flush() throws IOException {
-    files.add(store.flush(Fixtures.buffer(batch.build()), "f" + files.size()));
+    files.add(
+        store.flush(Fixtures.buffer(batch.build()), "f" + files.size()).withSerial(files.size()));
     batch = new BatchBuilder();
   }
 

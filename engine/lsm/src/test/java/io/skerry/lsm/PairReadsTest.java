@@ -74,6 +74,7 @@ final class PairReadsTest {
   private final FileStore store = new Fixtures().start(LsmSettings.defaults());
   private final List<FileInfo> files = new ArrayList<>();
   private BatchBuilder batch = new BatchBuilder();
+  private int nextSerial;
   private Tombstones tombstones = Tombstones.NONE;
   private int written;
   private Duration declared = ReplicaMarks.DEFAULT_INTERVAL;
@@ -958,8 +959,7 @@ final class PairReadsTest {
     sent.keySet().removeAll(matching);
     assertThat(read(view(), each, SMALL)).isEqualTo(sent);
     Compaction purge = new Compaction(files, Long.MIN_VALUE, Compaction.Coding.THRIFTY);
-    assertThat(store.erasesAny(purge.erasing(files, new Erasures(Cutoffs.NONE, tombstones))))
-        .isTrue();
+    assertThat(store.erasesAny(purge.erasing(new Erasures(Cutoffs.NONE, tombstones)))).isTrue();
     merge(0);
     tombstones = Tombstones.NONE;
     assertThat(read(view(), each, SMALL)).isEqualTo(sent);
@@ -1224,7 +1224,7 @@ final class PairReadsTest {
 
   private void delete(long minNanos, long maxNanos) {
     long id = tombstones.appliedThrough() + 1;
-    tombstones = tombstones.with(id, deletionOf(minNanos, maxNanos), files.size());
+    tombstones = tombstones.with(id, deletionOf(minNanos, maxNanos), nextSerial);
   }
 
   /** Merges the files from a place on. */
@@ -1234,18 +1234,19 @@ final class PairReadsTest {
     Merge merge =
         store.merge(
             new Compaction(inputs, Long.MIN_VALUE, Compaction.Coding.THRIFTY)
-                .erasing(files, new Erasures(Cutoffs.NONE, tombstones)));
+                .erasing(new Erasures(Cutoffs.NONE, tombstones)));
     while (!merge.isDone()) {
       var _ = merge.writeNext("m" + written++);
     }
-    tombstones = tombstones.afterReplacing(first, end, merge.outputs().size());
+
     inputs.clear();
     files.addAll(first, merge.outputs());
   }
 
   private void flush() throws IOException {
     batch.point("other", Map.of(), -SECOND, 0);
-    files.add(store.flush(Fixtures.buffer(batch.build()), "f" + written++));
+    files.add(
+        store.flush(Fixtures.buffer(batch.build()), "f" + written++).withSerial(nextSerial++));
     batch = new BatchBuilder();
   }
 

@@ -46,6 +46,7 @@ final class RegionModelTest {
   private Optional<Selection> ruled = Optional.empty();
 
   private int nextName;
+  private int nextSerial;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("skerry.seeds", 250));
@@ -129,14 +130,13 @@ final class RegionModelTest {
 
   /** Sometimes a merge that knows nothing of the delete ends after it. */
   private void delete(Selection selection, Random random) throws IOException {
-    Optional<Compaction> running =
-        anyNeighbours(random).map(plan -> plan.erasing(files, erasures()));
+    Optional<Compaction> running = anyNeighbours(random).map(plan -> plan.erasing(erasures()));
     freeze();
     flush();
     var deletion =
         new Deletion(
             List.of(Selector.of(selection.matchers())), selection.minNanos(), selection.maxNanos());
-    tombstones = tombstones.with(tombstones.appliedThrough() + 1, deletion, files.size());
+    tombstones = tombstones.with(tombstones.appliedThrough() + 1, deletion, nextSerial);
     model.delete(selection);
     if (running.isPresent() && random.nextBoolean()) {
       merge(running.get());
@@ -155,8 +155,7 @@ final class RegionModelTest {
   /** Rewrites only the groups that a search finds, after which the files alone must be right. */
   private void purge() throws IOException {
     for (List<FileInfo> group : CompactionPlanner.groupsOf(List.copyOf(files))) {
-      var rewrite =
-          new Compaction(group, retainFromNanos, Coding.THRIFTY).erasing(files, erasures());
+      var rewrite = new Compaction(group, retainFromNanos, Coding.THRIFTY).erasing(erasures());
       if (store.erasesAny(rewrite)) {
         merge(rewrite);
       }
@@ -172,7 +171,7 @@ final class RegionModelTest {
   private void flush() throws IOException {
     Codec<FileInfo> codec = Codec.of(FileInfo.class);
     for (BufferSnapshot buffer : frozen) {
-      FileInfo file = store.flush(buffer, "f" + nextName++);
+      FileInfo file = store.flush(buffer, "f" + nextName++).withSerial(nextSerial++);
       assertThat(codec.decode(Slice.of(codec.encode(file)))).isEqualTo(file);
       files.add(file);
     }
@@ -198,11 +197,7 @@ final class RegionModelTest {
   }
 
   private void followPlan() throws IOException {
-    for (FileInfo expired : CompactionPlanner.expired(files, retainFromNanos)) {
-      int position = files.indexOf(expired);
-      tombstones = tombstones.afterReplacing(position, position + 1, 0);
-      files.remove(position);
-    }
+    files.removeAll(CompactionPlanner.expired(files, retainFromNanos));
     for (int rounds = 0; ; rounds++) {
       Optional<Compaction> plan =
           CompactionPlanner.plan(files, retainFromNanos, LsmSettings.tiny());
@@ -215,14 +210,12 @@ final class RegionModelTest {
   }
 
   private void compact(Compaction compaction) throws IOException {
-    merge(compaction.erasing(files, erasures()));
+    merge(compaction.erasing(erasures()));
   }
 
   private void merge(Compaction compaction) throws IOException {
     List<FileInfo> outputs = Fixtures.merge(store, compaction, "f" + nextName++);
-    int first = files.indexOf(compaction.inputs().getFirst());
-    tombstones =
-        tombstones.afterReplacing(first, first + compaction.inputs().size(), outputs.size());
     files = new ArrayList<>(compaction.applyTo(files, outputs));
+    tombstones = tombstones.covering(files);
   }
 }

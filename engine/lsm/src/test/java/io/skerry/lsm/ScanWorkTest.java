@@ -120,7 +120,7 @@ class ScanWorkTest {
             });
     Source source = proxy(Source.class, (_, _, _) -> Optional.of(counted));
     SourceScan scan =
-        ErasingSource.of(source, erasures.of(file, 0, 0, 9))
+        ErasingSource.of(source, erasures.of(file, 0, 9))
             .scan(new Selection(List.of(), 0, 9, Selection.Need.ALL_POINTS), guard)
             .orElseThrow();
     int[] series = {0};

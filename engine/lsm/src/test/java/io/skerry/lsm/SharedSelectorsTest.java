@@ -95,7 +95,7 @@ class SharedSelectorsTest {
   }
 
   private DeletedPoints deletedBy(TombstoneIndex tombstones) {
-    return Objects.requireNonNull(tombstones.in(file, 0, 0, 9));
+    return Objects.requireNonNull(tombstones.in(file, 0, 9));
   }
 
   private static Deletion matching(String device, int selectors) {

@@ -81,7 +81,8 @@ class PurgeTest {
             Slice.EMPTY,
             both,
             RulePurge.Progress.NONE,
-            Slice.EMPTY)
+            Slice.EMPTY,
+            0)
         .save(store, key);
     StoredManifest.load(store, ManifestKey.parse(key).orElseThrow())
         .forNewCluster(Set.of(files.getFirst()))

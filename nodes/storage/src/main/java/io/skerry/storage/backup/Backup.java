@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -265,16 +266,20 @@ public final class Backup {
     StoredManifest manifest = StoredManifest.load(copier.source(), key);
     copier.copyFiles(manifest, listed, Copier.LossPolicy.FAIL, hold::renewIfTaken);
     ManifestKey copy = key.at(Catalog.FOLDER + key.key());
-    if (!copy.equals(before) || listed.isEmpty() || !listed.equals(Set.copyOf(manifest.files()))) {
+    if (!copy.equals(before) || listed.isEmpty() || !listed.equals(filesOf(manifest))) {
       manifest.save(target, copy.key());
     }
     return copy;
   }
 
+  private static Set<FileInfo> filesOf(StoredManifest manifest) {
+    return manifest.files().stream().map(FileInfo::unplaced).collect(Collectors.toSet());
+  }
+
   /** None if the manifest is lost, so that the next backup mends the damage. */
   private Set<FileInfo> filesOf(ManifestKey copy) throws IOException {
     try {
-      return Set.copyOf(StoredManifest.load(target, copy).files());
+      return filesOf(StoredManifest.load(target, copy));
     } catch (NoSuchFileException | MalformedException _) {
       return Set.of();
     }

@@ -126,7 +126,7 @@ public final class Backups {
     }
     List<String> problems = new ArrayList<>();
     for (FileInfo file : manifest.files()) {
-      if (read.add(file)) {
+      if (read.add(file.unplaced())) {
         try {
           memory.damageIn(store, file).ifPresent(problems::add);
         } catch (IOException failure) {

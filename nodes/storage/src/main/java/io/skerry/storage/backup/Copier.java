@@ -166,7 +166,7 @@ public final class Copier {
     for (FileInfo file : manifest.files()) {
       boolean exists = sizes.containsKey(file.name());
       boolean rightSize = sizes.getOrDefault(file.name(), -1L) == file.bytes();
-      if (rightSize && sound.contains(file)) {
+      if (rightSize && sound.contains(file.unplaced())) {
         continue;
       }
       if (exists && target.isForRestore()) {
@@ -178,10 +178,10 @@ public final class Copier {
       } else if (rightSize && memory.isSound(target, file)) {
         keep(file);
       } else {
-        if (exists && !listed.contains(file)) {
+        if (exists && !listed.contains(file.unplaced())) {
           checkNotAnother(file);
         }
-        copy(manifest, file, exists, exists || listed.contains(file), onLoss);
+        copy(manifest, file, exists, exists || listed.contains(file.unplaced()), onLoss);
       }
       onProgress.run();
     }
@@ -197,7 +197,7 @@ public final class Copier {
   }
 
   private void keep(FileInfo file) {
-    if (sound.add(file)) {
+    if (sound.add(file.unplaced())) {
       progress.filesKept.incrementAndGet();
     }
   }
@@ -235,7 +235,7 @@ public final class Copier {
       // Another thread or run came first.
       checkNotAnother(file);
     }
-    if (sound.add(file)) {
+    if (sound.add(file.unplaced())) {
       progress.filesCopied.incrementAndGet();
       progress.bytesCopied.addAndGet(file.bytes());
       if (mends) {

@@ -284,7 +284,7 @@ public final class Checkpointer {
 
   /** The manifest is a sealed one if it reaches the entry {@code sealedFrom}. */
   private void publishChanges(long sealedFrom) {
-    PendingChanges.Draft draft = changes.draft();
+    PendingChanges.Draft draft = changes.draft(services.context().formats());
     Manifest next = draft.manifest();
     boolean sealed = next.sequence() >= sealedFrom;
     if (draft.changed() || objects.awaitManifest() || sealed != data.checkpoint().sealed()) {

@@ -2,16 +2,15 @@ package io.skerry.storage.files;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.Mark;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
@@ -26,7 +25,7 @@ final class PendingChanges {
    */
   record Draft(Manifest manifest, boolean withRewrite, boolean changed) {}
 
-  /** A region has one rewrite at a time, since each names files by their place in the list. */
+  /** A region has one rewrite at a time, so that no two replace the same file. */
   private sealed interface Rewrite {
     record None() implements Rewrite {}
 
@@ -86,14 +85,15 @@ final class PendingChanges {
     endRewrite(new Rewrite.Finished(change));
   }
 
-  Draft draft() {
+  Draft draft(FormatLevel formats) {
     Manifest current = data.manifest();
     boolean withRewrite = rewrite instanceof Rewrite.Finished;
-    FileSet set =
-        rewrite instanceof Rewrite.Finished(UnaryOperator<FileSet> change)
-            ? change.apply(current.fileSet())
-            : current.fileSet();
-    List<FileInfo> files = new ArrayList<>(set.files());
+    UnaryOperator<FileSet> upgrade =
+        formats.level() >= 4 ? FileSet::withLastingSerials : UnaryOperator.identity();
+    FileSet set = upgrade.apply(current.fileSet());
+    if (rewrite instanceof Rewrite.Finished(UnaryOperator<FileSet> change)) {
+      set = change.apply(set);
+    }
     long sequence = current.sequence();
     List<Mark> marks = current.marks();
     Slice definitions = current.definitions();
@@ -106,10 +106,13 @@ final class PendingChanges {
       marks = frozen.marks();
       definitions = frozen.definitions();
       spellings = frozen.spellings();
-      Optional.ofNullable(flushed.get(sequence)).ifPresent(files::add);
+      FileInfo file = flushed.get(sequence);
+      if (file != null) {
+        set = upgrade.apply(set.withFlushed(file));
+      }
     }
-    Tombstones tombstones =
-        deletes.addTo(deletes.withMissed(set, current.marks()), sequence, files.size());
+    set = deletes.addTo(deletes.withMissed(set, current.marks()), sequence);
+    Tombstones tombstones = set.tombstones();
     boolean dropsDefinitions = sequence == numberingEndedAt && definitions.length() > 0;
     if (dropsDefinitions) {
       definitions = Slice.EMPTY;
@@ -119,12 +122,13 @@ final class PendingChanges {
         new Manifest(
             current.region(),
             sequence,
-            List.copyOf(files),
+            set.files(),
             marks,
             definitions,
             tombstones,
             set.rules(),
-            spellings),
+            spellings,
+            set.nextSerial()),
         withRewrite,
         withRewrite || withDelete || dropsDefinitions || sequence > current.sequence());
   }

@@ -39,7 +39,7 @@ record PurgeSearch(FileStore store, List<FileInfo> files, Cutoffs cutoffs, Erasu
       Compaction rewrite =
           switch (purge) {
             case DeletePurge _ -> ExpiryOrder.limit(rewriteOf(group), files, erasures);
-            case RulePurge.Step _ -> rewriteOf(group).erasing(files, erasures);
+            case RulePurge.Step _ -> rewriteOf(group).erasing(erasures);
           };
       if (store.erasesAny(rewrite)) {
         Optional<Compaction> older =
@@ -57,8 +57,8 @@ record PurgeSearch(FileStore store, List<FileInfo> files, Cutoffs cutoffs, Erasu
             group,
             files,
             cutoffs.latestNanos(),
-            older -> store.erasesAny(rewriteOf(older).erasing(files, expiry)))
-        .map(older -> rewriteOf(older).erasing(files, erasures));
+            older -> store.erasesAny(rewriteOf(older).erasing(expiry)))
+        .map(older -> rewriteOf(older).erasing(erasures));
   }
 
   private Compaction rewriteOf(List<FileInfo> group) {

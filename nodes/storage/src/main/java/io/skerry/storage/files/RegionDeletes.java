@@ -48,20 +48,20 @@ public final class RegionDeletes {
    * backup ran. All the restored files came before those deletes, and a manifest with no marks has
    * no others. Any other file may hold later writes, and is spared.
    */
-  Tombstones withMissed(FileSet committed, List<Mark> marks) {
-    Tombstones all = committed.tombstones();
-    int files;
+  FileSet withMissed(FileSet committed, List<Mark> marks) {
+    int end;
     if (marks.isEmpty()) {
-      files = committed.files().size();
+      end = committed.serialsEnd();
     } else if (restored != null) {
-      files = restored.among(committed.files());
+      end = restored.serialsEndAmong(committed.files());
     } else {
-      return all;
+      return committed;
     }
+    FileSet set = committed;
     for (Delete delete : missed) {
-      all = all.with(delete.id(), delete.deletion(), files);
+      set = set.withDelete(delete.id(), delete.deletion(), end);
     }
-    return all;
+    return set;
   }
 
   /** Returns false if the delete was begun before. */
@@ -74,16 +74,16 @@ public final class RegionDeletes {
     return true;
   }
 
-  /** The tombstones for a manifest of this many files, which hold the entries up to a sequence. */
-  Tombstones addTo(Tombstones committed, long sequence, int files) {
-    begun.removeIf(each -> each.delete.id() <= committed.appliedThrough());
-    Tombstones all = committed;
+  /** Adds those that are due to a set whose files hold the entries up to a sequence. */
+  FileSet addTo(FileSet flushed, long sequence) {
+    begun.removeIf(each -> each.delete.id() <= flushed.tombstones().appliedThrough());
+    FileSet set = flushed;
     for (Begun each : begun) {
       if (each.afterSequence > sequence) {
         break;
       }
-      all = all.with(each.delete.id(), each.delete.deletion(), files);
+      set = set.withDelete(each.delete.id(), each.delete.deletion(), set.serialsEnd());
     }
-    return all;
+    return set;
   }
 }

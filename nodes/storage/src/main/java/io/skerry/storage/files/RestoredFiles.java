@@ -7,14 +7,14 @@ import java.util.List;
 
 /** Tells the files that a restore gave a region from those that the new cluster wrote. */
 record RestoredFiles(int region, Baseline baseline) {
-  /** How many of the oldest files hold only restored points. */
-  int among(List<FileInfo> files) {
+  /** The files of lower serials hold only restored points. */
+  int serialsEndAmong(List<FileInfo> files) {
     boolean wasRestored = baseline.manifests().stream().anyMatch(key -> key.region() == region);
-    int count = wasRestored ? files.size() : 0;
-    while (count > 0 && isLater(files.get(count - 1))) {
-      count--;
-    }
-    return count;
+    return files.stream()
+        .filter(file -> wasRestored && !isLater(file))
+        .mapToInt(file -> file.serial() + 1)
+        .max()
+        .orElse(0);
   }
 
   /** A restored region can have another's files only from a split before its backup. */

@@ -3,11 +3,17 @@ package io.skerry.storage.manifest;
 import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones.Tombstone;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** Purges the deletes up to an id, from the oldest file on. The tombstones record how far it is. */
-public record DeletePurge(List<List<FileInfo>> candidates, long throughId) implements Purge {
+/**
+ * Purges the deletes up to an id, from the oldest file on. The tombstones record how far it is.
+ *
+ * @param laterSerial the lowest of the files that are left for later steps
+ */
+public record DeletePurge(List<List<FileInfo>> candidates, long throughId, int laterSerial)
+    implements Purge {
   /** A region carries this many tombstones, or one for each file, before it purges unasked. */
   private static final int TOMBSTONES_CARRIED = 256;
 
@@ -16,11 +22,22 @@ public record DeletePurge(List<List<FileInfo>> candidates, long throughId) imple
     if (due.isEmpty()) {
       return Optional.empty();
     }
-    int first = due.stream().mapToInt(Tombstone::first).min().orElseThrow();
-    int end = due.stream().mapToInt(Tombstone::end).max().orElseThrow();
-    List<List<FileInfo>> groups = CompactionPlanner.groupsOf(set.files().subList(first, end));
+    List<List<FileInfo>> groups =
+        CompactionPlanner.groupsOf(
+            set.files().stream()
+                .filter(file -> due.stream().anyMatch(stone -> stone.covers(file)))
+                .sorted(Comparator.comparingInt(FileInfo::serial))
+                .toList());
+    int count = Math.min(groups.size(), GROUPS_PER_STEP);
     return Optional.of(
-        new DeletePurge(groups.stream().limit(GROUPS_PER_STEP).toList(), due.getLast().id()));
+        new DeletePurge(
+            groups.subList(0, count),
+            due.getLast().id(),
+            serialAt(count, groups, Integer.MAX_VALUE)));
+  }
+
+  private static int serialAt(int index, List<List<FileInfo>> groups, int pastEnd) {
+    return index < groups.size() ? groups.get(index).getFirst().serial() : pastEnd;
   }
 
   /**
@@ -39,8 +56,7 @@ public record DeletePurge(List<List<FileInfo>> candidates, long throughId) imple
 
   @Override
   public FileSet finish(FileSet set, int searched, List<FileInfo> outputs) {
-    int position = set.files().indexOf(candidates.get(searched - 1).getLast()) + 1;
-    return new FileSet(
-        set.files(), set.tombstones().purgedBefore(position, throughId), set.rules());
+    int serial = serialAt(searched, candidates, laterSerial);
+    return set.with(set.tombstones().purgedBefore(serial, throughId).covering(set.files()));
   }
 }

@@ -3,30 +3,77 @@ package io.skerry.storage.manifest;
 import io.skerry.lsm.Compaction;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
+import io.skerry.series.retention.Deletion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
- * A region's files, with what is still to be purged from them. Tombstones name files by position,
- * so the list must change only through these methods or by growing at its end. A region that takes
- * over another's files must take the whole set.
+ * A region's files, with what is still to be purged from them. A region that takes over another's
+ * files must take the whole set.
+ *
+ * @param files of two values for one point, that of the later file wins
+ * @param nextSerial the {@link FileInfo#serial} for the next flush. It is zero below format level
+ *     4, where a file's serial is its position and so changes with the list.
  */
-public record FileSet(List<FileInfo> files, Tombstones tombstones, RulePurge.Progress rules) {
+public record FileSet(
+    List<FileInfo> files, Tombstones tombstones, RulePurge.Progress rules, int nextSerial) {
+  /** Files with their positions as serials, and tombstones that go by those. */
+  static FileSet byPosition(List<FileInfo> files, Tombstones tombstones, RulePurge.Progress rules) {
+    return new FileSet(
+        IntStream.range(0, files.size()).mapToObj(at -> files.get(at).withSerial(at)).toList(),
+        tombstones,
+        rules,
+        0);
+  }
+
+  /** The same set, whose serials stay as they are from now on. It needs format level 4. */
+  public FileSet withLastingSerials() {
+    return new FileSet(files, tombstones, rules, serialsEnd());
+  }
+
+  /** Every file's serial is lower. */
+  public int serialsEnd() {
+    return nextSerial == 0 ? files.size() : nextSerial;
+  }
+
+  public FileSet withFlushed(FileInfo file) {
+    List<FileInfo> more = new ArrayList<>(files);
+    more.add(file.withSerial(serialsEnd()));
+    return new FileSet(
+        List.copyOf(more),
+        tombstones,
+        rules,
+        nextSerial == 0 ? 0 : Math.incrementExact(nextSerial));
+  }
+
+  /** Adds a delete that covers the files with serials before {@code end}. */
+  public FileSet withDelete(long id, Deletion deletion, int end) {
+    boolean coversAny = files.stream().anyMatch(file -> file.serial() < end);
+    return with(tombstones.with(id, deletion, coversAny ? end : 0));
+  }
+
+  FileSet with(Tombstones others) {
+    return new FileSet(files, others, rules, nextSerial);
+  }
+
+  FileSet with(RulePurge.Progress progress) {
+    return new FileSet(files, tombstones, progress, nextSerial);
+  }
+
   public FileSet replace(Compaction compaction, List<FileInfo> outputs) {
-    List<FileInfo> merged = compaction.applyTo(files, outputs);
-    int first = files.indexOf(compaction.inputs().getFirst());
-    int end = first + compaction.inputs().size();
-    return new FileSet(merged, tombstones.afterReplacing(first, end, outputs.size()), rules);
+    return listing(compaction.applyTo(files, outputs));
   }
 
   public FileSet without(List<FileInfo> dropped) {
-    List<FileInfo> kept = new ArrayList<>(files);
-    Tombstones moved = tombstones;
-    for (FileInfo file : dropped) {
-      int position = kept.indexOf(file);
-      kept.remove(position);
-      moved = moved.afterReplacing(position, position + 1, 0);
-    }
-    return new FileSet(List.copyOf(kept), moved, rules);
+    Set<FileInfo> gone = Set.copyOf(dropped);
+    return listing(files.stream().filter(file -> !gone.contains(file)).toList());
+  }
+
+  private FileSet listing(List<FileInfo> others) {
+    return nextSerial == 0
+        ? byPosition(others, tombstones.byPositionIn(others), rules)
+        : new FileSet(others, tombstones.covering(others), rules, nextSerial);
   }
 }

@@ -24,10 +24,11 @@ import java.util.Set;
 /**
  * A region as of one entry of its log. It counts only once a committed checkpoint names it.
  *
- * @param files oldest first: of two values for one point, that of the later file wins
+ * @param files of two values for one point, that of the later file wins
  * @param definitions the numbers that later entries may use; none unless it was frozen in
  *     mid-replay
- * @param tombstones with {@code files} and {@code rules}, the region's {@link FileSet}
+ * @param tombstones with {@code files}, {@code rules} and {@code nextSerial}, the region's {@link
+ *     FileSet}
  * @param spellings see {@link io.skerry.rows.Spellings}
  */
 public record Manifest(
@@ -38,7 +39,8 @@ public record Manifest(
     Slice definitions,
     Tombstones tombstones,
     RulePurge.Progress rules,
-    @Since(4) Slice spellings) {
+    @Since(4) Slice spellings,
+    @Since(4) int nextSerial) {
   private static final StoredFormat<Manifest> FORMAT =
       StoredFormat.of("skerry-manifest", 3, Manifest.class);
 
@@ -61,11 +63,36 @@ public record Manifest(
         Slice.EMPTY,
         Tombstones.NONE,
         RulePurge.Progress.NONE,
-        Slice.EMPTY);
+        Slice.EMPTY,
+        0);
   }
 
   public FileSet fileSet() {
-    return new FileSet(files, tombstones, rules);
+    return new FileSet(files, tombstones, rules, nextSerial);
+  }
+
+  public Manifest with(FileSet set) {
+    return new Manifest(
+        region,
+        sequence,
+        set.files(),
+        marks,
+        definitions,
+        set.tombstones(),
+        set.rules(),
+        spellings,
+        set.nextSerial());
+  }
+
+  /** Serials that are only positions are not stored, so that the bytes are those of level 3. */
+  private Manifest asStored() {
+    return nextSerial > 0
+        ? this
+        : with(new FileSet(files.stream().map(FileInfo::unplaced).toList(), tombstones, rules, 0));
+  }
+
+  private Manifest asLoaded() {
+    return nextSerial > 0 ? this : with(FileSet.byPosition(files, tombstones, rules));
   }
 
   /** The folders of its files. They may be other regions', since regions can share files. */
@@ -86,12 +113,14 @@ public record Manifest(
   }
 
   public Manifest withMarks(List<Mark> others) {
-    return new Manifest(region, sequence, files, others, definitions, tombstones, rules, spellings);
+    return new Manifest(
+        region, sequence, files, others, definitions, tombstones, rules, spellings, nextSerial);
   }
 
   /** The first manifest of a child, given its parent's last. */
   public Manifest inheritedBy(int child) {
-    return new Manifest(child, 0, files, marks, Slice.EMPTY, tombstones, rules, spellings);
+    return new Manifest(
+        child, 0, files, marks, Slice.EMPTY, tombstones, rules, spellings, nextSerial);
   }
 
   public static Manifest empty(int region) {
@@ -101,7 +130,15 @@ public record Manifest(
   /** An equal manifest, with the node's copies of its deletes. */
   public Manifest sharing(SharedSelectors shared) {
     return new Manifest(
-        region, sequence, files, marks, definitions, shared.share(tombstones), rules, spellings);
+        region,
+        sequence,
+        files,
+        marks,
+        definitions,
+        shared.share(tombstones),
+        rules,
+        spellings,
+        nextSerial);
   }
 
   /** Blocks. */
@@ -137,13 +174,14 @@ public record Manifest(
 
   /** Blocks. */
   public Manifest save(ObjectStore store, String key, Origin origin) throws IOException {
-    store.put(key, TRACED_FORMAT.encode(new Traced(this, origin)));
+    store.put(key, TRACED_FORMAT.encode(new Traced(asStored(), origin)));
     return this;
   }
 
   /** The same as of a later entry, so that those up to there are never replayed. */
   Manifest skippingTo(long later) {
-    return new Manifest(region, later, files, marks, Slice.EMPTY, tombstones, rules, spellings);
+    return new Manifest(
+        region, later, files, marks, Slice.EMPTY, tombstones, rules, spellings, nextSerial);
   }
 
   private static Slice fetch(ObjectStore store, Checkpoint checkpoint) throws IOException {
@@ -174,7 +212,8 @@ public record Manifest(
         EarlierManifest.decode(bytes)
             .map(old -> new Manifest(old.region(), old.sequence(), old.files(), old.marks()))
             .or(() -> traced(bytes).map(Traced::manifest))
-            .orElseGet(() -> FORMAT.decode(bytes));
+            .orElseGet(() -> FORMAT.decode(bytes))
+            .asLoaded();
     // A forced recovery may have the region go on from a later entry.
     boolean skips = checkpoint.origin().isPresent() && manifest.sequence < checkpoint.sequence();
     long expected =
@@ -192,7 +231,7 @@ public record Manifest(
 
   /** Blocks. */
   public Manifest save(ObjectStore store, String key) throws IOException {
-    store.put(key, FORMAT.encode(this));
+    store.put(key, FORMAT.encode(asStored()));
     return this;
   }
 }

@@ -123,7 +123,7 @@ public final class RulePurge {
     public FileSet finish(FileSet set, int searched, List<FileInfo> outputs) {
       due.subList(0, searched).forEach(this::markSearched);
       markSearched(outputs);
-      return searched == due.size() ? new FileSet(set.files(), set.tombstones(), whenDone) : set;
+      return searched == due.size() ? set.with(whenDone) : set;
     }
 
     private void markSearched(List<FileInfo> files) {

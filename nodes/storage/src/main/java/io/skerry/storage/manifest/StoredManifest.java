@@ -56,7 +56,8 @@ public final class StoredManifest {
             Slice.EMPTY,
             kept.tombstones(),
             kept.rules(),
-            manifest.spellings()));
+            manifest.spellings(),
+            kept.nextSerial()));
   }
 
   public Tombstones tombstones() {
@@ -65,40 +66,27 @@ public final class StoredManifest {
 
   /** Has those of the deletes, oldest first, that it has not applied cover all its files. */
   public StoredManifest followedBy(Collection<Delete> deletes) {
-    Tombstones all = tombstones();
+    FileSet set = manifest.fileSet();
     for (Delete delete : deletes) {
-      if (delete.id() > all.appliedThrough()
+      if (delete.id() > set.tombstones().appliedThrough()
           && delete.reach().includes(manifest.region())
           && !delete.deletion().isEmpty()) {
-        all = all.with(delete.id(), delete.deletion(), files().size());
+        set = set.withDelete(delete.id(), delete.deletion(), set.serialsEnd());
       }
     }
-    return with(all);
+    return new StoredManifest(manifest.with(set));
   }
 
   /** Records that no delete up to an id is left to apply, so that none takes later writes. */
   public StoredManifest pastDelete(long id) {
     Tombstones past =
         new Tombstones(Math.max(id, tombstones().appliedThrough()), tombstones().list());
-    return with(past);
+    return new StoredManifest(manifest.with(manifest.fileSet().with(past)));
   }
 
   /** The same as of a later entry, so that those up to there are never replayed. */
   public StoredManifest skippingTo(long sequence) {
     return new StoredManifest(manifest.skippingTo(sequence));
-  }
-
-  private StoredManifest with(Tombstones tombstones) {
-    return new StoredManifest(
-        new Manifest(
-            manifest.region(),
-            manifest.sequence(),
-            files(),
-            manifest.marks(),
-            manifest.definitions(),
-            tombstones,
-            manifest.rules(),
-            manifest.spellings()));
   }
 
   public StoredManifest inheritedBy(int descendant) {
