@@ -209,6 +209,23 @@ class AnswersTest {
     assertAnswer(query, LAST_MINUTE, expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          default_rollup(g[3600s]);        g{} [2.0]
+          default_rollup(g[600s]);         ''
+          default_rollup(old[3600s]);      ''
+          last_over_time(old[3600s]);      old{} [0.0]
+          default_rollup(g);               ''
+          default_rollup(g offset 27m);    g{} [2.0]
+          default_rollup((g < 2)[1h:1m]);  g{} [1.0]
+          """)
+  void defaultRollupLooksBackUntilAStaleMarker(String query, String expected) {
+    assertAnswer(query, QueryTimes.instant(1_800_000), expected);
+  }
+
   @Test
   void aCarriageReturnEndsAComment() {
     assertAnswer("five # twice\r* 2", LAST_MINUTE, "{} [10.0]");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.bench.store.StoreClient;
+import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -82,6 +83,32 @@ class TokenSightTest {
   }
 
   @Test
+  void aTokenSeesOnlyItsOwnTopQueries() throws Exception {
+    String top = "/api/v1/status/top_queries?topN=1000";
+    post(GRID, null, "/api/v1/query?query=of_grid", "");
+    post(ROOT, "a", "/api/v1/query?query=of_a", "");
+    post(ROOT, null, "/api/v1/query?query=of_root", "");
+    Await.until(
+        "operators see all three",
+        () -> {
+          String all = post(ROOT, null, "/admin/queries/top?topN=1000", "").body();
+          return List.of("of_grid", "of_a", "of_root").stream().allMatch(all::contains);
+        });
+
+    assertThat(post(GRID, null, top, "").body())
+        .contains("of_grid")
+        .doesNotContain("of_a", "of_root");
+    assertThat(post(ROOT, "a", top, "").body())
+        .contains("of_a")
+        .doesNotContain("of_grid", "of_root");
+    assertThat(post(ROOT, null, top, "").body())
+        .contains("of_a", "of_root")
+        .doesNotContain("of_grid");
+    assertThat(post(WRITER, null, top, "").statusCode()).isEqualTo(403);
+    assertThat(post(GRID, null, "/admin/queries/top", "").statusCode()).isEqualTo(403);
+  }
+
+  @Test
   void aDbWithASlashHasPoliciesLikeAnyOther() throws Exception {
     asWest("/write?db=grid/west", "west v=1 1");
     asWest("/write?db=grid/west&rp=week", "west v=1 1");
@@ -134,7 +161,7 @@ class TokenSightTest {
   }
 
   private static HttpResponse<String> post(String token, String tenant, String target, String body)
-      throws Exception {
+      throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(cluster.url().resolve(target))
             .header("Authorization", "Bearer " + token)

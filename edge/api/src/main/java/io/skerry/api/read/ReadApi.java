@@ -63,6 +63,7 @@ public final class ReadApi {
   private final GatewayLink link;
   private final ClusterReader reader;
   private final QueryMemory memory;
+  private final MemoryTurns turns;
   private final QueryEndpoints queryEndpoints;
   private final ExportEndpoint exportEndpoint;
   private final RunningQueries running;
@@ -101,7 +102,8 @@ public final class ReadApi {
     clusterSettings = link.settings();
     link.watchSettings(changed -> clusterSettings = changed);
     memory = new QueryMemory(settings.memoryBytes());
-    queryEndpoints = new QueryEndpoints(new MemoryTurns(memory));
+    turns = new MemoryTurns(memory);
+    queryEndpoints = new QueryEndpoints(turns);
     exportEndpoint = new ExportEndpoint(settings.memoryBytes());
     deadlines.setRemoveOnCancelPolicy(true);
   }
@@ -116,6 +118,8 @@ public final class ReadApi {
         route("export", exportEndpoint::serve),
         route("query", queryEndpoints::instant),
         route("query_range", queryEndpoints::range),
+        Route.post("/api/v1/read", Access.READ, this::remoteRead)
+            .withMaxBodyBytes(RemoteReadRequest.BYTES_MAX),
         route("series", LabelEndpoints::series),
         route("status/tsdb", CardinalityEndpoint::serve),
         route("labels", LabelEndpoints::names),
@@ -135,9 +139,11 @@ public final class ReadApi {
         fixed("status/buildinfo", "{\"application\":\"Skerry\",\"version\":\"3.0.0\"}"),
         // Skerry keeps none of these, so the true answers are empty.
         fixed("metadata", "{}"),
-        fixed("query_exemplars", "[]"),
-        fixed("rules", "{\"groups\":[]}"),
-        fixed("alerts", "{\"alerts\":[]}"));
+        fixed("query_exemplars", "[]"));
+  }
+
+  private void remoteRead(HttpExchange exchange) {
+    handler("read", new RemoteReadEndpoint(exchange, turns)::serve).handle(exchange);
   }
 
   private static Route fixed(String path, String data) {
@@ -255,6 +261,14 @@ public final class ReadApi {
     context
         .metrics()
         .counter("skerry_gateway_read_failures_total", "Reads that failed", "type", outcome.type)
+        .increment();
+    context
+        .metrics()
+        .counter(
+            "skerry_gateway_token_read_failures_total",
+            "A token's reads that failed",
+            "token",
+            exchange.caller().name())
         .increment();
     if (exchange.answered()) {
       LOG.warn("Broke off the answer to {}: {}", exchange.path(), failure.getMessage());

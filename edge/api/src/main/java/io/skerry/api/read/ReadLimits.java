@@ -48,11 +48,15 @@ public record ReadLimits(ReadClient client, int concurrentMax) {
   }
 
   /**
-   * Evaluators send instant queries. Grafana sends both kinds for both uses, but marks its rules'.
+   * Evaluators send instant queries, or remote reads if they are Prometheus. Grafana sends both
+   * kinds for both uses, but marks its rules'.
    */
   static boolean isRule(String path, @Nullable String userAgent, @Nullable String fromAlert) {
     boolean grafana = userAgent != null && userAgent.startsWith("Grafana");
-    return "true".equals(fromAlert) || (!grafana && path.endsWith("/api/v1/query"));
+    boolean prometheus = userAgent != null && userAgent.startsWith("Prometheus/");
+    return "true".equals(fromAlert)
+        || (prometheus && path.endsWith("/api/v1/read"))
+        || (!grafana && path.endsWith("/api/v1/query"));
   }
 
   ReadRequest applyTo(ReadRequest request) {

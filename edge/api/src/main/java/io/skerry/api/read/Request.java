@@ -60,6 +60,7 @@ final class Request implements AutoCloseable {
   private final RetentionGaps gaps;
   private final ReplicaFilters replicas;
   private volatile @Nullable Future<?> deadline;
+  private volatile Subject subject;
   private boolean reading;
 
   /** Used on the loop only. */
@@ -78,6 +79,7 @@ final class Request implements AutoCloseable {
     this.gaps = gaps;
     this.defaultLookbackMillis = defaultLookbackMillis;
     parameters = new Parameters(exchange);
+    subject = Subject.of(exchange);
     this.context = context;
     this.reader = reader;
     this.limits = limits;
@@ -87,6 +89,15 @@ final class Request implements AutoCloseable {
 
   Parameters parameters() {
     return parameters;
+  }
+
+  Subject subject() {
+    return subject;
+  }
+
+  /** For a read that does not name it in its parameters. */
+  void setSubject(Subject subject) {
+    this.subject = subject;
   }
 
   QueryBudget budget() {

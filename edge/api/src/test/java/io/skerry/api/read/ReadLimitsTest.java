@@ -11,6 +11,8 @@ class ReadLimitsTest {
     "/api/v1/query,       vmalert,        ,     true",
     "/api/v1/query,       ,               ,     true",
     "/api/v1/query_range, vmalert,        ,     false",
+    "/api/v1/read,        Prometheus/3.5, ,     true",
+    "/api/v1/read,        vmctl,          ,     false",
     "/api/v1/series,      vmalert,        ,     false",
     "/api/v1/query,       Grafana/11.2.0, ,     false",
     "/api/v1/query,       Grafana/11.2.0, true, true",

@@ -7,6 +7,7 @@ import io.skerry.api.admin.UpgradeApi;
 import io.skerry.api.console.ConsoleApi;
 import io.skerry.api.params.Tenants;
 import io.skerry.api.read.ReadApi;
+import io.skerry.api.read.RulesApi;
 import io.skerry.api.write.WriteApi;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
@@ -20,6 +21,7 @@ import io.skerry.runtime.StartupException;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Caller;
 import io.skerry.runtime.security.Tokens;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +64,12 @@ public final class GatewayOptions implements RoleOptions {
               + " first (default: 10s).")
   @Nullable TimeSpan stopDelay;
 
+  @Option(
+      names = "--rules-url",
+      paramLabel = "URL",
+      description = "The vmalert or Prometheus that answers /api/v1/rules and /api/v1/alerts.")
+  @Nullable URI rulesUrl;
+
   /** Not an option of the role. The command sets it, for backups to note. */
   String storeLocation = "";
 
@@ -81,6 +89,10 @@ public final class GatewayOptions implements RoleOptions {
   public void validate() {
     if (httpThreads != null && httpThreads < 1) {
       throw new StartupException("--http-threads must be at least 1");
+    }
+    if (rulesUrl != null && !rulesUrl.toString().matches("https?://[^/?#@]+(/[^?#]*)?")) {
+      throw new StartupException(
+          "--rules-url must be like http://HOST:8880, with no password and no parameters");
     }
   }
 
@@ -113,6 +125,7 @@ public final class GatewayOptions implements RoleOptions {
                 queryMemory != null ? queryMemory.bytes() : Runtime.getRuntime().maxMemory() / 4);
     ReadApi readApi = new ReadApi(context, gateway.controlLink(), reads);
     routes.addAll(readApi.routes());
+    routes.addAll(new RulesApi(rulesUrl).routes());
     routes.addAll(new AdminApi(context, gateway.controlLink(), readApi).routes());
     routes.addAll(new UpgradeApi(context, gateway.controlLink()).routes());
     routes.addAll(ConsoleApi.routes());

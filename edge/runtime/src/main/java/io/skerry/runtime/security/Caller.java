@@ -15,4 +15,9 @@ public record Caller(String name, @Nullable String db) {
   public Caller confinedTo(String onlyDb) {
     return new Caller(name, onlyDb);
   }
+
+  /** Whether the other is this caller, or this caller confined further. */
+  public boolean includes(Caller other) {
+    return name.equals(other.name) && (db == null || db.equals(other.db));
+  }
 }

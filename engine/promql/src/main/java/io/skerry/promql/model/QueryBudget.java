@@ -12,6 +12,7 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
   /** Read without the lock, since another query asks while it holds its own. */
   private volatile long reservedBytes;
 
+  private long peakBytes;
   private long refusedBytes;
   private volatile boolean givesWay;
   private volatile boolean closed;
@@ -33,6 +34,11 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
 
   public long reservedBytes() {
     return reservedBytes;
+  }
+
+  /** The most that it has held at once. */
+  public synchronized long peakBytes() {
+    return peakBytes;
   }
 
   /** Says whether it leaves room for the {@linkplain QueryMemory#favour favoured} query. */
@@ -90,6 +96,7 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
           QueryException.Kind.UNAVAILABLE, "other queries are using all the query memory");
     }
     reservedBytes += bytes;
+    peakBytes = Math.max(peakBytes, reservedBytes);
   }
 
   @Override

@@ -57,6 +57,11 @@ final class CallPlanner {
                   ValueFunction.TIMESTAMP,
                   scalars.time(times),
                   ScalarPlan.UNUSED);
+      // MetricsQL's name for a selector with a lookback of its own. A stale marker ends it.
+      case "default_rollup" ->
+          onlyArgument(call) instanceof Expr.Selector selector
+              ? planner.vector(selector, times)
+              : rangeCall(RangeFunction.LATEST, call, times);
       case "absent" -> absent(planner.vector(onlyArgument(call), times), onlyArgument(call), times);
       case "absent_over_time" ->
           absent(

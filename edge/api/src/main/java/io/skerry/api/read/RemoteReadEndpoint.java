@@ -1,0 +1,97 @@
+package io.skerry.api.read;
+
+import io.skerry.promql.function.RangeCall;
+import io.skerry.promql.function.RangeFunction;
+import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.Scalars;
+import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.promql.syntax.Parser;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.Selection;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * One of Prometheus' remote reads. The whole answer is gathered before any is sent: it must be
+ * sorted, and a storage node that dies meanwhile must not fail the client's rule.
+ */
+final class RemoteReadEndpoint {
+  private final HttpExchange exchange;
+  private final MemoryTurns turns;
+  private final byte[] body;
+
+  /** Call it while the exchange still has its body. */
+  RemoteReadEndpoint(HttpExchange exchange, MemoryTurns turns) {
+    this.exchange = exchange;
+    this.turns = turns;
+    HttpExchange.Body sent = exchange.body();
+    body = Arrays.copyOfRange(sent.array(), sent.offset(), sent.offset() + sent.length());
+  }
+
+  void serve(Request request, JsonResponse out) throws IOException {
+    RemoteReadRequest asked = RemoteReadRequest.decode(body);
+    List<List<RemoteSeries>> results =
+        turns.run(
+            request,
+            () -> {
+              List<List<RemoteSeries>> found = new ArrayList<>();
+              for (RemoteReadRequest.Query query : asked.queries()) {
+                found.add(read(query, request));
+              }
+              return found;
+            });
+    if (asked.chunked()) {
+      out.setContentType(RemoteReadResponse.CHUNKS_TYPE);
+      new RemoteReadResponse(out).writeChunks(results);
+    } else {
+      out.setContentType(RemoteReadResponse.SAMPLES_TYPE);
+      exchange.setHeader("content-encoding", "snappy");
+      new RemoteReadResponse(out).writeSamples(results);
+    }
+  }
+
+  private static List<RemoteSeries> read(RemoteReadRequest.Query query, Request request)
+      throws IOException {
+    if (query.endMillis() < query.startMillis()) {
+      return List.of();
+    }
+    request.setSubject(new Subject(query.selector(), query.endMillis() - query.startMillis()));
+    ReadTask task = request.parameters().scope().narrow(rawPoints(query));
+    List<RemoteSeries> all = new ArrayList<>();
+    for (Partial points :
+        Chunks.readPartials(request.fetch(task), 1, request.budget()).getFirst()) {
+      all.add(RemoteSeries.of(points));
+      request.budget().reserve(all.getLast().labels().heapBytes());
+    }
+    // Clients rely on the order to merge several sources.
+    all.sort(Comparator.comparing(RemoteSeries::labels));
+    return all;
+  }
+
+  /**
+   * As for a range selector, but with the stale markers, which only an instant selector's function
+   * sees. Unlike an export's, this task takes its turn on the storage nodes.
+   */
+  private static ReadTask.Evaluate rawPoints(RemoteReadRequest.Query query) {
+    Grid end = Grid.instant(query.endMillis());
+    long rangeMillis = query.endMillis() - query.startMillis() + 1;
+    var range =
+        new RangeCall(
+            RangeFunction.LATEST, end, end, rangeMillis, Scalars.UNUSED, Scalars.UNUSED, 0);
+    var selection =
+        new Selection(
+            Parser.parseFilter(query.selector()),
+            range.minNanos(),
+            range.maxNanos(),
+            Selection.Need.ALL_POINTS);
+    return new ReadTask.Evaluate(
+        List.of(ReadTask.Filter.of(selection)),
+        List.of(Pipeline.of(range).yielding(new Pipeline.RawPoints())));
+  }
+}

@@ -1,0 +1,123 @@
+package io.skerry.api.read;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnknownFieldSet;
+import io.airlift.compress.v3.MalformedInputException;
+import io.airlift.compress.v3.snappy.SnappyDecompressor;
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.series.Labels;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+
+/**
+ * Prometheus' {@code ReadRequest}. Its hints are not read, since no answer may depend on them.
+ *
+ * @param chunked whether the client prefers frames of chunks to one message of samples
+ */
+record RemoteReadRequest(List<Query> queries, boolean chunked) {
+  /** As sent, and decompressed. */
+  static final int BYTES_MAX = 128 << 10;
+
+  private static final int QUERIES_MAX = 1000;
+  private static final List<String> OPERATORS = List.of("=", "!=", "=~", "!~");
+  private static final long SAMPLES = 0;
+  private static final long STREAMED_XOR_CHUNKS = 1;
+
+  /**
+   * Both bounds are inclusive.
+   *
+   * @param selector its matchers in PromQL, so that they meet the limits of any other selector
+   */
+  record Query(long startMillis, long endMillis, String selector) {}
+
+  static RemoteReadRequest decode(byte[] snappy) {
+    try {
+      UnknownFieldSet request = UnknownFieldSet.parseFrom(decompress(snappy));
+      List<Query> queries = new ArrayList<>();
+      for (ByteString query : request.getField(1).getLengthDelimitedList()) {
+        if (queries.size() == QUERIES_MAX) {
+          throw QueryException.badRequest("a remote read may have " + QUERIES_MAX + " queries");
+        }
+        queries.add(query(UnknownFieldSet.parseFrom(query)));
+      }
+      return new RemoteReadRequest(queries, prefersChunks(request.getField(2)));
+    } catch (IOException
+        | MalformedException
+        | MalformedInputException
+        | IllegalArgumentException broken) {
+      throw QueryException.badRequest("the body is not a ReadRequest in Snappy's block format");
+    }
+  }
+
+  private static ByteString decompress(byte[] snappy) {
+    long length = new ByteReader(Slice.of(snappy)).readVarLong();
+    if (length < 0 || length > BYTES_MAX) {
+      throw QueryException.badRequest(
+          "a remote read may have " + BYTES_MAX + " bytes when decompressed");
+    }
+    byte[] plain = new byte[(int) length];
+    int size =
+        SnappyDecompressor.create().decompress(snappy, 0, snappy.length, plain, 0, plain.length);
+    return ByteString.copyFrom(plain, 0, size);
+  }
+
+  private static Query query(UnknownFieldSet query) throws IOException {
+    var selector = new StringJoiner(",", "{", "}");
+    for (ByteString bytes : query.getField(3).getLengthDelimitedList()) {
+      UnknownFieldSet matcher = UnknownFieldSet.parseFrom(bytes);
+      long type = number(matcher, 1);
+      if (type < 0 || type >= OPERATORS.size()) {
+        throw QueryException.badRequest("a matcher has the unknown type " + type);
+      }
+      selector.add(
+          Labels.quoteName(text(matcher, 2))
+              + OPERATORS.get((int) type)
+              + Labels.quote(text(matcher, 3)));
+    }
+    return new Query(millis(query, 1), millis(query, 2), selector.toString());
+  }
+
+  /** The client lists what it accepts, the best first, either packed or one by one. */
+  private static boolean prefersChunks(UnknownFieldSet.Field accepted) throws IOException {
+    List<Long> types = new ArrayList<>(accepted.getVarintList());
+    for (ByteString packed : accepted.getLengthDelimitedList()) {
+      for (CodedInputStream in = packed.newCodedInput(); !in.isAtEnd(); ) {
+        types.add(in.readInt64());
+      }
+    }
+    return !types.isEmpty()
+        && types.stream()
+                .filter(type -> type == SAMPLES || type == STREAMED_XOR_CHUNKS)
+                .findFirst()
+                .orElseThrow(
+                    () ->
+                        QueryException.badRequest(
+                            "the client must accept SAMPLES or STREAMED_XOR_CHUNKS"))
+            == STREAMED_XOR_CHUNKS;
+  }
+
+  private static long millis(UnknownFieldSet message, int field) {
+    return Math.clamp(number(message, field), -QueryTimes.MILLIS_MAX, QueryTimes.MILLIS_MAX);
+  }
+
+  private static long number(UnknownFieldSet message, int field) {
+    List<Long> values = message.getField(field).getVarintList();
+    return values.isEmpty() ? 0 : values.getLast();
+  }
+
+  private static String text(UnknownFieldSet message, int field) {
+    List<ByteString> values = message.getField(field).getLengthDelimitedList();
+    ByteString text = values.isEmpty() ? ByteString.EMPTY : values.getLast();
+    if (!text.isValidUtf8()) {
+      throw QueryException.badRequest("a matcher is not UTF-8");
+    }
+    return text.toStringUtf8();
+  }
+}
