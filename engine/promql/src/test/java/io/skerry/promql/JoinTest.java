@@ -28,11 +28,11 @@ class JoinTest {
       List<SeriesSnapshot> apart = store.shards(5, random);
       for (int query = 0; query < 60; query++) {
         String marked = wrapped(join(2));
-        String text = marked.replace("~", "");
+        String text = marked.replace("$", "");
         List<Result.Series> plain;
         try {
           // No filter is carried through a unary plus.
-          plain = answer(marked.replace("~", "+"), false, together);
+          plain = answer(marked.replace("$", "+"), false, together);
         } catch (QueryException e) {
           assertThat(e.kind()).as(text).isEqualTo(QueryException.Kind.EXECUTION);
           continue;
@@ -121,7 +121,7 @@ class JoinTest {
             : pick("*", "-", ">=", "== bool")
                 + matching
                 + pick("", "group_left () ", "group_left (tariff) ", "group_right (tariff) ");
-    return "(~(" + side(depth - 1) + ") " + operator + "~(" + side(depth - 1) + "))";
+    return "($(" + side(depth - 1) + ") " + operator + "$(" + side(depth - 1) + "))";
   }
 
   private String side(int depth) {
