@@ -30,6 +30,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -263,6 +264,34 @@ class InAndOutTest {
     Files.writeString(file, line, StandardOpenOption.APPEND);
     assertThatThrownBy(() -> skerry("import", file.toString()))
         .hasMessageContainingAll("spooled.jsonl.gz", "stopped partway");
+  }
+
+  @Test
+  void aQueryIsExportedByLocalDayInEveryFormat() throws Exception {
+    long midnight = OffsetDateTime.parse("2026-03-28T00:00+01:00").toEpochSecond();
+    StringBuilder lines = new StringBuilder();
+    for (int hour = 0; hour <= 72; hour++) {
+      lines.append("billed,site=s1 kwh=%d %d000000000\n".formatted(hour, midnight + 3600L * hour));
+    }
+    assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
+    String bill = "--query=increase(billed_kwh[step()] anchored)";
+    String start = "--start=2026-03-29T00:00:00+01:00";
+    String end = "--end=2026-03-31T00:00:00+02:00";
+    String berlin = "--timezone=Europe/Berlin";
+    for (String name : List.of("bills.csv", "bills.parquet")) {
+      Path file = dir.resolve(name);
+      skerry("export", bill, start, end, "--step=1d", berlin, "-o", file.toString());
+      assertThat(sql("SELECT value FROM '%s' ORDER BY timestamp".formatted(file)))
+          .containsExactly("24.0", "23.0", "24.0");
+    }
+    assertThat(skerry("export", bill, start, end, "--step=86400", berlin))
+        .contains("{\"metric\":{\"site\":\"s1\"},\"values\":[24,23,24],");
+    assertThat(skerry("export", "--query=quantile(2, billed_kwh)", start, end, "--step=1mo"))
+        .contains("quantile value should be between 0 and 1");
+    assertThatThrownBy(() -> skerry("export", bill, start, end, "--step=6h", berlin))
+        .hasMessageContaining("whole days");
+    assertThatThrownBy(() -> skerry("export", bill, start, end, "--step=1d", "--timezone=Berlin"))
+        .hasMessageContaining("is not a time zone");
   }
 
   @Test

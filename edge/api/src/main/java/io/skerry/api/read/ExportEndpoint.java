@@ -2,17 +2,28 @@ package io.skerry.api.read;
 
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.plan.Result;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.SeriesStreamReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 
-/** Streams raw points as VictoriaMetrics' JSON lines, as CSV or as Parquet. */
+/**
+ * Streams raw points, or a query's result, as VictoriaMetrics' JSON lines, as CSV or as Parquet.
+ */
 final class ExportEndpoint {
+  /** What is exported. */
+  @FunctionalInterface
+  interface Source {
+    void send(SeriesStreamReader.Listener writer, boolean timestampsFirst) throws IOException;
+  }
+
+  private final QueryEndpoints queries;
   private final ParquetTurns parquetTurns;
 
-  ExportEndpoint(long queryMemoryBytes) {
+  ExportEndpoint(QueryEndpoints queries, long queryMemoryBytes) {
+    this.queries = queries;
     parquetTurns = new ParquetTurns(queryMemoryBytes, Runtime.getRuntime().availableProcessors());
   }
 
@@ -23,19 +34,16 @@ final class ExportEndpoint {
     parameters.refuseUnless("limit", "0");
     parameters.refuseUnless("max_rows_per_line", "0");
     boolean exact = parameters.choice("exact", "false", "true").equals("true");
-    List<ReadTask.Filter> filters = PointSelection.of(parameters);
+    Source source =
+        parameters.text("query").isPresent() ? result(request, out) : points(request, out);
     if (format.equals("json")) {
-      stream(
-          request,
-          new ReadTask.StreamPoints(filters, false),
-          new ExportLines(out, nanos, exact),
-          out);
+      source.send(new ExportLines(out, nanos, exact), false);
       return;
     }
     parameters.refuseUnless("exact", "false");
     if (format.equals("csv")) {
       out.setContentType(CsvRows.CONTENT_TYPE);
-      streamRows(request, filters, new CsvRows(out, nanos), out);
+      streamRows(source, new CsvRows(out, nanos));
       return;
     }
     out.setContentType(ParquetRows.CONTENT_TYPE);
@@ -43,16 +51,31 @@ final class ExportEndpoint {
         request.budget(),
         () -> {
           try (QueryBudget memory = request.budget().newPart()) {
-            streamRows(request, filters, new ParquetRows(out, nanos, memory), out);
+            streamRows(source, new ParquetRows(out, nanos, memory));
           }
         });
   }
 
-  private static void streamRows(
-      Request request, List<ReadTask.Filter> filters, ExportRows rows, JsonResponse out)
-      throws IOException {
+  private Source result(Request request, JsonResponse out) throws IOException {
+    Parameters parameters = request.parameters();
+    parameters.refuseUnless("match[]", "");
+    parameters.refuseUnless("match", "");
+    QueryEndpoints.Evaluated answer = queries.answer(request, RangeParameters.times(parameters));
+    out.warnInHeader(answer.notes().warnings());
+    return new ExportedResult((Result.Matrix) answer.result(), out);
+  }
+
+  private static Source points(Request request, JsonResponse out) {
+    Parameters parameters = request.parameters();
+    parameters.refuseUnless(RangeParameters.TIMEZONE, RangeParameters.UTC);
+    List<ReadTask.Filter> filters = PointSelection.of(parameters);
+    return (writer, timestampsFirst) ->
+        stream(request, new ReadTask.StreamPoints(filters, timestampsFirst), writer, out);
+  }
+
+  private static void streamRows(Source source, ExportRows rows) throws IOException {
     try {
-      stream(request, new ReadTask.StreamPoints(filters, true), rows, out);
+      source.send(rows, true);
     } catch (UncheckedIOException clientLeft) {
       throw new IOException(clientLeft);
     }

@@ -5,6 +5,8 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.ResponseStream;
 import io.skerry.series.ScanGuard;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,15 @@ final class JsonResponse extends JsonWriter implements AutoCloseable {
   /** For an answer that is not JSON after all. Call it before writing. */
   void setContentType(String contentType) {
     this.contentType = contentType;
+  }
+
+  /** For a format that has no place for them. Call it before writing. */
+  void warnInHeader(List<String> warnings) {
+    if (!warnings.isEmpty()) {
+      exchange.setHeader(
+          ReadApi.WARNINGS_HEADER,
+          URLEncoder.encode(String.join("\n", warnings), StandardCharsets.UTF_8));
+    }
   }
 
   /** Sends what has been written if it is enough. Blocks while the client lags. */

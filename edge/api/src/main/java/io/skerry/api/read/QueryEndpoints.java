@@ -15,7 +15,7 @@ import java.util.List;
 
 /** {@code query} and {@code query_range}. */
 final class QueryEndpoints {
-  private record Evaluated(Result result, Notes notes) {}
+  record Evaluated(Result result, Notes notes) {}
 
   private final MemoryTurns turns;
 
@@ -33,7 +33,7 @@ final class QueryEndpoints {
     serve(request, RangeParameters.times(request.parameters()), out);
   }
 
-  private void serve(Request request, QueryTimes times, JsonResponse out) throws IOException {
+  Evaluated answer(Request request, QueryTimes times) throws IOException {
     Parameters parameters = request.parameters();
     String text = parameters.text("query").orElseThrow(() -> Parameters.missing("query"));
     long lookback =
@@ -41,9 +41,14 @@ final class QueryEndpoints {
             .durationMillisUnlessZero("lookback_delta")
             .or(() -> parameters.durationMillisUnlessZero("max_lookback"))
             .orElse(request.defaultLookbackMillis());
+    return turns.run(request, () -> evaluate(request, text, times, lookback));
+  }
+
+  private void serve(Request request, QueryTimes times, JsonResponse out) throws IOException {
+    Parameters parameters = request.parameters();
     int limit = parameters.limit();
     long startNanos = request.nowNanos();
-    Evaluated answer = turns.run(request, () -> evaluate(request, text, times, lookback));
+    Evaluated answer = answer(request, times);
     long elapsedNanos = request.nowNanos() - startNanos;
 
     out.beginData().raw("{\"resultType\":");

@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * the storage nodes, evaluates and writes. The gateway's loop only moves pages.
  */
 public final class ReadApi {
+  /** An export's warnings, one to a line, encoded as in a form. */
+  public static final String WARNINGS_HEADER = "skerry-warnings";
+
   private static final int QUERIES_MAX = 2048;
 
   /** The last places are not for dashboards, or a storm of them would shut rules out. */
@@ -104,7 +107,7 @@ public final class ReadApi {
     memory = new QueryMemory(settings.memoryBytes());
     turns = new MemoryTurns(memory);
     queryEndpoints = new QueryEndpoints(turns);
-    exportEndpoint = new ExportEndpoint(settings.memoryBytes());
+    exportEndpoint = new ExportEndpoint(queryEndpoints, settings.memoryBytes());
     deadlines.setRemoveOnCancelPolicy(true);
   }
 

@@ -1,5 +1,6 @@
 package io.skerry.cli.admin;
 
+import io.skerry.api.read.ReadApi;
 import io.skerry.runtime.security.Authorities;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,6 +8,7 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -131,12 +134,16 @@ public final class ClusterClient {
   }
 
   /** The body of a successful answer, which throws if it is cut short. */
-  InputStream stream(String url, String form) throws IOException {
+  InputStream stream(String url, String form, Consumer<String> onWarning) throws IOException {
     Answer refusal;
     try {
       HttpURLConnection connection =
           openWithBody(url, FORM, form.getBytes(StandardCharsets.UTF_8), TRANSFER_TIME);
       if (connection.getResponseCode() == 200) {
+        String warnings = connection.getHeaderField(ReadApi.WARNINGS_HEADER);
+        if (warnings != null) {
+          URLDecoder.decode(warnings, StandardCharsets.UTF_8).lines().forEach(onWarning);
+        }
         return connection.getInputStream();
       }
       refusal = read(connection);

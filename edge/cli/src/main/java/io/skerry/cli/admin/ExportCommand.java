@@ -25,7 +25,9 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** {@code skerry export}. */
-@Command(name = "export", description = "Export raw points as JSON lines, CSV or Parquet.")
+@Command(
+    name = "export",
+    description = "Export raw points, or a query's result, as JSON lines, CSV or Parquet.")
 public final class ExportCommand extends AdminCommand {
   private static final int BUFFER_BYTES = 256 << 10;
 
@@ -35,6 +37,24 @@ public final class ExportCommand extends AdminCommand {
   List<String> selectors = List.of();
 
   @Mixin PointOptions points = new PointOptions();
+
+  @Option(
+      names = "--query",
+      paramLabel = "EXPR",
+      description = "Export this PromQL query's result. It needs --start, --end and --step.")
+  String expression = "";
+
+  @Option(
+      names = "--step",
+      paramLabel = "PERIOD",
+      description = "The query's step, such as 15m, 1d or 1mo.")
+  String step = "";
+
+  @Option(
+      names = "--timezone",
+      paramLabel = "ZONE",
+      description = "Whose days and months the steps follow, such as Europe/Berlin (default: UTC).")
+  String timezone = "";
 
   @Option(
       names = "--format",
@@ -63,7 +83,14 @@ public final class ExportCommand extends AdminCommand {
 
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
-    if (selectors.isEmpty() && points.matches.isEmpty()) {
+    boolean selects = !selectors.isEmpty() || !points.matches.isEmpty();
+    if (!expression.isEmpty()) {
+      if (selects || points.start.isEmpty() || points.end.isEmpty() || step.isEmpty()) {
+        throw new StartupException("--query needs --start, --end and --step, and no selector");
+      }
+    } else if (!step.isEmpty() || !timezone.isEmpty()) {
+      throw new StartupException("--step and --timezone need --query");
+    } else if (!selects) {
       throw new StartupException("give a selector; '{__name__!=\"\"}' exports everything");
     }
     List<String> query = new ArrayList<>();
@@ -73,15 +100,23 @@ public final class ExportCommand extends AdminCommand {
         List.of(
             parameter("start", points.start),
             parameter("end", points.end),
+            parameter("query", expression),
+            parameter("step", step),
+            parameter("timezone", timezone),
             parameter("format", format()),
             parameter("precision", precision),
             parameter("exact", Boolean.toString(format().equals("json")))));
-    try (InputStream in = client.stream(gateway() + "/api/v1/export", String.join("&", query))) {
+    try (InputStream in =
+        client.stream(gateway() + "/api/v1/export", String.join("&", query), ExportCommand::warn)) {
       withProgress(() -> save(in), () -> "exported %,d bytes".formatted(bytes.get()));
     }
     return new Result(
         JsonNodeFactory.instance.objectNode().put("bytes", bytes.get()),
         "exported %,d bytes".formatted(bytes.get()));
+  }
+
+  private static void warn(String text) {
+    System.err.println(text);
   }
 
   private String format() {
