@@ -8,6 +8,7 @@ import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.Pair;
 import io.skerry.sim.cluster.ReadStorm;
 import io.skerry.sim.cluster.Remover;
+import io.skerry.sim.cluster.SelectiveReads;
 import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.sim.faults.Ailments;
@@ -62,6 +63,7 @@ public final class Run {
   private final SimCluster cluster;
   private final SimWorld world;
   private final Clients clients;
+  private final SelectiveReads selective;
   private final Operator operator;
   private final OnlySlowNodesAreSetAside verdicts;
   private final Optional<Remover> remover;
@@ -102,6 +104,7 @@ public final class Run {
     world = cluster.world();
     world.network().addFilter((from, to, message) -> oneLeader.allow(from, to, message));
     clients = new Clients(cluster);
+    selective = new SelectiveReads(cluster);
     operator = new Operator(cluster);
     verdicts = new OnlySlowNodesAreSetAside(world);
     promises.add(new NoReadFails(scenario::mayFail));
@@ -164,6 +167,7 @@ public final class Run {
       restartEverything();
       remover.ifPresent(it -> it.readAll(PATIENCE));
       pair.ifPresent(it -> it.readAll(PATIENCE));
+      selective.compareAtRest(PATIENCE);
     } catch (IOException failure) {
       throw world.failure("NoWayBack: " + failure);
     } catch (AssertionError stuck) {
@@ -201,6 +205,7 @@ public final class Run {
     cluster.awaitReady(PATIENCE);
     operator.awaitSettled(PATIENCE);
     clients.start();
+    selective.start();
     pair.ifPresent(Pair::start);
     world.runFor(Duration.ofMillis(world.random().nextInt(2_000)));
   }
@@ -210,6 +215,7 @@ public final class Run {
       warmUp();
     } else {
       clients.start();
+      selective.start();
       pair.ifPresent(Pair::start);
     }
     operator.startMoving();
@@ -398,6 +404,7 @@ public final class Run {
     if (world.chance(0.5)) {
       // An idle log keeps its open segment, so damage to what a start replays piles up too.
       clients.stop();
+      selective.stop();
     }
     LatentDamage.onEachLogNodeInTurn(cluster, PATIENCE);
     world.hosts(Role.STORAGE).forEach(SimHost::losePower);
@@ -447,6 +454,7 @@ public final class Run {
     operator.stop();
     world.runFor(Duration.ofMillis(500));
     clients.stop();
+    selective.stop();
     cluster.awaitReady(PATIENCE);
     operator.awaitSettled(PATIENCE);
     pair.ifPresent(it -> it.finish(PATIENCE));

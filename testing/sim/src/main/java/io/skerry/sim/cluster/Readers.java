@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,18 +67,16 @@ final class Readers {
             !fromLeaders,
             ReadRequest.GATEWAY,
             0);
-    QueryBudget budget = new QueryMemory(64 << 20).newBudget();
     cluster
         .anyGateway()
         .ifPresent(
-            gateway ->
-                gateway
-                    .host()
-                    .post(
-                        () ->
-                            gateway
-                                .reader()
-                                .start(request, budget, new Answer(regions, fromLeaders, onEnd))));
+            gateway -> start(gateway, request, () -> new Answer(regions, fromLeaders, onEnd)));
+  }
+
+  static void start(
+      SimCluster.Gateway gateway, ReadRequest request, Supplier<ReadListener> listener) {
+    QueryBudget budget = new QueryMemory(64 << 20).newBudget();
+    gateway.host().post(() -> gateway.reader().start(request, budget, listener.get()));
   }
 
   private final class Answer implements ReadListener {
