@@ -53,12 +53,12 @@ class ArchitectureTest {
           entry("ingest", "rows"),
           entry("promql", "series"),
           entry("lsm", "rows series"),
-          entry("query", "control promql rows series"),
+          entry("query", "control logclient promql rows series"),
           entry("log", "control logclient"),
           entry("controller", "control logclient series"),
           entry("gateway", "control logclient rows write"),
           entry("storage", "control logclient lsm query rows series write"),
-          entry("api", "control gateway ingest promql query rows runtime series"),
+          entry("api", "control gateway ingest logclient promql query rows runtime series"),
           entry(
               "cli",
               "api bench control controller gateway ingest log logclient lsm query runtime"

@@ -8,6 +8,7 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.RouteTable;
+import io.skerry.logclient.Log;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.fanout.ClusterReader;
@@ -112,7 +113,21 @@ final class ReadWorld {
             seed, new ClusterSpec("test", REGIONS, List.of("site"), List.of(List.of("l1"))));
     gateway = world.addHost(Role.GATEWAY, "g1");
     reader =
-        gateway.start(context -> new ClusterReader(context, routes, ReadSettings.tiny(), () -> {}));
+        gateway.start(
+            context ->
+                new ClusterReader(
+                    context,
+                    routes,
+                    (asked, onConfirmed) ->
+                        context
+                            .loop()
+                            .post(
+                                () ->
+                                    onConfirmed.accept(
+                                        new Log.Confirmation(
+                                            new long[asked.length], new long[asked.length]))),
+                    ReadSettings.tiny(),
+                    () -> {}));
     for (int i = 1; i <= 4; i++) {
       nodes.add(world.addHost(Role.STORAGE, "s" + i));
       start(nodes.getLast());
@@ -156,12 +171,14 @@ final class ReadWorld {
             context ->
                 new ReadService(
                     context,
-                    (asked, _, onDone) ->
+                    (asked, onDone) ->
                         context
                             .loop()
                             .after(
                                 Duration.ofMillis(1),
-                                () -> onDone.accept(pin(node, context.store(), asked, open))),
+                                () ->
+                                    onDone.accept(
+                                        pin(node, context.store(), asked.regions(), open))),
                     ReadSettings.tiny()));
     services.put(node.id(), service);
   }

@@ -10,7 +10,8 @@ import io.skerry.base.env.Network;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.RouteTable;
 import io.skerry.control.wire.GatewayIdentity;
-import io.skerry.logclient.GatewayWitness;
+import io.skerry.logclient.Log;
+import io.skerry.logclient.LogClient;
 import io.skerry.logclient.Receipts;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Partitioner;
@@ -58,7 +59,7 @@ public final class GatewayNode implements Node {
   private final WriteMeters meters;
   private final GatewayLink link;
   private final Network.Channel<WriteMessage> channel;
-  private final GatewayWitness witness;
+  private final LogClient log;
   private final UnconfirmedRoutes unconfirmedRoutes;
   private final MissingRoutes missingRoutes;
   private final List<Runnable> beforeTick = new ArrayList<>();
@@ -97,12 +98,17 @@ public final class GatewayNode implements Node {
     ticks = new TickTimer(loop, settings.coalesce(), this::tick);
     channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
     context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
-    witness = new GatewayWitness(context.network());
+    log = new LogClient(context);
     unconfirmedRoutes = new UnconfirmedRoutes(loop, routes(), this::probe);
     missingRoutes = new MissingRoutes(link);
     link.routes().onChange(this::rerouted);
     link.routes().onSplit(this::onSplit);
     loop.every(CLOCK_ROUND, this::onRound);
+  }
+
+  /** The log, as this gateway's reads may ask it. */
+  public Log.Confirmer log() {
+    return log::confirm;
   }
 
   public RouteTable routes() {
@@ -377,7 +383,7 @@ public final class GatewayNode implements Node {
     if (current != null
         && receipts.recipient()
             == WriteMessage.recipientId(current.identity.slot(), current.identity.generation())) {
-      witness.onAcknowledged(receipts.points());
+      log.witness(receipts.points());
       current.retransmitter.acknowledge(receipts.parts());
       retryWaiting();
     }
@@ -390,7 +396,7 @@ public final class GatewayNode implements Node {
       // keeps breaking, each resend would draw replies that each cause another.
       destinations.forEachRegionOf(peer, retransmitter::pause);
     }
-    witness.onAcknowledged(reply.points());
+    log.witness(reply.points());
     retransmitter.acknowledge(reply.done());
     reply.notices().forEach(notice -> onNotice(from, notice, retransmitter));
     // After the notices, since this room no longer closes the regions that they send elsewhere.

@@ -19,8 +19,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a region may be read. A leader first has the log confirm its epoch, so that no later
- * one can have acknowledged anything, and then waits until all that is committed is applied.
+ * Decides when a region may be read. The log first confirms a leader's epoch, to the gateway or to
+ * this node, so that no later one can have acknowledged anything, and then waits until all that is
+ * committed is applied.
  */
 final class Reads implements RegionSource {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -39,11 +40,11 @@ final class Reads implements RegionSource {
   }
 
   @Override
-  public void pin(int[] ids, boolean followerWillDo, Consumer<List<Answer>> onDone) {
-    new Request(ids.length, onDone).start(ids, followerWillDo);
+  public void pin(Request request, Consumer<List<Answer>> onDone) {
+    new Pinning(request.regions().length, onDone).start(request);
   }
 
-  private final class Request {
+  private final class Pinning {
     private final int count;
     private final Consumer<List<Answer>> onDone;
     private final List<Answer> answers = new ArrayList<>();
@@ -51,35 +52,44 @@ final class Reads implements RegionSource {
     private final Loop.Timer deadline = services.loop().after(PATIENCE, this::giveUp);
     private Log.@Nullable Call confirming;
 
-    Request(int count, Consumer<List<Answer>> onDone) {
+    Pinning(int count, Consumer<List<Answer>> onDone) {
       this.count = count;
       this.onDone = onDone;
     }
 
-    void start(int[] ids, boolean followerWillDo) {
+    void start(Request request) {
       List<Wanted> led = new ArrayList<>();
-      List<Wanted> followed = new ArrayList<>();
-      for (int id : ids) {
+      List<Runnable> ready = new ArrayList<>();
+      for (int place = 0; place < count; place++) {
+        int id = request.regions()[place];
         Region region = regions.get(id);
         if (!settingsVouched.getAsBoolean() || (region != null && region.held())) {
           answers.add(notHere(id));
         } else if (region != null && region.role() instanceof Leader leader) {
-          led.add(new Wanted(this, region, leader, leader.intake().committed()));
-        } else if (region != null && followerWillDo && mayShowAsFollower(region)) {
-          followed.add(new Wanted(this, region, null, region.followerReadsThrough().orElseThrow()));
+          var one = new Wanted(this, region, leader, leader.intake().committed());
+          wanted.add(one);
+          if (request.index().confirms(place, leader.epoch())) {
+            long committed = request.index().sequences()[place];
+            leader.hurryThrough(committed);
+            ready.add(() -> one.onConfirmed(leader.epoch(), committed));
+          } else {
+            led.add(one);
+          }
+        } else if (region != null && request.followerWillDo() && mayShowAsFollower(region)) {
+          wanted.add(new Wanted(this, region, null, region.followerReadsThrough().orElseThrow()));
+          ready.add(wanted.getLast());
         } else {
           answers.add(notHere(id));
         }
       }
-      wanted.addAll(led);
-      wanted.addAll(followed);
+
       if (wanted.isEmpty()) {
         finish();
       } else if (!led.isEmpty()) {
         int[] ledIds = led.stream().mapToInt(one -> one.region.id()).toArray();
         confirming = services.log().confirm(ledIds, confirmed -> onConfirmed(led, confirmed));
       }
-      followed.forEach(Wanted::run);
+      ready.forEach(Runnable::run);
     }
 
     private void onConfirmed(List<Wanted> led, Log.Confirmation confirmed) {
@@ -111,14 +121,14 @@ final class Reads implements RegionSource {
 
   /** One region of a request, until it is answered. */
   private final class Wanted implements Runnable {
-    private final Request request;
+    private final Pinning pinning;
     private final Region region;
     private final @Nullable Leader leader;
     private long sequence;
     private boolean answered;
 
-    Wanted(Request request, Region region, @Nullable Leader leader, long sequence) {
-      this.request = request;
+    Wanted(Pinning pinning, Region region, @Nullable Leader leader, long sequence) {
+      this.pinning = pinning;
       this.region = region;
       this.leader = leader;
       this.sequence = sequence;
@@ -148,7 +158,7 @@ final class Reads implements RegionSource {
         region.data().await(this);
       } else if (!answered) {
         answered = true;
-        request.add(new Pinned(region.id(), snapshots.take(region.data())));
+        pinning.add(new Pinned(region.id(), snapshots.take(region.data())));
       }
     }
 
@@ -156,7 +166,7 @@ final class Reads implements RegionSource {
       if (!answered) {
         answered = true;
         region.data().stopAwaiting(this);
-        request.add(notHere(region.id()));
+        pinning.add(notHere(region.id()));
       }
     }
   }

@@ -72,6 +72,12 @@ public interface Log {
   /** Whether work waits for a topic whose leader has been sought in vain. */
   boolean missesLeader();
 
+  /** {@link Log#confirm} alone, for those who only read. */
+  @FunctionalInterface
+  interface Confirmer {
+    void confirm(int[] regions, Consumer<Confirmation> onConfirmed);
+  }
+
   /** A call that has not been answered yet. */
   interface Call {
     /** After this the callback does not run. */

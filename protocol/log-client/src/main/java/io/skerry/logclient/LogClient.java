@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,23 +106,25 @@ public final class LogClient implements Log {
     if (regions.length == 0) {
       return loop.after(Duration.ZERO, () -> onConfirmed.accept(all))::cancel;
     }
-    Map<Integer, List<Integer>> placesByTopic = new TreeMap<>();
+    Map<Integer, IntStream.Builder> placesByTopic = new TreeMap<>();
     for (int i = 0; i < regions.length; i++) {
       placesByTopic
-          .computeIfAbsent(context.cluster().topicOf(regions[i]), _ -> new ArrayList<>())
+          .computeIfAbsent(context.cluster().topicOf(regions[i]), _ -> IntStream.builder())
           .add(i);
     }
+
     int[] unanswered = {placesByTopic.size()};
     List<Call> calls = new ArrayList<>();
     placesByTopic.forEach(
-        (topic, places) -> {
-          int[] asked = new int[places.size()];
-          Arrays.setAll(asked, i -> regions[places.get(i)]);
+        (topic, found) -> {
+          int[] places = found.build().toArray();
+          int[] asked = new int[places.length];
+          Arrays.setAll(asked, i -> regions[places[i]]);
           Consumer<LogMessage.Confirmed> onReply =
               reply -> {
                 for (int i = 0; i < asked.length; i++) {
-                  all.epochs()[places.get(i)] = reply.epochs()[i];
-                  all.nextSequences()[places.get(i)] = reply.nextSequences()[i];
+                  all.epochs()[places[i]] = reply.epochs()[i];
+                  all.nextSequences()[places[i]] = reply.nextSequences()[i];
                   hurryIfBehind(asked[i], reply.nextSequences()[i]);
                 }
                 if (--unanswered[0] == 0) {
@@ -191,6 +194,14 @@ public final class LogClient implements Log {
   @Override
   public Optional<CommitPoint> lastCommit(int topic) {
     return commits.latest(topic);
+  }
+
+  /**
+   * Notes commits that came with an acknowledgement, to testify to them. A gateway hears of one
+   * before the storage node does, and may outlive it.
+   */
+  public void witness(List<CommitPoint> points) {
+    commits.addAll(points);
   }
 
   private LogMessage.Testimony testimony(int topic) {

@@ -6,6 +6,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.SettingsLease;
+import io.skerry.logclient.Log;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.ReadSettings;
@@ -90,10 +91,10 @@ public final class ReadApi {
           1, Thread.ofPlatform().daemon().name("read-deadlines").factory());
 
   /** Call it on the gateway's loop. */
-  public ReadApi(NodeContext context, GatewayLink link, ReadSettings settings) {
+  public ReadApi(NodeContext context, GatewayLink link, Log.Confirmer log, ReadSettings settings) {
     this.context = context;
     this.link = link;
-    reader = new ClusterReader(context, link.routes(), settings, link::complainOfSilence);
+    reader = new ClusterReader(context, link.routes(), log, settings, link::complainOfSilence);
     running = new RunningQueries(context);
     inspections = durations(context, "removal");
     lookbackMillis = link.settings().get(Lookback.SETTING);

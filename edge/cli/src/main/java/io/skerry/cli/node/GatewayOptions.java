@@ -123,7 +123,7 @@ public final class GatewayOptions implements RoleOptions {
         ReadSettings.defaults()
             .withMemoryBytes(
                 queryMemory != null ? queryMemory.bytes() : Runtime.getRuntime().maxMemory() / 4);
-    ReadApi readApi = new ReadApi(context, gateway.controlLink(), reads);
+    ReadApi readApi = new ReadApi(context, gateway.controlLink(), gateway.log(), reads);
     routes.addAll(readApi.routes());
     routes.addAll(new RulesApi(rulesUrl).routes());
     routes.addAll(new AdminApi(context, gateway.controlLink(), readApi).routes());

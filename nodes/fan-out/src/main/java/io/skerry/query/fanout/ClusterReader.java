@@ -6,6 +6,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.RouteTable;
+import io.skerry.logclient.Log;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.protocol.ReadMessage;
@@ -32,6 +33,12 @@ public final class ClusterReader {
   final Metrics.Counter retries;
   final Runnable onSilence;
   final Admission admission;
+  final Confirmations confirmations;
+  final RegionsByLeader regionsByLeader;
+
+  /** How many the cluster had before any split. */
+  final int formattedRegions;
+
   private final Network.Channel<ReadMessage> channel;
   private final Map<Long, NodeScan> scans = new LinkedHashMap<>();
   private boolean ticking;
@@ -41,10 +48,17 @@ public final class ClusterReader {
 
   /** Calls {@code onSilence} again and again while a read cannot reach a storage node. */
   public ClusterReader(
-      NodeContext context, RouteTable routes, ReadSettings settings, Runnable onSilence) {
+      NodeContext context,
+      RouteTable routes,
+      Log.Confirmer log,
+      ReadSettings settings,
+      Runnable onSilence) {
     this.onSilence = onSilence;
     loop = context.loop();
     admission = new Admission(context);
+    confirmations = new Confirmations(context, routes, log);
+    regionsByLeader = new RegionsByLeader(routes);
+    formattedRegions = context.cluster().regions();
     this.routes = routes;
     this.settings = settings;
     retries =

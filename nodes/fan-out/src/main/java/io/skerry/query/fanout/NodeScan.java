@@ -88,7 +88,8 @@ final class NodeScan {
             regions,
             read.request.fromFollowers(),
             read.request.task(),
-            Optional.of(read.request.client()));
+            Optional.of(read.request.client()),
+            Optional.of(read.indexOf(regions)));
     sendingTicks = open.task().length() / TASK_BYTES_PER_TICK;
     read.reader.register(id, this);
     read.reader.send(node, open);

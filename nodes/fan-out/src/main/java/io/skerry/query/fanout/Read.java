@@ -6,6 +6,7 @@ import io.skerry.control.RegionTree;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
+import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.Turns;
 import java.time.Duration;
@@ -70,6 +71,9 @@ public final class Read {
   /** Those that have rested, and wait together for a turn to be asked for again. */
   private final List<Integer> rested = new ArrayList<>();
 
+  /** The first round of {@link Confirmations} that began after this read. */
+  private long round = Confirmations.NO_ROUND;
+
   private int nodesSeen = 1;
   private int resting;
   private long outstandingBytes;
@@ -85,8 +89,37 @@ public final class Read {
 
   void start() {
     reader.streams += request.streaming() ? 1 : 0;
-    int[] regions = request.regions();
-    places.awaitFirstTurn(areFew(regions), turn -> ask(regions, turn));
+    if (request.regions().length > reader.formattedRegions / 2) {
+      round = reader.confirmations.awaitRound(this::awaitFirstTurn);
+    } else {
+      awaitFirstTurn();
+    }
+  }
+
+  private void awaitFirstTurn() {
+    if (!over) {
+      places.awaitFirstTurn(areFew(request.regions()), this::askFirst);
+    }
+  }
+
+  private void askFirst(Admission.Turn turn) {
+    if (request.regions().length == reader.formattedRegions
+        && request.partitions().length == 0
+        && reader.routes.complete()
+        && !request.streaming()
+        && !request.fromFollowers()) {
+      reader
+          .regionsByLeader
+          .all()
+          .forEach((node, led) -> scans.add(new NodeScan(this, node, led, turn)));
+      dispatch(turn);
+    } else {
+      ask(request.regions(), turn);
+    }
+  }
+
+  ReadIndex indexOf(int[] regions) {
+    return reader.confirmations.since(round, regions);
   }
 
   private boolean areFew(int[] regions) {

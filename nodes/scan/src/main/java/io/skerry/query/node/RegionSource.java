@@ -1,10 +1,14 @@
 package io.skerry.query.node;
 
 import io.skerry.base.env.Address;
+import io.skerry.query.protocol.ReadIndex;
 import io.skerry.series.SeriesSnapshot;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** How the read service gets at a storage node's regions. Used on the node's loop. */
 public interface RegionSource {
@@ -13,13 +17,31 @@ public interface RegionSource {
    * loop, with one answer for every region. It must call back within a few seconds, even if the log
    * is silent, and may do so before it returns.
    *
-   * <p>A leader's snapshot holds every write acknowledged before this call: the log must have
+   * <p>A leader's snapshot holds every write acknowledged before the read began: the log must have
    * confirmed its epoch in a round that began afterwards. The caller closes every snapshot, on the
    * loop, and a snapshot stays readable until then even if its region moves away.
+   */
+  void pin(Request request, Consumer<List<Answer>> onDone);
+
+  /** The same, for a read that begins with this call. */
+  default void pin(int[] regions, boolean followerWillDo, Consumer<List<Answer>> onDone) {
+    pin(new Request(regions, followerWillDo, ReadIndex.NONE), onDone);
+  }
+
+  /**
+   * Some regions that a read wants.
    *
    * @param followerWillDo whether a follower's snapshot, which needs no confirming, is enough
    */
-  void pin(int[] regions, boolean followerWillDo, Consumer<List<Answer>> onDone);
+  @SuppressWarnings("ArrayRecordComponent")
+  record Request(int[] regions, boolean followerWillDo, ReadIndex index) {
+    Request without(Set<Integer> refused) {
+      int[] places =
+          IntStream.range(0, regions.length).filter(i -> !refused.contains(regions[i])).toArray();
+      return new Request(
+          Arrays.stream(places).map(i -> regions[i]).toArray(), followerWillDo, index.at(places));
+    }
+  }
 
   /** What a node says of one region. */
   sealed interface Answer {}

@@ -6,6 +6,7 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadClient;
+import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.ReadMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,8 +37,8 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   private final Runnable onEnd;
   private final PageSender pages;
 
-  /** Those that the run has not refused. */
-  private int[] regions;
+  /** The regions that the run has not refused. */
+  private RegionSource.Request wanted;
 
   private @Nullable ScanAttempt attempt;
   private @Nullable ScanQueue waitingIn;
@@ -60,7 +62,9 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     this.crowded = crowded;
     this.onEnd = onEnd;
     client = request.client().orElse(ReadClient.UNKNOWN);
-    regions = request.regions();
+    wanted =
+        new RegionSource.Request(
+            request.regions(), request.followerWillDo(), request.index().orElse(ReadIndex.NONE));
     token = services.loop().random().nextLong();
     pages =
         new PageSender(
@@ -92,13 +96,11 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   }
 
   private void begin(@Nullable ScanQueue admittedBy) {
-    services
-        .regions()
-        .pin(regions, request.followerWillDo(), answers -> onPinned(answers, admittedBy));
+    services.regions().pin(wanted, answers -> onPinned(answers, admittedBy));
   }
 
   private void onPinned(List<RegionSource.Answer> answers, @Nullable ScanQueue admittedBy) {
-    Invariant.check(answers.size() == regions.length, "one answer for each region");
+    Invariant.check(answers.size() == wanted.regions().length, "one answer for each region");
     List<Pinned> pinned = new ArrayList<>();
     List<ReadMessage.Refusal> refused = new ArrayList<>();
     for (RegionSource.Answer answer : answers) {
@@ -108,7 +110,11 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
             refused.add(new ReadMessage.Refusal(away.region(), away.leader(), away.firstChild()));
       }
     }
-    regions = pinned.stream().mapToInt(Pinned::region).toArray();
+    if (!refused.isEmpty()) {
+      wanted =
+          wanted.without(
+              refused.stream().map(ReadMessage.Refusal::region).collect(Collectors.toSet()));
+    }
     var job = new ScanJob(request.task(), client, services, admittedBy);
     job.prefetched = prefetched;
     attempt = new ScanAttempt(services, job, pinned, this);
@@ -256,7 +262,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
         waitForTurn(failed, putOff.queue);
       }
     } else if (!(failure instanceof QueryException known)) {
-      LOG.warn("A scan of regions {} failed", regions, failure);
+      LOG.warn("A scan of regions {} failed", wanted.regions(), failure);
       fail(QueryException.Kind.UNAVAILABLE, "stored data cannot be read: " + failure);
     } else if (known.kind() != QueryException.Kind.UNAVAILABLE || !waitForMemory(failed)) {
       fail(known.kind(), known.getMessage());

@@ -121,6 +121,13 @@ public final class Leader implements Role {
     return data.checkpoint().version() < claimed.checkpoint().version();
   }
 
+  /** Has the log tell without delay of the entries up to one that it has committed. */
+  public void hurryThrough(long sequence) {
+    if (intake.committed() < sequence) {
+      writer.hurry();
+    }
+  }
+
   /** The last entry of the earlier epochs. */
   public long inherited() {
     return claimed.nextSequence() - 1;

@@ -172,16 +172,18 @@ class SeriesCensusTest {
 
   private void start(long memoryBytes) {
     RegionSource regions =
-        (ids, _, onDone) ->
+        (request, onDone) ->
             storageLoop.after(
                 readTime,
                 () ->
                     onDone.accept(
                         List.of(
                             readable
-                                ? new RegionSource.Pinned(ids[0], new Empty())
+                                ? new RegionSource.Pinned(request.regions()[0], new Empty())
                                 : new RegionSource.NotHere(
-                                    ids[0], Optional.empty(), RegionLayout.UNSPLIT))));
+                                    request.regions()[0],
+                                    Optional.empty(),
+                                    RegionLayout.UNSPLIT))));
     storage.start(
         node -> {
           storageLoop = node.loop();

@@ -31,10 +31,15 @@ public sealed interface ReadMessage {
    */
   @Tag(1)
   record Open(
-      long scan, int[] regions, boolean followerWillDo, Slice task, Optional<ReadClient> client)
+      long scan,
+      int[] regions,
+      boolean followerWillDo,
+      Slice task,
+      Optional<ReadClient> client,
+      Optional<ReadIndex> index)
       implements ReadMessage {
     public Open withoutTask() {
-      return new Open(scan, regions, followerWillDo, Slice.of(new byte[0]), client);
+      return new Open(scan, regions, followerWillDo, Slice.of(new byte[0]), client, index);
     }
   }
 

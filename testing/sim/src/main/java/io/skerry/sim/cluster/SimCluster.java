@@ -145,6 +145,7 @@ public final class SimCluster {
                 new ClusterReader(
                     context,
                     node.routes(),
+                    node.log(),
                     ReadSettings.tiny(),
                     node.controlLink()::complainOfSilence)));
         yield node;
