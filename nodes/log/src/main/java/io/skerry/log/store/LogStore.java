@@ -159,8 +159,10 @@ public final class LogStore {
   /** The disk's room, with what was uncommitted at the last batch. */
   public DiskSpace room() {
     long freeBytes = failing() ? 0 : images.freeBytes();
+    // Entries reach the memory for runs late, so that may hold far less than the segment will need.
+    long regroupedBytes = journal.segment().regroupedIn == null ? 0 : journal.segment().size;
     return new DiskSpace(settings.diskReserveBytes(), freeBytes, uncommittedBytes)
-        .lessRuns(images.heldBytes());
+        .lessRuns(Math.max(images.heldBytes(), regroupedBytes));
   }
 
   /** As {@link #room}, but counted afresh over all topics, which is too slow for each entry. */
