@@ -16,9 +16,12 @@ import io.skerry.promql.syntax.Expr;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.QueryTimes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * A planned query. The caller runs its {@link #fragments} over every series, wherever they are, and
@@ -29,9 +32,11 @@ public final class Query {
   private static final int PLANNED_TEXT_MAX = 1 << 18;
 
   private final List<Fragment> fragments = new ArrayList<>();
-  private final Function<Run, Result> remainder;
+  private final List<Function<Run, Result>> slices = new ArrayList<>();
+  private final List<Integer> sliceOfFragment = new ArrayList<>();
   private final QueryBudget budget;
   private final Notes notes = new Notes();
+  private OptionalInt passedThrough = OptionalInt.empty();
 
   /**
    * Parses and plans a query.
@@ -45,45 +50,102 @@ public final class Query {
   /** The same, for a cluster of which more is known. */
   public static Query plan(
       String text, QueryTimes times, long lookbackMillis, PushDown pushDown, QueryBudget budget) {
-    return new Query(text, times, lookbackMillis, pushDown, budget);
+    return planInSlices(text, times, lookbackMillis, pushDown, 1, budget);
   }
 
-  private Query(
-      String text, QueryTimes times, long lookbackMillis, PushDown pushDown, QueryBudget budget) {
-    this.budget = budget;
+  /** The same, with a range cut into about so many slices that each have their own fragments. */
+  public static Query planInSlices(
+      String text,
+      QueryTimes times,
+      long lookbackMillis,
+      PushDown pushDown,
+      int slices,
+      QueryBudget budget) {
+    var query = new Query(budget);
     if (times.isInstant()) {
-      var planner = new Planner(times, lookbackMillis, pushDown, fragments, budget, notes);
-      remainder = instant(planner, Parser.parse(text, times), times.startMillis());
-      return;
+      query.addSlice(text, times, Grid.instant(times.startMillis()), lookbackMillis, pushDown);
+      return query;
     }
-    List<Function<Run, List<Result.Series>>> parts = new ArrayList<>();
     List<Grid> runs = times.runs();
     if ((long) runs.size() * text.length() > PLANNED_TEXT_MAX) {
       throw QueryException.badRequest(
           "the step changes its length too often for a query this long: use a shorter range");
     }
-    for (Grid steps : runs) {
-      var even = new QueryTimes(times.startMillis(), times.endMillis(), steps.stepMillis());
-      var planner = new Planner(even, lookbackMillis, pushDown, fragments, budget, notes);
-      parts.add(range(planner, Parser.parse(text, even), steps));
+    int stepsEach = Math.ceilDiv(runs.stream().mapToInt(Grid::count).sum(), slices);
+    for (Grid run : runs) {
+      var even = new QueryTimes(times.startMillis(), times.endMillis(), run.stepMillis());
+      for (Grid steps : run.slices(stepsEach)) {
+        query.addSlice(text, even, steps, lookbackMillis, pushDown);
+      }
     }
-    remainder =
-        run ->
-            sortedMatrix(
-                Result.Series.concat(parts.stream().map(part -> part.apply(run)).toList(), budget));
+    return query;
+  }
+
+  private Query(QueryBudget budget) {
+    this.budget = budget;
+  }
+
+  private void addSlice(
+      String text, QueryTimes times, Grid steps, long lookback, PushDown pushDown) {
+    var planner = new Planner(times, lookback, pushDown, fragments, budget, notes);
+    Expr expr = Parser.parse(text, times);
+    Function<Run, Result> slice =
+        times.isInstant() ? instant(planner, expr, steps) : range(planner, expr, steps);
+    sliceOfFragment.addAll(
+        Collections.nCopies(fragments.size() - sliceOfFragment.size(), slices.size()));
+    slices.add(slice);
   }
 
   public List<Fragment> fragments() {
     return fragments;
   }
 
+  public int sliceOf(int fragment) {
+    return sliceOfFragment.get(fragment);
+  }
+
   /**
-   * Computes the answer, once.
+   * A fragment whose partials each become a series of the answer, whatever else there is. An
+   * instant query may then be finished once without them, and once with each few of them alone.
+   */
+  public OptionalInt passedThrough() {
+    return passedThrough;
+  }
+
+  /**
+   * Computes the answer.
    *
    * @param outputs for each fragment, all its partials in any order. They are overwritten.
    */
   public Result finish(List<List<Partial>> outputs) {
-    return remainder.apply(new Run(outputs, budget, notes));
+    var run = new Run(outputs, budget, notes);
+    return concat(slices.stream().map(slice -> slice.apply(run)).toList());
+  }
+
+  /** The same, with only one slice's outputs in memory at a time. */
+  public Result finishInSlices(IntFunction<List<List<Partial>>> outputsOfSlice) {
+    List<Result> results = new ArrayList<>();
+    for (int slice = 0; slice < slices.size(); slice++) {
+      long keptBytes = budget.reservedBytes();
+      Result result = slices.get(slice).apply(new Run(outputsOfSlice.apply(slice), budget, notes));
+      budget.release(budget.reservedBytes() - keptBytes);
+      for (Result.Series series : seriesOf(result)) {
+        budget.reserve(96 + series.labels().heapBytes() + 16L * series.values().length);
+      }
+      results.add(result);
+    }
+    return concat(results);
+  }
+
+  private Result concat(List<Result> results) {
+    return results.size() == 1
+        ? results.getFirst()
+        : sortedMatrix(
+            Result.Series.concat(results.stream().map(Query::seriesOf).toList(), budget));
+  }
+
+  private static List<Result.Series> seriesOf(Result matrix) {
+    return ((Result.Matrix) matrix).series();
   }
 
   /** Complete once {@link #finish} has returned. */
@@ -91,8 +153,8 @@ public final class Query {
     return notes;
   }
 
-  private static Function<Run, Result> instant(Planner planner, Expr expr, long millis) {
-    Grid time = Grid.instant(millis);
+  private Function<Run, Result> instant(Planner planner, Expr expr, Grid time) {
+    long millis = time.startMillis();
     return switch (ValueType.of(expr)) {
       case STRING -> _ -> new Result.Text(millis, ((Expr.StringLiteral) expr).value());
       case SCALAR -> {
@@ -100,18 +162,22 @@ public final class Query {
         yield run -> new Result.Scalar(millis, scalar.evaluate(run).at(0));
       }
       case INSTANT_VECTOR -> {
-        var rows = planner.planVector(expr, time);
+        var rows = planner.planResult(expr, time, this::passThrough);
         yield run -> new Result.Vector(Result.Series.of(rows.apply(run), time, run.budget()));
       }
       case RANGE_VECTOR -> planner.planRange(expr, time).andThen(Query::sortedMatrix);
     };
   }
 
-  private static Function<Run, List<Result.Series>> range(Planner planner, Expr expr, Grid times) {
+  private Function<Run, Result> range(Planner planner, Expr expr, Grid times) {
     Expr vector =
         ValueType.of(expr) == ValueType.SCALAR ? new Expr.Call("vector", List.of(expr)) : expr;
-    var rows = planner.planVector(vector, times);
-    return run -> Result.Series.of(rows.apply(run), times, run.budget());
+    var rows = planner.planResult(vector, times, this::passThrough);
+    return run -> sortedMatrix(Result.Series.of(rows.apply(run), times, run.budget()));
+  }
+
+  private void passThrough(int fragment) {
+    passedThrough = OptionalInt.of(fragment);
   }
 
   private static Result sortedMatrix(List<Result.Series> series) {

@@ -2,6 +2,7 @@ package io.skerry.systemtests;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.bench.store.StoreClient;
 import io.skerry.systemtests.harness.Background;
@@ -10,11 +11,58 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
-/** Queries of which each fits a gateway's memory, and no two do. */
+/** Queries that do not fit a gateway's memory, together or alone. */
 class QueryMemoryTest {
   private static final int SERIES = 420;
   private static final int CLIENTS = 8;
+
+  @Test
+  void whatDoesNotFitIsWorkedThroughInParts(@TempDir Path dir) throws Exception {
+    int meters = 50_001;
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            dir,
+            "--storage 2 --regions 8 --controllers 1 --query-memory 16MiB --partition-by site")) {
+      String lines =
+          IntStream.range(0, meters)
+              .mapToObj(
+                  id ->
+                      "m,id=%d%s f=%1$d %3$s\nasset,id=%1$d%2$s,tariff=t info=1 %3$s"
+                          .formatted(id, id < 9 ? "" : ",site=s" + id % 99, "1700000000000000000"))
+              .collect(joining("\n"));
+      assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
+
+      String range = "query_range?start=1700000000&end=1700000099&step=1";
+      JsonNode medians = result(cluster, range, "quantile(0.5, m_f + time() - start())");
+      assertThat(medians.path(0).path("values").valueStream().map(point -> point.path(1).asInt()))
+          .isEqualTo(IntStream.range(25_000, 25_100).boxed().toList());
+
+      String instant = "query?time=1700000000";
+      String join = "m_f * on (id, site) group_left (tariff) asset_info";
+      assertThat(
+              result(cluster, instant, join)
+                  .valueStream()
+                  .map(series -> series.path("value").path(1).asInt())
+                  .sorted())
+          .isEqualTo(IntStream.range(0, meters).boxed().toList());
+      assertThat(result(cluster, instant + "&limit=20000", join)).hasSize(20_000);
+
+      assertThatThrownBy(() -> result(cluster, range, "m_f")).hasMessageContaining("MiB of memory");
+      assertThatThrownBy(
+              () -> result(cluster, range.replace("step=1", "step=0.1"), "quantile(0.5, m_f)"))
+          .hasMessageContaining("64 MiB of temporary space");
+    }
+  }
+
+  private static JsonNode result(LocalCluster cluster, String path, String query) throws Exception {
+    return cluster
+        .client()
+        .get("/api/v1/" + path + "&query=" + StoreClient.escape(query))
+        .path("data")
+        .path("result");
+  }
 
   @Test
   void queriesThatCrowdEachOtherOutAreAllAnswered(@TempDir Path dir) throws Exception {

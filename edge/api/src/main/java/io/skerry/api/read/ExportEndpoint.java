@@ -60,7 +60,7 @@ final class ExportEndpoint {
     Parameters parameters = request.parameters();
     parameters.refuseUnless("match[]", "");
     parameters.refuseUnless("match", "");
-    QueryEndpoints.Evaluated answer = queries.answer(request, RangeParameters.times(parameters));
+    Evaluation.Answer answer = queries.matrix(request);
     out.warnInHeader(answer.notes().warnings());
     return new ExportedResult((Result.Matrix) answer.result(), out);
   }

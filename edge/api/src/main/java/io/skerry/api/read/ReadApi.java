@@ -107,7 +107,7 @@ public final class ReadApi {
     link.watchSettings(changed -> clusterSettings = changed);
     memory = new QueryMemory(settings.memoryBytes());
     turns = new MemoryTurns(memory);
-    queryEndpoints = new QueryEndpoints(turns);
+    queryEndpoints = new QueryEndpoints(turns, settings.memoryBytes());
     exportEndpoint = new ExportEndpoint(queryEndpoints, settings.memoryBytes());
     deadlines.setRemoveOnCancelPolicy(true);
   }

@@ -192,7 +192,7 @@ final class Request implements AutoCloseable {
   /** The same, for a task whose conditions already say whether they are on the replica. */
   List<Slice> fetchAsItIs(ReadTask task) throws IOException {
     List<Slice> chunks = new ArrayList<>();
-    streamAsItIs(task, chunks::add);
+    run(requestFor(task), chunks::add);
     return chunks;
   }
 
@@ -201,12 +201,19 @@ final class Request implements AutoCloseable {
    * stopped one task, no other may follow.
    */
   void stream(ReadTask task, ChunkHandler handler) throws IOException {
-    streamAsItIs(replicas.translate(task), handler);
+    run(requestFor(replicas.translate(task)), handler);
   }
 
-  private void streamAsItIs(ReadTask task, ChunkHandler handler) throws IOException {
-    ReadRequest request =
-        limits.applyTo(ReadRequest.of(task, context.cluster(), parameters.fromFollowers()));
+  /** The same, for a task whose chunks would otherwise be held until each node has finished. */
+  void streamAsItComes(ReadTask task, ChunkHandler handler) throws IOException {
+    run(requestFor(replicas.translate(task)).streamed(), handler);
+  }
+
+  private ReadRequest requestFor(ReadTask task) {
+    return limits.applyTo(ReadRequest.of(task, context.cluster(), parameters.fromFollowers()));
+  }
+
+  private void run(ReadRequest request, ChunkHandler handler) throws IOException {
     budget.reserve(request.task().length());
     reading = true;
     context.loop().post(() -> read = reader.start(request, budget, listener()));

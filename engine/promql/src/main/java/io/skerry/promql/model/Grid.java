@@ -1,5 +1,8 @@
 package io.skerry.promql.model;
 
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** Evenly spaced times, in milliseconds. The step is zero when they are all the same moment. */
 public record Grid(long startMillis, long stepMillis, int count) {
   private static final long NANOS_PER_MILLI = 1_000_000;
@@ -17,6 +20,13 @@ public record Grid(long startMillis, long stepMillis, int count) {
 
   public long endMillis() {
     return at(count - 1);
+  }
+
+  /** The same times, in runs of at most so many. */
+  public List<Grid> slices(int countMax) {
+    return IntStream.iterate(0, first -> first < count, first -> first + countMax)
+        .mapToObj(first -> new Grid(at(first), stepMillis, Math.min(countMax, count - first)))
+        .toList();
   }
 
   /** The last nanosecond of a millisecond. PromQL counts a point in the millisecond it falls in. */

@@ -14,6 +14,7 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
 
   private long peakBytes;
   private long refusedBytes;
+  private boolean outgrown;
   private volatile boolean givesWay;
   private volatile boolean closed;
   private volatile BooleanSupplier makeRoom = () -> false;
@@ -53,6 +54,13 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
     return bytes;
   }
 
+  /** Whether it has asked for more than one query may have, since the last call. */
+  public synchronized boolean takeOutgrown() {
+    boolean was = outgrown;
+    outgrown = false;
+    return was;
+  }
+
   @Override
   public void check() {
     if (closed) {
@@ -87,6 +95,7 @@ public final class QueryBudget implements ScanGuard, AutoCloseable {
     if (whole != null) {
       whole.reserve(bytes);
     } else if (reservedBytes + bytes > memory.queryBytesMax()) {
+      outgrown = true;
       throw QueryException.execution(
           "the query needs more than its %d MiB of memory: select fewer series, aggregate, or use a larger step"
               .formatted(memory.queryBytesMax() >> 20));

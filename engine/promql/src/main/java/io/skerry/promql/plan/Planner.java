@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -76,8 +77,22 @@ public final class Planner {
     calls = new CallPlanner(this, ranges, scalars, times);
   }
 
-  public Function<Run, List<Row>> planVector(Expr expr, Grid times) {
+  Function<Run, List<Row>> planVector(Expr expr, Grid times) {
     return rows(vector(expr, times));
+  }
+
+  /**
+   * Plans a whole query's vector.
+   *
+   * @param onPassedThrough hears of a fragment whose partials are each a series of the result
+   */
+  public Function<Run, List<Row>> planResult(Expr expr, Grid times, IntConsumer onPassedThrough) {
+    VectorPlan plan = vector(expr, times);
+    VectorPlan fetchedFirst = plan instanceof VectorPlan.Divided parts ? parts.placed() : plan;
+    if (fetchedFirst instanceof VectorPlan.Pushed(Fragment series) && !series.namesMayCollide()) {
+      onPassedThrough.accept(fragments.size());
+    }
+    return rows(plan);
   }
 
   public ScalarPlan planScalar(Expr expr, Grid times) {

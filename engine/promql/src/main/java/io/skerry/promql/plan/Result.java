@@ -25,9 +25,6 @@ public sealed interface Result {
   record Series(Labels labels, long[] millis, double[] values) {
     /** Puts together the answers for ranges that follow one another. */
     public static List<Series> concat(List<List<Series>> answers, QueryBudget budget) {
-      if (answers.size() == 1) {
-        return answers.getFirst();
-      }
       List<Series> whole = new ArrayList<>();
       answers.stream()
           .flatMap(List::stream)

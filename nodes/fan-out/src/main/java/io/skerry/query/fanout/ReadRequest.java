@@ -47,6 +47,11 @@ public record ReadRequest(
         0);
   }
 
+  public ReadRequest streamed() {
+    return new ReadRequest(
+        task, regions, partitions, true, splitsSeries, fromFollowers, client, concurrentMax);
+  }
+
   /** The same read, for a client. */
   public ReadRequest by(ReadClient who, int readsMax) {
     return new ReadRequest(

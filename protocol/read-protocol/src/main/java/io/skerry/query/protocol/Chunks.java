@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /** The contents of answers. A chunk is a run of the entries that belong to its task. */
@@ -27,6 +28,21 @@ public final class Chunks {
     out.writeVarInt(partial.values().length);
     for (double value : partial.values()) {
       out.writeLong(Double.doubleToRawLongBits(value));
+    }
+  }
+
+  /** Hands on each such entry of a chunk as it is, with its fragment. */
+  public static void forEachPartial(Slice chunk, ObjIntConsumer<Slice> action) {
+    for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
+      int start = in.skip(0);
+      int fragment = in.readVarInt();
+      in.readSized();
+      in.readSized();
+      for (int times = in.readCount(); times > 0; times--) {
+        in.readSignedVarLong();
+      }
+      in.skip(Double.BYTES * in.readCount());
+      action.accept(new Slice(in.array(), start, in.skip(0) - start), fragment);
     }
   }
 

@@ -1,0 +1,167 @@
+package io.skerry.api.read;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.Query;
+import io.skerry.promql.model.Notes;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.pipeline.Fragment;
+import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.plan.PushDown;
+import io.skerry.promql.plan.Result;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Selection;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one PromQL query. If the storage nodes' outputs do not fit its memory, it reads them
+ * again into a {@link Spool}, and works through that a part at a time. Either way the answer comes
+ * from one read.
+ */
+final class Evaluation implements AutoCloseable {
+  /** How many slices a range is cut into if it does not fit. Each selects its series anew. */
+  private static final int SLICES = 16;
+
+  /**
+   * Valid until the evaluation is closed.
+   *
+   * @param more further series of an instant vector. Each list is let go before the next is made
+   */
+  record Answer(Result result, Notes notes, Iterator<List<Result.Series>> more) {}
+
+  private final Request request;
+  private final QueryBudget budget;
+  private final QueryTimes times;
+  private final QueryMemory disk;
+  private final String text;
+  private final long lookback;
+  private @Nullable Spool spool;
+
+  Evaluation(Request request, QueryTimes times, QueryMemory disk) {
+    this.request = request;
+    this.times = times;
+    this.disk = disk;
+    budget = request.budget();
+    Parameters parameters = request.parameters();
+    text = parameters.text("query").orElseThrow(() -> Parameters.missing("query"));
+    lookback =
+        parameters
+            .durationMillisUnlessZero("lookback_delta")
+            .or(() -> parameters.durationMillisUnlessZero("max_lookback"))
+            .orElse(request.defaultLookbackMillis());
+  }
+
+  /** May be called again after a failure. */
+  Answer run() throws IOException {
+    Query query = plan(request.pushDown(), 1);
+    ReadTask task = taskOf(query);
+    if (SeriesStoredTwice.mayBeIn(task, request)) {
+      Query bare = plan(request.pushDown().disabled(), 1);
+      return whole(
+          bare,
+          decode(request.fetch(taskOf(bare)), bare).stream()
+              .map(output -> SeriesStoredTwice.joined(output, request.replicas().label()))
+              .toList());
+    }
+    try {
+      return whole(query, decode(request.fetch(task), query));
+    } catch (QueryException failure) {
+      boolean answerItselfIsTooLarge = query.passedThrough().isPresent() && !times.isInstant();
+      if (!budget.takeOutgrown() || answerItselfIsTooLarge) {
+        throw failure;
+      }
+      budget.release(budget.reservedBytes());
+      return times.isInstant()
+          ? inPieces(query.passedThrough().orElseThrow(() -> failure))
+          : inSlices();
+    }
+  }
+
+  private static Answer whole(Query query, List<List<Partial>> outputs) {
+    return new Answer(query.finish(outputs), query.notes(), Collections.emptyIterator());
+  }
+
+  private Answer inSlices() throws IOException {
+    Query query = plan(request.pushDown(), SLICES);
+    Spool bySlice = readIntoSpool(query, query::sliceOf);
+    Result result = query.finishInSlices(slice -> load(bySlice.read(slice), query));
+    return new Answer(result, query.notes(), Collections.emptyIterator());
+  }
+
+  private Answer inPieces(int passedThrough) throws IOException {
+    Query query = plan(request.pushDown(), 1);
+    Spool entries = readIntoSpool(query, fragment -> fragment == passedThrough ? 1 : 0);
+    Result others = query.finish(load(entries.read(0), query));
+    long keptBytes = budget.reservedBytes();
+    return new Answer(
+        others,
+        query.notes(),
+        entries
+            .read(1)
+            .map(
+                piece -> {
+                  budget.release(budget.reservedBytes() - keptBytes);
+                  return ((Result.Vector) query.finish(load(Stream.of(piece), query))).series();
+                })
+            .iterator());
+  }
+
+  private Spool readIntoSpool(Query query, IntUnaryOperator binOf) throws IOException {
+    close();
+    Spool into = new Spool(disk.newBudget());
+    spool = into;
+    int fragments = query.fragments().size();
+    request.streamAsItComes(
+        taskOf(query),
+        chunk -> {
+          Chunks.forEachPartial(
+              chunk, (entry, fragment) -> into.add(binOf.applyAsInt(fragment % fragments), entry));
+          return true;
+        });
+    return into;
+  }
+
+  private List<List<Partial>> load(Stream<Slice> spooled, Query query) {
+    List<Slice> chunks = new ArrayList<>();
+    spooled.forEach(
+        chunk -> {
+          budget.reserve(chunk.length());
+          chunks.add(chunk);
+        });
+    return decode(chunks, query);
+  }
+
+  private List<List<Partial>> decode(List<Slice> chunks, Query query) {
+    return Chunks.readPartials(chunks, query.fragments().size(), budget);
+  }
+
+  private Query plan(PushDown pushDown, int slices) {
+    Query query = Query.planInSlices(text, times, lookback, pushDown, slices, budget);
+    for (Fragment fragment : query.fragments()) {
+      Selection read = fragment.selection();
+      request.gaps().warningFor(read.minNanos(), read.maxNanos()).ifPresent(query.notes()::warn);
+    }
+    return query;
+  }
+
+  private ReadTask taskOf(Query query) {
+    return request.parameters().scope().narrow(ReadTask.Evaluate.of(query.fragments()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (spool != null) {
+      spool.close();
+    }
+  }
+}
