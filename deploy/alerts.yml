@@ -159,7 +159,13 @@ groups:
         expr: (skerry_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate that {{ $labels.instance }} started with expires within a week; renew it and restart the node"
+          summary: "The certificate that {{ $labels.instance }} uses expires within a week; renew it and reload the node"
+
+      - alert: SkerryReloadFailed
+        expr: skerry_reload_failed > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not reload its tokens and certificates, and keeps the old ones"
 
       - alert: SkerryRetentionHeldBack
         expr: max(skerry_controller_retention_held_back_seconds) > 0

@@ -80,7 +80,8 @@ public final class ReplayCost implements Loop, LogStore.Listener {
     this.directory = directory;
     disk = new Reading(directory);
     var formats = new FormatLevel(level);
-    var context = new NodeContext(null, 0, cluster, this, null, null, disk, null, formats, MUTE, 0);
+    var context =
+        new NodeContext(null, 0, cluster, this, null, null, disk, null, formats, MUTE, () -> 0);
     LogSettings settings = LogSettings.defaults();
     store = new LogStore(context, settings, DiskContents.load(disk, cluster, settings), this);
   }

@@ -42,4 +42,4 @@ tests:
       - {alertname: SkerryCertificateExpires, eval_time: 1m}
       - alertname: SkerryCertificateExpires
         eval_time: 3m
-        exp_alerts: [{exp_labels: {severity: warning, instance: l1}, exp_annotations: {summary: The certificate that l1 started with expires within a week; renew it and restart the node}}]
+        exp_alerts: [{exp_labels: {severity: warning, instance: l1}, exp_annotations: {summary: The certificate that l1 uses expires within a week; renew it and reload the node}}]

@@ -17,43 +17,44 @@ import org.junit.jupiter.api.Test;
 class CertificatesTest {
   private final ModelCluster cluster = ModelCluster.running(1, 8, 2, ControllerSettings.defaults());
   private final SimHost gateway = cluster.world.addHost(Role.GATEWAY, "g2");
+  private long expiryMillis;
 
   @Test
   void anExpiryIsAProblemFromBeforeItUntilTheRenewal() {
     startWithCertificateFor(Duration.ofSeconds(20));
     assertThat(problems())
         .singleElement()
-        .matches(
-            problem -> !problem.blocking() && problem.why().contains("g2 started with expires"));
+        .matches(problem -> !problem.blocking() && problem.why().contains("g2 uses expires"));
 
     cluster.run(20_000);
     assertThat(problems())
         .singleElement()
-        .matches(
-            problem -> problem.blocking() && problem.why().contains("g2 started with expired"));
+        .matches(problem -> problem.blocking() && problem.why().contains("g2 uses expired"));
 
-    gateway.kill();
-    startWithCertificateFor(Duration.ofDays(1));
+    expiryMillis += Duration.ofDays(1).toMillis();
+    cluster.run(5_000);
     assertThat(problems()).isEmpty();
   }
 
   private void startWithCertificateFor(Duration life) {
     gateway.start(
-        node ->
-            new GatewayLink(
-                new NodeContext(
-                    node.self(),
-                    node.incarnation(),
-                    node.cluster(),
-                    node.loop(),
-                    node.network(),
-                    node.peers(),
-                    node.disk(),
-                    node.store(),
-                    node.formats(),
-                    node.metrics(),
-                    node.loop().wallMillis() + life.toMillis()),
-                _ -> {}));
+        node -> {
+          expiryMillis = node.loop().wallMillis() + life.toMillis();
+          return new GatewayLink(
+              new NodeContext(
+                  node.self(),
+                  node.incarnation(),
+                  node.cluster(),
+                  node.loop(),
+                  node.network(),
+                  node.peers(),
+                  node.disk(),
+                  node.store(),
+                  node.formats(),
+                  node.metrics(),
+                  () -> expiryMillis),
+              _ -> {});
+        });
     cluster.run(5_000);
   }
 

@@ -330,7 +330,7 @@ public abstract class ControlLink {
         context.loop().wallMillis(),
         status,
         true,
-        context.certificateExpiryMillis(),
+        context.certificateExpiryMillis().getAsLong(),
         context.network().refusedCertificate(),
         connected(),
         starvation.starved());

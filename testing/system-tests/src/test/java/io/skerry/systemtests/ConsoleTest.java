@@ -10,6 +10,7 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpServer;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
+import io.skerry.runtime.security.Credentials;
 import io.skerry.runtime.security.Tokens;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
@@ -274,7 +275,9 @@ class ConsoleTest {
   void staysUsableAtFullSizeBehindAToken() throws Exception {
     var local = HttpServer.Options.local();
     Tokens tokens = Tokens.parse("tokens", "admin 0123456789abcdef0123");
-    var options = new HttpServer.Options(local.address(), 1, local.limits(), tokens, null);
+    var options =
+        new HttpServer.Options(
+            local.address(), 1, local.limits(), () -> Credentials.withoutTls(tokens));
     try (var server = new HttpServer(options, largeCluster());
         var browser = new Browser(dir)) {
       browser.open(URI.create("http://127.0.0.1:" + server.port() + "/"));

@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.systemtests.harness.Await;
@@ -113,18 +114,20 @@ class DeploymentTest {
   }
 
   @Test
-  void aCertificateThatOtherNodesDoNotTrustIsListedAsAProblem() throws Exception {
+  void aCertificateThatOtherNodesDoNotTrustIsAProblemUntilTheyReload() throws Exception {
     Installed.require("openssl");
     Installed.require("curl");
     skerry = Programs.skerry();
     writeSettings("http://127.0.0.1:1");
     String store = "--store=" + dir.resolve("store");
     Programs.run(skerry("init", store, "--log-nodes=l1,l2,l3", "--regions=1"));
+    Path trusted = Files.copy(dir.resolve("cert.pem"), dir.resolve("trusted.pem"));
+    String trust = "--tls-ca=" + trusted;
     for (String id : List.of("l1", "l2", "l3")) {
-      start("log", id, store);
+      start("log", id, store, trust);
     }
-    start("controller", "c1", store);
-    String gateway = start("gateway", "g1", store);
+    start("controller", "c1", store, trust);
+    String gateway = start("gateway", "g1", store, trust);
     makeCertificate("new-");
     Files.writeString(
         dir.resolve("both.pem"),
@@ -143,6 +146,43 @@ class DeploymentTest {
           return curl(gateway + "/admin/problems", "--oauth2-bearer=" + ADMIN)
               .contains("refuse its TLS certificate");
         });
+
+    Files.copy(dir.resolve("both.pem"), trusted, REPLACE_EXISTING);
+    for (Programs.Running node : running) {
+      Programs.run("sh", "-c", "kill -HUP " + node.process().pid());
+    }
+    Await.until("a write is stored", () -> write(gateway, WRITE).endsWith("204"));
+    assertThat(running).allMatch(node -> node.process().isAlive());
+    assertReloadsAllOrNothing(gateway);
+  }
+
+  private void assertReloadsAllOrNothing(String gateway) throws Exception {
+    String second = "the-token-of-a-second-team";
+    String asAdmin = "--oauth2-bearer=" + ADMIN;
+    String reload = gateway + "/-/reload";
+    assertThat(curl(reload, "--data=", "--oauth2-bearer=" + WRITE)).endsWith("403");
+    Files.writeString(dir.resolve("tokens"), "write " + second + "\nadmin short\n");
+    assertThat(curl(reload, "--data=", asAdmin)).contains("tokens, line 2").endsWith("500");
+
+    Files.writeString(dir.resolve("tokens"), "write " + second + " name=it\nadmin " + ADMIN);
+    Files.copy(dir.resolve("new-key.pem"), dir.resolve("key.pem"), REPLACE_EXISTING);
+    assertThat(curl(reload, "--data=", asAdmin)).contains("stay in force").endsWith("500");
+    assertThat(curl(gateway + "/metrics", asAdmin)).contains("\nskerry_reload_failed 1");
+    assertThat(write(gateway, WRITE)).endsWith("204");
+    assertThat(write(gateway, second)).endsWith("401");
+
+    // From here curl trusts only the new certificate, unless it is told otherwise.
+    Files.copy(dir.resolve("new-cert.pem"), dir.resolve("cert.pem"), REPLACE_EXISTING);
+    assertThat(curl(reload, "--data=", asAdmin, "--cacert=" + dir.resolve("both.pem")))
+        .endsWith("200");
+    assertThat(write(gateway, WRITE)).endsWith("401");
+    assertThat(write(gateway, second)).endsWith("204");
+    assertThat(curl(gateway + "/admin/limits", "--data=name=it&points_per_second=5k", asAdmin))
+        .endsWith("200");
+  }
+
+  private String write(String gateway, String token) throws IOException, InterruptedException {
+    return curl(gateway + "/write", "--data-binary=m v=1", "--oauth2-bearer=" + token);
   }
 
   private void makeCertificate(String prefix) throws Exception {

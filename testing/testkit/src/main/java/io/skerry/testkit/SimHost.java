@@ -134,7 +134,7 @@ public final class SimHost {
             objects,
             new FormatLevel(formatLevel),
             metrics,
-            0));
+            () -> 0));
   }
 
   private Incarnation register() {

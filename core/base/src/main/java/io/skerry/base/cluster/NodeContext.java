@@ -6,6 +6,7 @@ import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.FormatLevel;
+import java.util.function.LongSupplier;
 
 /**
  * Everything that one process is given.
@@ -26,7 +27,7 @@ public record NodeContext(
     ObjectStore store,
     FormatLevel formats,
     Metrics metrics,
-    long certificateExpiryMillis) {
+    LongSupplier certificateExpiryMillis) {
   public NodeContext withStore(ObjectStore other) {
     return new NodeContext(
         self,

@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -54,15 +55,13 @@ public final class LimitsApi {
   private final Loop loop;
   private final GatewayLink link;
   private final Limiter limiter;
-  private final List<Caller> writers;
-  private final List<Caller> readers;
+  private final Supplier<Tokens> tokens;
 
-  public LimitsApi(Loop loop, GatewayLink link, Limiter limiter, Tokens tokens) {
+  public LimitsApi(Loop loop, GatewayLink link, Limiter limiter, Supplier<Tokens> tokens) {
     this.loop = loop;
     this.link = link;
     this.limiter = limiter;
-    writers = tokens.writers();
-    readers = tokens.readers();
+    this.tokens = tokens;
   }
 
   public List<Route> routes() {
@@ -84,7 +83,8 @@ public final class LimitsApi {
       if (text != null) {
         changes.add(
             AdminRequest.Configure.of(
-                limit.of(token(exchange, writers, "write")), count(limit.label(), text)));
+                limit.of(token(exchange, tokens.get().writers(), "write")),
+                count(limit.label(), text)));
       }
     }
     addReadLimits(exchange, changes);
@@ -105,12 +105,12 @@ public final class LimitsApi {
   private void addReadLimits(HttpExchange exchange, List<AdminRequest> changes) {
     String priority = exchange.parameter("priority");
     if (priority != null) {
-      var setting = ReadLimits.priorityOf(token(exchange, readers, "read"));
+      var setting = ReadLimits.priorityOf(token(exchange, tokens.get().readers(), "read"));
       changes.add(AdminRequest.Configure.of(setting, priority(priority)));
     }
     String concurrent = exchange.parameter(CONCURRENT_QUERIES);
     if (concurrent != null) {
-      var setting = ReadLimits.concurrentQueriesOf(token(exchange, readers, "read"));
+      var setting = ReadLimits.concurrentQueriesOf(token(exchange, tokens.get().readers(), "read"));
       long count = count(CONCURRENT_QUERIES, concurrent);
       if (count == 0) {
         throw new HttpException(400, CONCURRENT_QUERIES + " must be at least 1, or none");
@@ -182,8 +182,8 @@ public final class LimitsApi {
       exchange.fail(503, link.explain(SettingsLease.NOT_HELD));
       return;
     }
-    List<TokenView> tokens =
-        writers.stream()
+    List<TokenView> writers =
+        tokens.get().writers().stream()
             .map(this::view)
             .sorted(
                 Comparator.comparingLong(TokenView::newSeriesLastHour)
@@ -193,8 +193,12 @@ public final class LimitsApi {
     View view =
         new View(
             valueOf(Limit.MAX_FUTURE),
-            tokens,
-            readers.stream().map(Caller::name).distinct().map(this::readerView).toList());
+            writers,
+            tokens.get().readers().stream()
+                .map(Caller::name)
+                .distinct()
+                .map(this::readerView)
+                .toList());
     loop.offload(
         Loop.Pool.IO,
         () -> {

@@ -1,8 +1,10 @@
 package io.skerry.cli.local;
 
+import io.skerry.cli.node.Hangup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -21,10 +23,29 @@ public final class UpCommand implements Callable<Integer> {
       for (LocalNode node : cluster.nodes()) {
         var _ = node.process().onExit().thenRun(() -> reportExit(cluster, node));
       }
+      if (options.common.security.hasFilesToReload()) {
+        Hangup.handle(() -> passOnHangup(cluster));
+      }
       System.out.println("ready " + cluster.url());
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  /** Java can send a process no signal but those that end it. */
+  private static void passOnHangup(LocalCluster cluster) {
+    String pids =
+        cluster.nodes().stream()
+            .map(LocalNode::process)
+            .filter(Process::isAlive)
+            .map(process -> Long.toString(process.pid()))
+            .collect(Collectors.joining(" "));
+    try {
+      new ProcessBuilder("sh", "-c", "kill -HUP " + pids).start();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    System.err.println("asked the nodes to reload; their logs say whether they did");
   }
 
   private static void reportExit(LocalCluster cluster, LocalNode node) {

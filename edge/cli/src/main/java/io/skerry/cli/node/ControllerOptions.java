@@ -10,6 +10,7 @@ import io.skerry.runtime.StartupException;
 import io.skerry.runtime.security.Tokens;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -77,7 +78,7 @@ public final class ControllerOptions implements RoleOptions {
   }
 
   @Override
-  public Built build(NodeContext context, Tokens tokens) {
+  public Built build(NodeContext context, Supplier<Tokens> tokens) {
     ControllerSettings settings =
         (followers == null ? DEFAULTS : DEFAULTS.withFollowers(followers))
             .withBalance(balance.on())

@@ -25,6 +25,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -109,13 +110,13 @@ public final class GatewayOptions implements RoleOptions {
   }
 
   @Override
-  public Built build(NodeContext context, Tokens tokens) {
+  public Built build(NodeContext context, Supplier<Tokens> tokens) {
     GatewaySettings settings =
         DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration());
     GatewayNode gateway = new GatewayNode(context, settings);
     List<Route> routes = new ArrayList<>();
     Limiter limiter =
-        new Limiter(context, gateway, tokens.writers().stream().map(Caller::name).toList());
+        new Limiter(context, gateway, tokens.get().writers().stream().map(Caller::name).toList());
     routes.addAll(new WriteApi(context, gateway, limiter).routes());
     routes.addAll(new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens).routes());
     routes.addAll(new StoreApi(context.store(), storeLocation).routes());

@@ -9,6 +9,7 @@ import io.skerry.log.LogSettings;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.security.Tokens;
 import java.util.List;
+import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** A log node's settings. */
@@ -53,7 +54,7 @@ public final class LogOptions implements RoleOptions {
   }
 
   @Override
-  public Built build(NodeContext context, Tokens tokens) {
+  public Built build(NodeContext context, Supplier<Tokens> tokens) {
     LogSettings settings =
         DEFAULTS
             .withTopicBudgetBytes(topicBudget.bytes())

@@ -22,8 +22,6 @@ import io.skerry.runtime.StartupException;
 import io.skerry.runtime.http.HttpLimits;
 import io.skerry.runtime.http.HttpServer;
 import io.skerry.runtime.net.TcpNetwork;
-import io.skerry.runtime.security.OwnCertificate;
-import io.skerry.runtime.security.Tls;
 import io.skerry.runtime.store.MeteredStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -138,21 +136,15 @@ public abstract class NodeCommand implements Callable<Integer> {
   private NodeProcess start(NodeInfo self, HostPort peers, NodeFolder folder)
       throws IOException, InterruptedException {
     Sockets.warnOfMissingEpoll();
-    Tls tls = common.security.tls();
     PrometheusMetrics metrics = new PrometheusMetrics();
-    long expiryMillis = tls == null ? 0 : OwnCertificate.check(tls, self.address()).toEpochMilli();
-    metrics
-        .gauge(
-            "skerry_certificate_expiry_timestamp_seconds",
-            "When this node's TLS certificate expires, or 0 without TLS.")
-        .set(expiryMillis / 1e3);
+    var credentials = new CredentialFiles(common.security, self.address(), metrics);
+    Hangup.handle(credentials::reload);
     HttpServer.Options serving =
         new HttpServer.Options(
             listen.resolve(),
             roleOptions().httpThreads(),
             HttpLimits.withBodyBudget(Runtime.getRuntime().maxMemory() / 8),
-            common.security.tokens(),
-            tls == null ? null : tls.server());
+            credentials);
     ObjectStore found = folder.claimed() ? awaitStore() : common.s3.open(store.location);
     ObjectStore objects = new MeteredStore(found, common.uploadBytesPerSecond(), metrics);
     ClusterSpec cluster =
@@ -174,7 +166,7 @@ public abstract class NodeCommand implements Callable<Integer> {
         new TcpNetwork(
             loop,
             peers.resolve(),
-            new TcpNetwork.Identity(cluster.id(), common.security.secret(), tls),
+            new TcpNetwork.Identity(cluster.id(), common.security.secret(), credentials),
             common.jvm.queueBudgetBytes(),
             metrics);
     // Both ports are taken before the node makes itself known, so a failed start disturbs no one.
@@ -196,7 +188,8 @@ public abstract class NodeCommand implements Callable<Integer> {
             objects,
             formats,
             metrics,
-            expiryMillis));
+            () -> credentials.get().certificateExpiryMillis()),
+        credentials.route());
     return process;
   }
 

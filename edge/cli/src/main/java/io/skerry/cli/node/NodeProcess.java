@@ -73,17 +73,18 @@ public final class NodeProcess {
   }
 
   /** Builds the node on its loop and starts to serve. */
-  void start(NodeContext context) throws IOException {
+  void start(NodeContext context, Route reload) throws IOException {
     RoleOptions.Built built;
     try {
       built =
-          CompletableFuture.supplyAsync(() -> role.build(context, serving.tokens()), loop::post)
+          CompletableFuture.supplyAsync(() -> role.build(context, serving::tokens), loop::post)
               .join();
     } catch (CompletionException failure) {
       throw failure.getCause() instanceof StartupException mistake ? mistake : failure;
     }
     Node node = built.node();
     List<Route> routes = new ArrayList<>(built.routes());
+    routes.add(reload);
     for (String path : List.of("/ready", "/-/ready")) {
       routes.add(Route.get(path, Access.OPEN, call -> loop.post(() -> answerReady(node, call))));
     }

@@ -7,6 +7,7 @@ import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Tokens;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The options that belong to one role, and how they build its node. */
 public interface RoleOptions {
@@ -31,5 +32,5 @@ public interface RoleOptions {
   }
 
   /** Called on the node's loop. */
-  Built build(NodeContext context, Tokens tokens);
+  Built build(NodeContext context, Supplier<Tokens> tokens);
 }

@@ -10,6 +10,7 @@ import io.skerry.storage.StorageNode;
 import io.skerry.storage.census.SeriesCensus;
 import io.skerry.storage.services.StorageSettings;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -94,7 +95,7 @@ public final class StorageOptions implements RoleOptions {
   }
 
   @Override
-  public Built build(NodeContext context, Tokens tokens) {
+  public Built build(NodeContext context, Supplier<Tokens> tokens) {
     StorageSettings settings = settings(Runtime.getRuntime().maxMemory());
     StorageNode node = new StorageNode(context, settings);
     new SeriesCensus(context, node.regionSource(), settings.writeBufferBytes() / 4);

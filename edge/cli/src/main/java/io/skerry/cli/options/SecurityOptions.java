@@ -61,6 +61,10 @@ public final class SecurityOptions {
     return Tls.load(certificate, key, authority);
   }
 
+  public boolean hasFilesToReload() {
+    return tokensFile != null || certificate != null;
+  }
+
   /** {@code https} or {@code http}. */
   public String scheme() {
     return certificate == null ? "http" : "https";

@@ -8,10 +8,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import io.skerry.runtime.Sockets;
 import io.skerry.runtime.security.Access;
+import io.skerry.runtime.security.Credentials;
+import io.skerry.runtime.security.Tls;
 import io.skerry.runtime.security.Tokens;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on one port and serves a list of routes on I/O threads of its own. */
@@ -34,16 +36,22 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       int threads,
       HttpLimits limits,
-      Tokens tokens,
-      @Nullable SslContext tls) {
+      Supplier<Credentials> credentials) {
+    public Tokens tokens() {
+      return credentials.get().tokens();
+    }
+
+    @Nullable Tls tls() {
+      return credentials.get().tls();
+    }
+
     /** A plain server on a free loopback port. */
     public static Options local() {
       return new Options(
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
           2,
           HttpLimits.withBodyBudget(256 << 20),
-          Tokens.NONE,
-          null);
+          () -> Credentials.withoutTls(Tokens.NONE));
     }
   }
 
@@ -134,9 +142,9 @@ public final class HttpServer implements AutoCloseable {
       var _ = channel.close();
       return;
     }
-    SslContext tls = options.tls();
+    Tls tls = options.tls();
     if (tls != null) {
-      channel.pipeline().addLast(Leftovers.tlsHandler(tls.newEngine(channel.alloc())));
+      channel.pipeline().addLast(Leftovers.tlsHandler(tls.server().newEngine(channel.alloc())));
     }
     channel.pipeline().addLast(answerBudget.newAccount(channel));
     HttpDecoderConfig decoding =

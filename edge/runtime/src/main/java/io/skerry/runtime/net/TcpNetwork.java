@@ -22,6 +22,7 @@ import io.skerry.base.env.Protocol;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.Sockets;
 import io.skerry.runtime.security.ClusterSecret;
+import io.skerry.runtime.security.Credentials;
 import io.skerry.runtime.security.Tls;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -31,6 +32,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +57,8 @@ public final class TcpNetwork implements Network {
   static final byte NO_PROTOCOL = 0;
 
   /** What this process shares with its peers. */
-  public record Identity(String clusterId, ClusterSecret secret, @Nullable Tls tls) {}
+  public record Identity(
+      String clusterId, ClusterSecret secret, Supplier<Credentials> credentials) {}
 
   private record Endpoint<M>(Protocol<M> protocol, Receiver<M> receiver, Intake intake) {}
 
@@ -310,7 +313,7 @@ public final class TcpNetwork implements Network {
         channel
             .config()
             .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 16384, MAX_READ_BYTES));
-        Tls tls = identity.tls();
+        Tls tls = identity.credentials().get().tls();
         if (tls != null && dialled != null) {
           Address to = dialled.address();
           channel

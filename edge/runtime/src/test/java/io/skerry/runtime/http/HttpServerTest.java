@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.epoll.Epoll;
 import io.skerry.runtime.security.Access;
+import io.skerry.runtime.security.Credentials;
 import io.skerry.runtime.security.Tokens;
 import java.io.IOException;
 import java.io.InputStream;
@@ -49,7 +50,8 @@ class HttpServerTest {
   private HttpServer start(Tokens tokens, Duration patience) {
     HttpLimits limits = new HttpLimits(100, 1 << 20, Duration.ofMillis(200), patience, patience);
     return new HttpServer(
-        new HttpServer.Options(HttpServer.Options.local().address(), 2, limits, tokens, null),
+        new HttpServer.Options(
+            HttpServer.Options.local().address(), 2, limits, () -> Credentials.withoutTls(tokens)),
         List.of(
             Route.post("/echo", Access.WRITE, HttpServerTest::echo).withMaxBodyBytes(200_000),
             Route.getOrForm(
@@ -534,7 +536,11 @@ class HttpServerTest {
     Duration never = Duration.ofHours(1);
     HttpLimits limits = new HttpLimits(100, 100_000, never, never, never);
     var options =
-        new HttpServer.Options(HttpServer.Options.local().address(), 1, limits, Tokens.NONE, null);
+        new HttpServer.Options(
+            HttpServer.Options.local().address(),
+            1,
+            limits,
+            () -> Credentials.withoutTls(Tokens.NONE));
     try (HttpServer full =
             new HttpServer(
                 options, List.of(Route.post("/echo", Access.WRITE, HttpServerTest::echo)));

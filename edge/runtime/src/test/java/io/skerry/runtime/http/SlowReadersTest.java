@@ -25,7 +25,7 @@ class SlowReadersTest {
     Duration never = Duration.ofHours(1);
     HttpServer.Options local = HttpServer.Options.local();
     var limits = new HttpLimits(100, 1 << 20, never, never, never);
-    var options = new HttpServer.Options(local.address(), 1, limits, local.tokens(), null);
+    var options = new HttpServer.Options(local.address(), 1, limits, local.credentials());
     Route route = Route.get("/", Access.OPEN, asked -> asked.respond(200, "text/plain", ANSWER));
     List<Socket> readers = new ArrayList<>();
     try (HttpServer server = new HttpServer(options, List.of(route))) {

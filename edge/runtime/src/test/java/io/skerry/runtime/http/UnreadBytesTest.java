@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.epoll.Epoll;
 import io.skerry.runtime.security.Access;
-import io.skerry.runtime.security.Tokens;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -39,7 +38,7 @@ class UnreadBytesTest {
   private final HttpServer.Options local = HttpServer.Options.local();
   private final HttpServer server =
       new HttpServer(
-          new HttpServer.Options(local.address(), 1, local.limits(), Tokens.NONE, null),
+          new HttpServer.Options(local.address(), 1, local.limits(), local.credentials()),
           List.of(
               Route.post("/note", Access.OPEN, requests::add),
               Route.get("/block", Access.OPEN, _ -> block())));

@@ -18,7 +18,9 @@ import io.skerry.base.env.Protocol;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.PrometheusMetrics;
 import io.skerry.runtime.security.ClusterSecret;
+import io.skerry.runtime.security.Credentials;
 import io.skerry.runtime.security.Tls;
+import io.skerry.runtime.security.Tokens;
 import io.skerry.runtime.store.DirectoryStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -84,11 +86,19 @@ class TcpNetworkTest {
     final Incarnation incarnation;
 
     End(Address address, String cluster, ClusterSecret secret, Tls tls) throws IOException {
-      this("n" + address.port(), store, address, new TcpNetwork.Identity(cluster, secret, tls));
+      this(
+          "n" + address.port(),
+          store,
+          address,
+          new TcpNetwork.Identity(cluster, secret, () -> new Credentials(Tokens.NONE, tls, 0)));
     }
 
     End(String id, ObjectStore objects) throws IOException {
-      this(id, objects, free(), new TcpNetwork.Identity("c", SECRET, null));
+      this(
+          id,
+          objects,
+          free(),
+          new TcpNetwork.Identity("c", SECRET, () -> Credentials.withoutTls(Tokens.NONE)));
     }
 
     End(String id, ObjectStore objects, Address address, TcpNetwork.Identity identity)

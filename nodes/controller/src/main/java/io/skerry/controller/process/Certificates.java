@@ -28,7 +28,6 @@ public final class Certificates {
   public Certificates(NodeContext context, Liveness liveness) {
     this.context = context;
     this.liveness = liveness;
-    expiryMillis.put(context.self().id(), context.certificateExpiryMillis());
   }
 
   public void onHeartbeat(Heartbeat heartbeat) {
@@ -60,6 +59,7 @@ public final class Certificates {
   }
 
   private Optional<Problem> expiry() {
+    expiryMillis.put(context.self().id(), context.certificateExpiryMillis().getAsLong());
     long now = context.loop().wallMillis();
     List<Map.Entry<String, Long>> due =
         expiryMillis.entrySet().stream()
@@ -80,13 +80,11 @@ public final class Certificates {
             expired,
             "TLS certificates have expired or soon will on %s, and nobody can connect to a node with an expired one."
                 .formatted(names),
-            "The certificate that %s started with %s at %s."
+            "The certificate that %s uses %s at %s."
                 .formatted(
                     first.getKey(),
                     expired ? "expired" : "expires",
                     Instant.ofEpochMilli(first.getValue())),
-            "Renew the certificates and restart those nodes: log nodes, controllers, storage nodes,"
-                + " then gateways. A node may not get ready until the others of its role are"
-                + " renewed."));
+            "Renew the certificates, and send those nodes SIGHUP."));
   }
 }
