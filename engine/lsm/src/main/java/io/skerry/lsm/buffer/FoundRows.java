@@ -101,7 +101,8 @@ final class FoundRows {
       return false;
     }
     long[] winners = new long[kept];
-    Arrays.setAll(winners, index -> found[count - 1 - lastWrites.winners()[index]]);
+    int[] chosen = lastWrites.winners();
+    Arrays.setAll(winners, index -> found[count - 1 - chosen[index]]);
     System.arraycopy(winners, 0, found, 0, kept);
     count = kept;
     sort();

@@ -206,30 +206,26 @@ public final class Column {
 
   /** Sorts by time and keeps, of the points with one time, the one that was added last. */
   public void resolve() {
-    if (LastWrites.strictlyAscending(times, size)) {
+    int written = size;
+    size = lastWrites.choose(times, written);
+    if (lastWrites.changesNothing(written)) {
       return;
     }
-    size = lastWrites.choose(times, size);
-    int[] winners = lastWrites.winners();
     if (spareLongs.length != times.length) {
       spareLongs = new long[times.length];
       spareTags = new byte[times.length];
     }
-    times = gather(times, winners);
-    numbers = gather(numbers, winners);
+    times = gather(times);
+    numbers = gather(numbers);
     byte[] gathered = spareTags;
-    for (int index = 0; index < size; index++) {
-      gathered[index] = tags[winners[index]];
-    }
+    lastWrites.gather(tags, gathered);
     spareTags = tags;
     tags = gathered;
   }
 
-  private long[] gather(long[] source, int[] winners) {
+  private long[] gather(long[] source) {
     long[] gathered = spareLongs;
-    for (int index = 0; index < size; index++) {
-      gathered[index] = source[winners[index]];
-    }
+    lastWrites.gather(source, gathered);
     spareLongs = source;
     return gathered;
   }

@@ -1,34 +1,133 @@
 package io.skerry.lsm.coding;
 
-/** The one place that decides between writes: by time, and for equal times the later one. */
+import java.util.Arrays;
+
+/**
+ * The one place that decides between writes: by time, and for equal times the later one. It merges
+ * the ascending runs that it finds, a range at a time, so a correction among a year of points costs
+ * a few searches.
+ */
 public final class LastWrites {
-  private final StableOrder sorter = new StableOrder();
+  /** A heap of what is left of the runs, each as its start above its end. The next is on top. */
+  private long[] runs = new long[4];
+
+  private int runCount;
+  private final IntList ranges = new IntList();
+  private int kept;
   private int[] winners = new int[0];
 
   /** Whether there is nothing to decide. */
   public static boolean strictlyAscending(long[] times, int count) {
-    for (int index = 1; index < count; index++) {
-      if (times[index] <= times[index - 1]) {
-        return false;
-      }
+    return endOfRun(times, 0, count) >= count;
+  }
+
+  private static int endOfRun(long[] times, int start, int count) {
+    int end = start + 1;
+    while (end < count && times[end] > times[end - 1]) {
+      end++;
     }
-    return true;
+    return end;
   }
 
   /** Chooses among times given in the order they were written, and returns how many remain. */
   public int choose(long[] times, int count) {
-    winners = sorter.sort(count, (left, right) -> Long.compare(times[left], times[right]));
-    int kept = 0;
-    for (int index = 0; index < count; index++) {
-      if (index + 1 == count || times[winners[index]] != times[winners[index + 1]]) {
-        winners[kept++] = winners[index];
+    findRuns(times, count);
+    ranges.clear();
+    kept = 0;
+    for (int last = -1; runCount > 0; sink(times, 0)) {
+      int start = start(0);
+      int end = (int) runs[0];
+      int to = start + 1;
+      if (last < 0 || times[start] != times[last]) {
+        to = runCount == 1 ? end : firstFrom(times, to, end, times[start(firstChild(times, 0))]);
+        ranges.add(start);
+        ranges.add(to);
+        kept += to - start;
+        last = to - 1;
       }
+      runs[0] = to < end ? run(to, end) : runs[--runCount];
     }
     return kept;
   }
 
-  /** The positions of the chosen writes, in time order. */
+  private void findRuns(long[] times, int count) {
+    for (int start = 0; start < count; start = (int) runs[runCount++]) {
+      if (runCount == runs.length) {
+        runs = Arrays.copyOf(runs, 2 * runCount);
+      }
+      runs[runCount] = run(start, endOfRun(times, start, count));
+    }
+    for (int place = runCount / 2 - 1; place >= 0; place--) {
+      sink(times, place);
+    }
+  }
+
+  private static long run(int start, int end) {
+    return (long) start << Integer.SIZE | end;
+  }
+
+  private int start(int place) {
+    return (int) (runs[place] >>> Integer.SIZE);
+  }
+
+  private void sink(long[] times, int from) {
+    for (int place = from; 2 * place + 1 < runCount; ) {
+      int child = firstChild(times, place);
+      if (goesBefore(times, place, child)) {
+        return;
+      }
+      long run = runs[place];
+      runs[place] = runs[child];
+      runs[child] = run;
+      place = child;
+    }
+  }
+
+  private int firstChild(long[] times, int place) {
+    int left = 2 * place + 1;
+    return left + 1 < runCount && goesBefore(times, left + 1, left) ? left + 1 : left;
+  }
+
+  private boolean goesBefore(long[] times, int place, int other) {
+    long time = times[start(place)];
+    long otherTime = times[start(other)];
+    return time < otherTime || (time == otherTime && start(place) > start(other));
+  }
+
+  /** The first of some ascending times that is not before the given one. Quickest if it is near. */
+  private static int firstFrom(long[] times, int from, int to, long time) {
+    int reach = 1;
+    while (reach < to - from && times[from + reach - 1] < time) {
+      reach *= 2;
+    }
+    int found = Arrays.binarySearch(times, from, from + Math.min(reach, to - from), time);
+    return found >= 0 ? found : -found - 1;
+  }
+
+  /** Whether all writes were chosen, in the order that they had. */
+  boolean changesNothing(int count) {
+    return kept == count && ranges.size() <= 2;
+  }
+
+  /** Copies the chosen writes' elements of one array to the start of another, in time order. */
+  void gather(Object source, Object target) {
+    for (int range = 0, done = 0; range < ranges.size(); range += 2) {
+      int length = ranges.get(range + 1) - ranges.get(range);
+      System.arraycopy(source, ranges.get(range), target, done, length);
+      done += length;
+    }
+  }
+
+  /** Lists the positions of the chosen writes, in time order, in an array that is reused. */
   public int[] winners() {
+    if (winners.length < kept) {
+      winners = new int[kept + kept / 2];
+    }
+    for (int range = 0, done = 0; range < ranges.size(); range += 2) {
+      for (int position = ranges.get(range); position < ranges.get(range + 1); position++) {
+        winners[done++] = position;
+      }
+    }
     return winners;
   }
 }
