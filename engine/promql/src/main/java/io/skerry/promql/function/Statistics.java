@@ -12,10 +12,10 @@ public final class Statistics {
   /** What rounding lost in {@code left + right}; zero unless the sum is finite. */
   static double roundingError(double left, double right) {
     double sum = left + right;
-    if (!Double.isFinite(sum)) {
-      return 0;
-    }
-    return Math.abs(left) >= Math.abs(right) ? (left - sum) + right : (right - sum) + left;
+    // Knuth's form, since a branch on which is larger would follow the noise in the data.
+    double ofRight = sum - left;
+    double error = (left - (sum - ofRight)) + (right - ofRight);
+    return Double.isFinite(error) ? error : 0;
   }
 
   /** The compensated sum of the values, each multiplied by {@code scale}. */
