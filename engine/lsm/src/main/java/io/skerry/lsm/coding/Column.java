@@ -1,6 +1,7 @@
 package io.skerry.lsm.coding;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
 import io.skerry.series.ByteKeyTable;
@@ -202,6 +203,20 @@ public final class Column {
         numbers[index] = moved[Arrays.binarySearch(spans, numbers[index])];
       }
     }
+  }
+
+  /** If all its values are decimals of one scale, sets the bits of their doubles and says so. */
+  public boolean decimalsTo(long[] bits) {
+    int count = size;
+    int scale = tags[0];
+    if (count == 0 || scale > Values.MAX_SCALE || !Bytes.allEqual(tags, count)) {
+      return false;
+    }
+    long[] mantissas = numbers;
+    for (int index = 0; index < count; index++) {
+      bits[index] = Double.doubleToRawLongBits(Values.toDouble(mantissas[index], scale));
+    }
+    return true;
   }
 
   /** Sorts by time and keeps, of the points with one time, the one that was added last. */

@@ -465,6 +465,10 @@ public final class MergingCursor implements SeriesCursor {
     points.reserve(count);
     points.setSize(count);
     System.arraycopy(column.times(), from, points.timestamps(), 0, count);
+    if (count == column.size() && column.decimalsTo(points.values())) {
+      Arrays.fill(points.kinds(), 0, count, Points.FLOAT);
+      return;
+    }
     long[] numbers = column.numbers();
     byte[] tags = column.tags();
     long[] values = points.values();

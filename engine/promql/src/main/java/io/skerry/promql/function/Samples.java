@@ -1,5 +1,6 @@
 package io.skerry.promql.function;
 
+import io.skerry.base.bytes.Bytes;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Row;
 import io.skerry.series.Points;
@@ -7,6 +8,8 @@ import java.util.Arrays;
 
 /** Reusable columns of one series as PromQL sees it: numbers, at ascending nanosecond times. */
 public final class Samples {
+  private static final int BULK_MIN = 8;
+
   long[] nanos = new long[8];
   double[] values = new double[8];
   int size;
@@ -29,6 +32,13 @@ public final class Samples {
     reserve(count);
     long[] timestamps = points.timestamps();
     byte[] kinds = points.kinds();
+    if (count >= BULK_MIN && kinds[0] == Points.FLOAT && Bytes.allEqual(kinds, count)) {
+      System.arraycopy(timestamps, 0, nanos, 0, count);
+      size = count;
+      if (!copyFloats(points.values(), values, count) || keepStaleMarkers) {
+        return this;
+      }
+    }
     int kept = 0;
     for (int i = 0; i < count; i++) {
       if (kinds[i] != Points.STRING && (keepStaleMarkers || !points.isStaleMarker(i))) {
@@ -38,6 +48,19 @@ public final class Samples {
     }
     size = kept;
     return this;
+  }
+
+  /**
+   * Returns whether one is a stale marker. Without branches, it compiles to vector instructions.
+   */
+  private static boolean copyFloats(long[] bits, double[] floats, int count) {
+    long signIfStale = 0;
+    for (int i = 0; i < count; i++) {
+      floats[i] = Double.longBitsToDouble(bits[i]);
+      long difference = bits[i] ^ Points.STALE_BITS;
+      signIfStale |= (difference - 1) & ~difference;
+    }
+    return signIfStale < 0;
   }
 
   /** Takes the values of a subquery. */
