@@ -48,16 +48,15 @@ public record RangeCall(
     window.anchored = anchorMillis > 0;
     int from = 0;
     int to = 0;
+    int stride = 0;
     for (int step = 0; step < out.length; step++) {
       long end = ends.at(step);
       long lastIncluded = Grid.lastNano(end);
       long lastExcluded = Grid.lastNano(end - rangeMillis);
-      while (to < size && nanos[to] <= lastIncluded) {
-        to++;
-      }
-      while (from < to && nanos[from] <= lastExcluded) {
-        from++;
-      }
+      int lastTo = to;
+      to = firstAfter(lastIncluded, nanos, to, to + stride, size);
+      from = firstAfter(lastExcluded, nanos, from, Math.min(lastTo, from + stride), to);
+      stride = to - lastTo;
       window.work += 1 + to - from;
       if (from == to) {
         out[step] = Row.ABSENT;
@@ -78,5 +77,20 @@ public record RangeCall(
       window.secondArgument = second.at(step);
       out[step] = function.apply(window);
     }
+  }
+
+  /** Points mostly come at a steady rate, so the search starts where the last step suggests. */
+  private static int firstAfter(long time, long[] nanos, int from, int guess, int to) {
+    int index = Math.min(guess, to);
+    if (index > from && nanos[index - 1] > time) {
+      do {
+        index--;
+      } while (index > from && nanos[index - 1] > time);
+    } else {
+      while (index < to && nanos[index] <= time) {
+        index++;
+      }
+    }
+    return index;
   }
 }
