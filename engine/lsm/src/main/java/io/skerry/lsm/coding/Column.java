@@ -6,6 +6,8 @@ import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.retention.TimeRanges;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -29,6 +31,7 @@ public final class Column {
   private byte[] tags = new byte[16];
   private long[] spareLongs = new long[0];
   private byte[] spareTags = new byte[0];
+  private double[] floats = new double[0];
   private int size;
   private final boolean keepsText;
 
@@ -212,11 +215,19 @@ public final class Column {
     if (count == 0 || scale > Values.MAX_SCALE || !Bytes.allEqual(tags, count)) {
       return false;
     }
-    long[] mantissas = numbers;
-    for (int index = 0; index < count; index++) {
-      bits[index] = Double.doubleToRawLongBits(Values.toDouble(mantissas[index], scale));
+    if (floats.length < count) {
+      floats = new double[numbers.length];
     }
+    // In two steps, since the compiler has no vector instruction for taking a double's bits.
+    toDoubles(numbers, scale, floats, count);
+    MemorySegment.copy(MemorySegment.ofArray(floats), ValueLayout.JAVA_LONG, 0, bits, 0, count);
     return true;
+  }
+
+  private static void toDoubles(long[] mantissas, int scale, double[] floats, int count) {
+    for (int index = 0; index < count; index++) {
+      floats[index] = Values.toDouble(mantissas[index], scale);
+    }
   }
 
   /** Sorts by time and keeps, of the points with one time, the one that was added last. */

@@ -4,6 +4,8 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Row;
 import io.skerry.series.Points;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /** Reusable columns of one series as PromQL sees it: numbers, at ascending nanosecond times. */
@@ -35,7 +37,9 @@ public final class Samples {
     if (count >= BULK_MIN && kinds[0] == Points.FLOAT && Bytes.allEqual(kinds, count)) {
       System.arraycopy(timestamps, 0, nanos, 0, count);
       size = count;
-      if (!copyFloats(points.values(), values, count) || keepStaleMarkers) {
+      MemorySegment.copy(
+          MemorySegment.ofArray(points.values()), ValueLayout.JAVA_DOUBLE, 0, values, 0, count);
+      if (keepStaleMarkers || !hasStaleMarker(points.values(), count)) {
         return this;
       }
     }
@@ -50,13 +54,10 @@ public final class Samples {
     return this;
   }
 
-  /**
-   * Returns whether one is a stale marker. Without branches, it compiles to vector instructions.
-   */
-  private static boolean copyFloats(long[] bits, double[] floats, int count) {
+  /** Without branches, it compiles to vector instructions. */
+  private static boolean hasStaleMarker(long[] bits, int count) {
     long signIfStale = 0;
     for (int i = 0; i < count; i++) {
-      floats[i] = Double.longBitsToDouble(bits[i]);
       long difference = bits[i] ^ Points.STALE_BITS;
       signIfStale |= (difference - 1) & ~difference;
     }
