@@ -6,6 +6,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import java.util.Arrays;
 
 /** A reusable cursor over bits. Reading past the array's end throws {@link MalformedException}. */
 public final class BitReader {
@@ -116,18 +117,38 @@ public final class BitReader {
 
   /** The next {@link BitWriter#STEP_BITS} bits or more, with zeros for those past the end. */
   private long peek() {
-    return wordAt(position);
-  }
-
-  /** The same from any bit, so that a loop can keep its position in a register. */
-  long wordAt(long bit) {
+    long bit = position;
     long index = bit >>> 3;
     long word = index <= array.length - Long.BYTES ? Bytes.getLong(array, (int) index) : tail(bit);
     return word >>> (bit & 7);
   }
 
+  /** The bytes, for {@link #wordIn}. */
+  byte[] words() {
+    return array.length < Long.BYTES ? Arrays.copyOf(array, Long.BYTES) : array;
+  }
+
+  /**
+   * The bits from any position, for a loop that keeps its own in a register. Past the end they mean
+   * nothing, and {@link #moveTo} then throws.
+   */
+  static long wordIn(byte[] words, long bit) {
+    int index = (int) (bit >>> 3);
+    int last = words.length - Long.BYTES;
+    return index <= last
+        ? Bytes.getLong(words, index) >>> (bit & 7)
+        : Bytes.getLong(words, last) >>> (bit - 8L * last);
+  }
+
   void moveTo(long bit) {
+    checkWithin(bit);
     position = bit;
+  }
+
+  private void checkWithin(long bit) {
+    if (bit < 0 || bit > 8L * array.length) {
+      throw new MalformedException("the bits end early");
+    }
   }
 
   public void skip(int bits) {
@@ -135,9 +156,7 @@ public final class BitReader {
   }
 
   private long tail(long bit) {
-    if (bit < 0 || bit > 8L * array.length) {
-      throw new MalformedException("the bits end early");
-    }
+    checkWithin(bit);
     long word = 0;
     for (int index = array.length - 1; index >= bit >>> 3; index--) {
       word = word << Byte.SIZE | (array[index] & 0xFF);

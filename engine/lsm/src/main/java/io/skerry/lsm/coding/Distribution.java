@@ -71,7 +71,10 @@ final class Distribution {
   /** For each symbol, what it takes with its raw bits. */
   final int[] costs = new int[SYMBOLS];
 
-  /** For each state: {@code nextStateBase:u10 symbol:u8 rawBits:u5 stateBits:u4}, highest first. */
+  /**
+   * For each state: {@code high:s10 nextStateBase:u10 rawBits:u6 stateBits:u6}, highest first. The
+   * raw bits follow the value's {@code high} part, which is negative for the escape.
+   */
   final int[] steps = new int[STATES];
 
   static Distribution numbered(int number) {
@@ -152,7 +155,8 @@ final class Distribution {
       int reduced = shares[symbol] + seen[symbol]++;
       int stateBits = STATE_BITS + 1 - BitWriter.width(reduced);
       int nextBase = (reduced << stateBits) - STATES;
-      steps[state] = nextBase << 17 | symbol << 9 | rawBits(symbol) << 4 | stateBits;
+      int high = symbol < DIRECT ? symbol : symbol == ESCAPE ? -1 : 1;
+      steps[state] = high << 22 | nextBase << 12 | rawBits(symbol) << 6 | stateBits;
     }
     for (int symbol = 0; symbol < SYMBOLS; symbol++) {
       int coded = shares[symbol] == 0 ? ESCAPE : symbol;

@@ -5,7 +5,6 @@ import static io.skerry.lsm.coding.BitWriter.width;
 
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
-import java.util.Arrays;
 
 /**
  * Codes up to {@link Column#CHUNK_POINTS} integers in whichever of four forms looks smallest. All
@@ -215,57 +214,84 @@ public final class IntegerCodec {
       }
       return;
     }
+    values[from] = base;
     switch (form) {
-      case DELTA -> in.readPacked(values, from + 1, to, step, in.readAtMost(Long.SIZE));
+      case DELTA -> readDelta(in, values, from + 1, to, step);
       case RICE -> readRice(in, values, from + 1, to, step);
       default -> readSparse(in, values, from + 1, to, step);
     }
-    long value = base;
-    values[from] = value;
-    for (int index = from + 1; index < to; index++) {
+  }
+
+  /** Like the other forms of differences, it goes on from the value before {@code from}. */
+  private static void readDelta(BitReader in, long[] values, int from, int to, long step) {
+    in.readPacked(values, from, to, step, in.readAtMost(Long.SIZE));
+    long value = values[from - 1];
+    for (int index = from; index < to; index++) {
       value += values[index];
       values[index] = value;
     }
   }
 
-  private static void readRice(BitReader in, long[] deltas, int from, int to, long step) {
+  private static void readRice(BitReader in, long[] values, int from, int to, long step) {
     int shift = in.readAtMost(RICE_SHIFT_MAX);
+    int index = readRiceToEscape(in, values, from, to, step, shift);
+    while (index < to) {
+      in.skip(RICE_ESCAPE);
+      values[index] = values[index - 1] + step + in.readSigned();
+      index = readRiceToEscape(in, values, index + 1, to, step, shift);
+    }
+  }
+
+  /** Returns where it stopped. The loop calls nothing, so all that it uses stays in registers. */
+  private static int readRiceToEscape(
+      BitReader in, long[] values, int from, int to, long step, int shift) {
+    byte[] words = in.words();
     long lowMask = BitReader.mask(shift);
     // A word holds this many codes even if all are of the longest kind.
     int codesInWord = BitWriter.STEP_BITS / (RICE_ESCAPE + shift);
     long bit = in.position();
+    long value = values[from - 1];
     long word = 0;
     int left = 0;
-    for (int index = from; index < to; index++) {
+    int index = from;
+    for (; index < to; index++) {
       if (left-- == 0) {
-        word = in.wordAt(bit);
+        word = BitReader.wordIn(words, bit);
         left = codesInWord - 1;
       }
       int zeros = Long.numberOfTrailingZeros(word);
-      if (zeros < RICE_ESCAPE) {
-        long low = word >>> (zeros + 1) & lowMask;
-        deltas[index] = step + Bytes.unzigzag((long) zeros << shift | low);
-        word >>>= zeros + 1 + shift;
-        bit += zeros + 1 + shift;
-      } else {
-        in.moveTo(bit + RICE_ESCAPE);
-        deltas[index] = step + in.readSigned();
-        bit = in.position();
-        left = 0;
+      if (zeros >= RICE_ESCAPE) {
+        break;
       }
+      value += step + Bytes.unzigzag((long) zeros << shift | (word >>> (zeros + 1) & lowMask));
+      values[index] = value;
+      word >>>= zeros + 1 + shift;
+      bit += zeros + 1 + shift;
     }
     in.moveTo(bit);
+    return index;
   }
 
-  private static void readSparse(BitReader in, long[] deltas, int from, int to, long step) {
-    Arrays.fill(deltas, from, to, step);
+  private static void readSparse(BitReader in, long[] values, int from, int to, long step) {
     int next = from;
     for (int left = in.readAtMost(to - from); left > 0; left--) {
-      next += in.readAtMost(to - from);
-      if (next >= to) {
+      int unusual = next + in.readAtMost(to - from);
+      if (unusual >= to) {
         throw new MalformedException("a difference lies outside its chunk");
       }
-      deltas[next++] += in.readSigned();
+      continueBy(step, values, next, unusual + 1);
+      values[unusual] += in.readSigned();
+      next = unusual + 1;
+    }
+    continueBy(step, values, next, to);
+  }
+
+  /** Sets each value to a step more than the one before it. */
+  public static void continueBy(long step, long[] values, int from, int to) {
+    long value = values[from - 1];
+    for (int index = from; index < to; index++) {
+      value += step;
+      values[index] = value;
     }
   }
 }

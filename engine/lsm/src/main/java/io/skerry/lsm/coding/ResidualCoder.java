@@ -2,7 +2,6 @@ package io.skerry.lsm.coding;
 
 import static io.skerry.lsm.coding.BitReader.mask;
 import static io.skerry.lsm.coding.Distribution.COST_UNIT;
-import static io.skerry.lsm.coding.Distribution.DIRECT;
 import static io.skerry.lsm.coding.Distribution.ESCAPE;
 import static io.skerry.lsm.coding.Distribution.SCALES;
 import static io.skerry.lsm.coding.Distribution.STATES;
@@ -131,26 +130,41 @@ final class ResidualCoder {
     }
     int[] steps = Distribution.numbered(number).steps;
     int state = (int) in.read(STATE_BITS);
+    for (int index = from; index < to; ) {
+      long stop = readSome(in, steps, shift, state, residuals, index, to);
+      index = (int) stop;
+      state = (int) (stop >>> Integer.SIZE);
+      if (residuals[index - 1] < 0) {
+        residuals[index - 1] = in.readNumber() << shift | (residuals[index - 1] & mask(shift));
+      }
+    }
+  }
+
+  /**
+   * Reads up to an escape, which it leaves negative, and returns the state above the next index.
+   * The loop calls nothing, so all that it uses stays in registers.
+   */
+  private static long readSome(
+      BitReader in, int[] steps, int shift, int firstState, long[] residuals, int from, int to) {
+    byte[] words = in.words();
     long bit = in.position();
-    for (int index = from; index < to; index++) {
+    int state = firstState;
+    int index = from;
+    while (index < to) {
       // Each residual loads its own word. Refilling one only when it runs out is a branch that
       // follows the noise in the data, so the processor cannot predict it.
-      long word = in.wordAt(bit);
-      int step = steps[state & (STATES - 1)];
-      int stateBits = step & 15;
-      int plainBits = (step >>> 4 & 31) + shift;
-      bit += stateBits + plainBits;
-      state = (step >>> 17) + (int) (word & mask(stateBits));
-      long plain = word >>> stateBits & mask(plainBits);
-      int symbol = step >>> 9 & 0xFF;
-      long high = symbol < DIRECT ? symbol : 1;
-      if (symbol == ESCAPE) {
-        in.moveTo(bit);
-        high = in.readNumber();
-        bit = in.position();
+      long word = BitReader.wordIn(words, bit);
+      int step = steps[state & (steps.length - 1)];
+      int plainBits = (step >>> 6 & 63) + shift;
+      bit += (step & 63) + plainBits;
+      // A shift of a long takes only the low six bits of its distance.
+      state = (step >>> 12) + (int) (word & ~(-1L << step));
+      residuals[index++] = (long) (step >> 22) << plainBits | (word >>> step & ~(-1L << plainBits));
+      if (step < 0) {
+        break;
       }
-      residuals[index] = high << plainBits | plain;
     }
     in.moveTo(bit);
+    return (long) state << Integer.SIZE | index;
   }
 }

@@ -71,11 +71,8 @@ public final class TimeRuns {
     long first = minNanos;
     if (bodyDistance == 0) {
       long step = count == 1 ? 0 : Long.divideUnsigned(maxNanos - first, count - 1);
-      long time = first;
-      for (int index = from; index < from + count; index++) {
-        times[index] = time;
-        time += step;
-      }
+      times[from] = first;
+      IntegerCodec.continueBy(step, times, from + 1, from + count);
     } else {
       BitReader in = bodies.at(Byte.SIZE * (stored.offset() - bodyDistance));
       long unit = UNITS[(int) in.read(UNIT_BITS)];

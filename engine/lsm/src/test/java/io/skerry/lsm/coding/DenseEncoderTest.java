@@ -93,9 +93,20 @@ final class DenseEncoderTest {
       Distribution distribution = Distribution.numbered(number);
       assertThat(Arrays.stream(distribution.shares).sum()).isEqualTo(Distribution.STATES);
       assertThat(distribution.shares[Distribution.ESCAPE]).isPositive();
-      hash = 31 * hash + Arrays.hashCode(distribution.steps);
+      hash =
+          31 * hash
+              + Arrays.hashCode(
+                  Arrays.stream(distribution.steps).map(DenseEncoderTest::asReleased).toArray());
     }
     assertThat(hash).isEqualTo(-2032868004);
+  }
+
+  /** A step in the layout that the released hash was taken of. */
+  private static int asReleased(int step) {
+    int rawBits = step >>> 6 & 63;
+    int wide = Distribution.DIRECT + rawBits - Distribution.DIRECT_BITS;
+    int symbol = step < 0 ? Distribution.ESCAPE : rawBits > 0 ? wide : step >> 22;
+    return (step >>> 12 & 1023) << 17 | symbol << 9 | rawBits << 4 | (step & 63);
   }
 
   private int anyCount() {
