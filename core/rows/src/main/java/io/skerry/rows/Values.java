@@ -53,6 +53,14 @@ public final class Values {
     return mantissa / POWERS_OF_TEN[scale];
   }
 
+  /** The same for many of one scale. With the divisor outside it, the loop is vectorized. */
+  public static void toDoubles(long[] mantissas, int scale, double[] floats, int count) {
+    double divisor = POWERS_OF_TEN[scale];
+    for (int index = 0; index < count; index++) {
+      floats[index] = mantissas[index] / divisor;
+    }
+  }
+
   /** Like the other writers, returns the offset after the value. */
   public static int putDecimal(byte[] array, int offset, long mantissa, int scale) {
     return putPacked(array, offset, scale, Bytes.zigzag(mantissa));

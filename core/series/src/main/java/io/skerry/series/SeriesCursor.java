@@ -1,5 +1,7 @@
 package io.skerry.series;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A scan that yields each selected series exactly once, in any order.
  *
@@ -18,6 +20,16 @@ public interface SeriesCursor extends AutoCloseable {
    * Valid until the next call of {@link #next}. The caller may modify them.
    */
   Points points();
+
+  /** The size of {@link #points}, which need not be made for it. */
+  default int pointCount() {
+    return points().size();
+  }
+
+  /** The same points in a form that costs less, or null. The caller must not modify them. */
+  default @Nullable Floats floats() {
+    return null;
+  }
 
   /**
    * The number of the current series' batch. Batches come one after another, and series that differ

@@ -3,7 +3,6 @@ package io.skerry.base.bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** Little-endian and varint primitives on arrays. */
@@ -74,10 +73,5 @@ public final class Bytes {
     CRC32C crc = new CRC32C();
     crc.update(array, offset, length);
     return (int) crc.getValue();
-  }
-
-  /** Whether the first bytes of an array, which are at least one, are all the same. */
-  public static boolean allEqual(byte[] array, int count) {
-    return Arrays.equals(array, 0, count - 1, array, 1, count);
   }
 }

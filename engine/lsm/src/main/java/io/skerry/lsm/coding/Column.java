@@ -1,13 +1,11 @@
 package io.skerry.lsm.coding;
 
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Bytes;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
 import io.skerry.series.ByteKeyTable;
+import io.skerry.series.Floats;
 import io.skerry.series.retention.TimeRanges;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -208,26 +206,20 @@ public final class Column {
     }
   }
 
-  /** If all its values are decimals of one scale, sets the bits of their doubles and says so. */
-  public boolean decimalsTo(long[] bits) {
-    int count = size;
-    int scale = tags[0];
-    if (count == 0 || scale > Values.MAX_SCALE || !Bytes.allEqual(tags, count)) {
-      return false;
-    }
-    if (floats.length < count) {
-      floats = new double[numbers.length];
-    }
-    // In two steps, since the compiler has no vector instruction for taking a double's bits.
-    toDoubles(numbers, scale, floats, count);
-    MemorySegment.copy(MemorySegment.ofArray(floats), ValueLayout.JAVA_LONG, 0, bits, 0, count);
-    return true;
+  /** Whether it has points, and all are decimals of one scale or all signed integers. */
+  public boolean hasOneScale() {
+    return size > 0
+        && (tags[0] <= Values.MAX_SCALE || tags[0] == Values.INTEGER)
+        && Arrays.equals(tags, 0, size - 1, tags, 1, size);
   }
 
-  private static void toDoubles(long[] mantissas, int scale, double[] floats, int count) {
-    for (int index = 0; index < count; index++) {
-      floats[index] = Values.toDouble(mantissas[index], scale);
+  /** Only if it {@link #hasOneScale}. Valid until the column changes. */
+  public Floats toFloats() {
+    if (floats.length < size) {
+      floats = new double[numbers.length];
     }
+    Values.toDoubles(numbers, tags[0] == Values.INTEGER ? 0 : tags[0], floats, size);
+    return new Floats(times, floats, size);
   }
 
   /** Sorts by time and keeps, of the points with one time, the one that was added last. */

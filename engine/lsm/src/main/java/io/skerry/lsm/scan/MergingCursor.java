@@ -7,6 +7,7 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Values;
+import io.skerry.series.Floats;
 import io.skerry.series.Points;
 import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
@@ -75,6 +76,9 @@ public final class MergingCursor implements SeriesCursor {
   private String metric = "";
   private long batch;
   private int nextSeries;
+
+  /** Whether the current series is all in the column, and not yet in {@link #points}. */
+  private boolean onlyInColumn;
 
   /** Null unless the current series is in parts. */
   private @Nullable Parts parts;
@@ -193,6 +197,7 @@ public final class MergingCursor implements SeriesCursor {
 
   @Override
   public boolean next() {
+    onlyInColumn = false;
     do {
       while (nextSeries < pieces.series().size()) {
         int series = pieces.series().get(nextSeries);
@@ -281,7 +286,7 @@ public final class MergingCursor implements SeriesCursor {
         return !hasCopies || !marksOf(series).stream().allMatch(ReplicaMarks::isClaim);
       }
     }
-    return points.size() > 0;
+    return pointCount() > 0;
   }
 
   private void listChain(int series) {
@@ -410,7 +415,10 @@ public final class MergingCursor implements SeriesCursor {
       }
     }
     column.resolve();
-    emit(0, column.size(), false, points);
+    onlyInColumn = column.hasOneScale();
+    if (!onlyInColumn) {
+      emit(0, column.size(), false, points);
+    }
   }
 
   private void loadInParts() {
@@ -465,10 +473,6 @@ public final class MergingCursor implements SeriesCursor {
     points.reserve(count);
     points.setSize(count);
     System.arraycopy(column.times(), from, points.timestamps(), 0, count);
-    if (count == column.size() && column.decimalsTo(points.values())) {
-      Arrays.fill(points.kinds(), 0, count, Points.FLOAT);
-      return;
-    }
     long[] numbers = column.numbers();
     byte[] tags = column.tags();
     long[] values = points.values();
@@ -511,6 +515,20 @@ public final class MergingCursor implements SeriesCursor {
 
   @Override
   public Points points() {
+    if (onlyInColumn) {
+      onlyInColumn = false;
+      emit(0, column.size(), false, points);
+    }
     return points;
+  }
+
+  @Override
+  public int pointCount() {
+    return onlyInColumn ? column.size() : points.size();
+  }
+
+  @Override
+  public @Nullable Floats floats() {
+    return onlyInColumn ? column.toFloats() : null;
   }
 }

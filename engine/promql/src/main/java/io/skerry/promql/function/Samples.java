@@ -1,17 +1,13 @@
 package io.skerry.promql.function;
 
-import io.skerry.base.bytes.Bytes;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Row;
+import io.skerry.series.Floats;
 import io.skerry.series.Points;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /** Reusable columns of one series as PromQL sees it: numbers, at ascending nanosecond times. */
 public final class Samples {
-  private static final int BULK_MIN = 8;
-
   long[] nanos = new long[8];
   double[] values = new double[8];
   int size;
@@ -34,15 +30,6 @@ public final class Samples {
     reserve(count);
     long[] timestamps = points.timestamps();
     byte[] kinds = points.kinds();
-    if (count >= BULK_MIN && kinds[0] == Points.FLOAT && Bytes.allEqual(kinds, count)) {
-      System.arraycopy(timestamps, 0, nanos, 0, count);
-      size = count;
-      MemorySegment.copy(
-          MemorySegment.ofArray(points.values()), ValueLayout.JAVA_DOUBLE, 0, values, 0, count);
-      if (keepStaleMarkers || !hasStaleMarker(points.values(), count)) {
-        return this;
-      }
-    }
     int kept = 0;
     for (int i = 0; i < count; i++) {
       if (kinds[i] != Points.STRING && (keepStaleMarkers || !points.isStaleMarker(i))) {
@@ -52,16 +39,6 @@ public final class Samples {
     }
     size = kept;
     return this;
-  }
-
-  /** Without branches, it compiles to vector instructions. */
-  private static boolean hasStaleMarker(long[] bits, int count) {
-    long signIfStale = 0;
-    for (int i = 0; i < count; i++) {
-      long difference = bits[i] ^ Points.STALE_BITS;
-      signIfStale |= (difference - 1) & ~difference;
-    }
-    return signIfStale < 0;
   }
 
   /** Takes the values of a subquery. */
@@ -82,6 +59,12 @@ public final class Samples {
     nanos = newNanos;
     values = newValues;
     size = newNanos.length;
+    return this;
+  }
+
+  public Samples wrap(Floats points) {
+    wrap(points.timestamps(), points.values());
+    size = points.size();
     return this;
   }
 

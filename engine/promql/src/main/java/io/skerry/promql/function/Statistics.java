@@ -11,11 +11,15 @@ public final class Statistics {
 
   /** What rounding lost in {@code left + right}; zero unless the sum is finite. */
   static double roundingError(double left, double right) {
-    double sum = left + right;
-    // Knuth's form, since a branch on which is larger would follow the noise in the data.
-    double ofRight = sum - left;
-    double error = (left - (sum - ofRight)) + (right - ofRight);
+    double error = lostInSum(left, right);
     return Double.isFinite(error) ? error : 0;
+  }
+
+  /** Knuth's form, since a branch on which is larger would follow the noise in the data. */
+  private static double lostInSum(double left, double right) {
+    double sum = left + right;
+    double ofRight = sum - left;
+    return (left - (sum - ofRight)) + (right - ofRight);
   }
 
   /** The compensated sum of the values, each multiplied by {@code scale}. */
@@ -24,10 +28,10 @@ public final class Statistics {
     double lost = 0;
     for (int i = from; i < to; i++) {
       double value = values[i] * scale;
-      lost += roundingError(sum, value);
+      lost += lostInSum(sum, value);
       sum += value;
     }
-    return sum + lost;
+    return Double.isFinite(lost) ? sum + lost : sum;
   }
 
   static double mean(double[] values, int from, int to) {

@@ -5,6 +5,7 @@ import io.skerry.promql.function.Samples;
 import io.skerry.promql.function.Window;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
+import io.skerry.series.Floats;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
@@ -78,7 +79,8 @@ public final class FragmentRunner {
   private final QueryBudget budget;
   private final ScanGuard guard;
   private final List<Lane> lanes = new ArrayList<>();
-  private final Samples samples = new Samples();
+  private final Samples copied = new Samples();
+  private final Samples borrowed = new Samples();
   private final Window window = new Window();
   private final SeriesKey current = new SeriesKey();
 
@@ -112,7 +114,11 @@ public final class FragmentRunner {
     }
     SeriesKey key = series.key();
     RangeCall source = lane.pipeline.source();
-    samples.load(series.points(), source.function().seesStaleMarkers());
+    Floats floats = series.floats();
+    Samples samples =
+        floats != null
+            ? borrowed.wrap(floats)
+            : copied.load(series.points(), source.function().seesStaleMarkers());
     if (samples.size() == 0) {
       return;
     }

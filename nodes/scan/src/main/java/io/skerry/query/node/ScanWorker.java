@@ -297,8 +297,8 @@ final class ScanWorker implements ScanGuard {
     long work = SERIES_WORK - into.work();
     int workMax = Math.min(WORK_BETWEEN_CLOCK_READS, settings.sliceWork());
     while (series != null && (into.insideSeries() || series.next())) {
-      work += SERIES_WORK + series.points().size();
-      readWork += SERIES_WORK + series.points().size();
+      work += SERIES_WORK + series.pointCount();
+      readWork += SERIES_WORK + series.pointCount();
       into.accept(filter, series);
       if (work + into.work() >= workMax || yielding || chunkIsComplete(into)) {
         return work + into.work();

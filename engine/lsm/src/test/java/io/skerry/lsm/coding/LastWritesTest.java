@@ -1,0 +1,42 @@
+package io.skerry.lsm.coding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.series.Floats;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class LastWritesTest {
+  @Test
+  void ofOverlappingRunsEachTimeKeepsItsLastValue() {
+    Column column = new Column();
+    for (int seed = 0; seed < 3000; seed++) {
+      var random = new SplittableRandom(seed);
+      Map<Long, Double> expected = new TreeMap<>();
+      column.clear();
+      int longestRun = 1 << random.nextInt(8);
+      for (int runs = 1 + random.nextInt(20); runs > 0; runs--) {
+        long time = random.nextInt(-100, 100);
+        for (int left = 1 + random.nextInt(longestRun); left > 0; left--) {
+          int at = column.extend(1);
+          column.times()[at] = time;
+          column.numbers()[at] = at;
+          column.tags()[at] = 1;
+          expected.put(time, at / 10.0);
+          time += random.nextLong(1, 3);
+        }
+      }
+      column.resolve();
+      Floats found = column.toFloats();
+      assertThat(Arrays.stream(found.timestamps(), 0, found.size()).boxed().toArray())
+          .as("seed %d", seed)
+          .isEqualTo(expected.keySet().toArray());
+      assertThat(Arrays.stream(found.values(), 0, found.size()).boxed().toArray())
+          .as("seed %d", seed)
+          .isEqualTo(expected.values().toArray());
+    }
+  }
+}
