@@ -20,8 +20,7 @@ public final class ExpiryOrder {
   public static Compaction limit(Compaction plan, List<FileInfo> files, Erasures erasures) {
     long sharedNanos = firstSharedNanos(before(plan.inputs(), files), plan.inputs());
     boolean rulesAreSafe = sharedNanos >= erasures.cutoffs().latestNanos();
-    return new Compaction(
-            plan.inputs(), Math.min(plan.retainFromNanos(), sharedNanos), plan.coding())
+    return plan.retainingFrom(sharedNanos)
         .erasing(rulesAreSafe ? erasures : erasures.withoutRules());
   }
 

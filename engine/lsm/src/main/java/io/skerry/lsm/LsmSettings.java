@@ -7,27 +7,22 @@ import java.time.Duration;
  *
  * @param memoryCacheBytes the heap for files' indexes and pages
  * @param diskCacheBytes the local disk for copies of files
- * @param window compaction keeps large files of different windows apart, so that retention can drop
- *     them whole
+ * @param day compaction keeps large files of different days apart until their month has ended
  * @param mergeFiles how many files of like size make a compaction worth its cost
  * @param mergeHeapBytes the heap for one compaction, which writes files of up to about a quarter of
  *     it
  */
 public record LsmSettings(
-    long memoryCacheBytes,
-    long diskCacheBytes,
-    Duration window,
-    int mergeFiles,
-    long mergeHeapBytes) {
+    long memoryCacheBytes, long diskCacheBytes, Duration day, int mergeFiles, long mergeHeapBytes) {
 
   /** More is not used. A file is built in one array, and this keeps it well within that. */
   private static final long MERGE_HEAP_BYTES_MAX = 2L << 30;
 
   public LsmSettings {
     mergeHeapBytes = Math.min(mergeHeapBytes, MERGE_HEAP_BYTES_MAX);
-    if (memoryCacheBytes < 0 || diskCacheBytes < 0 || window.toNanos() <= 0 || mergeFiles < 2) {
+    if (memoryCacheBytes < 0 || diskCacheBytes < 0 || day.toNanos() <= 0 || mergeFiles < 2) {
       throw new IllegalArgumentException(
-          "cache sizes cannot be negative, a window must be positive, and a merge takes two files");
+          "cache sizes cannot be negative, a day must be positive, and a merge takes two files");
     }
   }
 
@@ -41,26 +36,24 @@ public record LsmSettings(
   }
 
   public LsmSettings withMemoryCacheBytes(long bytes) {
-    return new LsmSettings(bytes, diskCacheBytes, window, mergeFiles, mergeHeapBytes);
+    return new LsmSettings(bytes, diskCacheBytes, day, mergeFiles, mergeHeapBytes);
   }
 
   public LsmSettings withDiskCacheBytes(long bytes) {
-    return new LsmSettings(memoryCacheBytes, bytes, window, mergeFiles, mergeHeapBytes);
+    return new LsmSettings(memoryCacheBytes, bytes, day, mergeFiles, mergeHeapBytes);
   }
 
-  public LsmSettings withWindow(Duration newWindow) {
-    return new LsmSettings(memoryCacheBytes, diskCacheBytes, newWindow, mergeFiles, mergeHeapBytes);
+  public LsmSettings withDay(Duration newDay) {
+    return new LsmSettings(memoryCacheBytes, diskCacheBytes, newDay, mergeFiles, mergeHeapBytes);
   }
 
   public LsmSettings withMergeHeapBytes(long bytes) {
-    return new LsmSettings(memoryCacheBytes, diskCacheBytes, window, mergeFiles, bytes);
+    return new LsmSettings(memoryCacheBytes, diskCacheBytes, day, mergeFiles, bytes);
   }
 
-  /**
-   * Shortens the window to a quarter of the retention, so that files go soon after their points.
-   */
+  /** Shortens the day to a quarter of the retention, so that files go soon after their points. */
   public LsmSettings forRetention(Duration retention) {
     Duration quarter = retention.dividedBy(4);
-    return quarter.isPositive() && quarter.compareTo(window) < 0 ? withWindow(quarter) : this;
+    return quarter.isPositive() && quarter.compareTo(day) < 0 ? withDay(quarter) : this;
   }
 }

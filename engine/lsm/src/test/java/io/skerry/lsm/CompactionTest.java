@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class CompactionTest {
   private static final LsmSettings SETTINGS = LsmSettings.defaults();
-  private static final long DAY = SETTINGS.window().toNanos();
+  private static final long DAY = SETTINGS.day().toNanos();
 
   private static final LsmSettings SMALL_HEAP = SETTINGS.withMergeHeapBytes(400_000);
 
@@ -233,7 +233,9 @@ final class CompactionTest {
     List<FileInfo> files = new ArrayList<>();
     for (int flush = 0; flush < SETTINGS.mergeFiles(); flush++) {
       List<FileInfo.Span> spans = List.of(new FileInfo.Span(flush, flush));
-      files.add(new FileInfo("f" + flush, 32 << 20, 0, 0, 230, 101, 0, true, flush, spans));
+      files.add(
+          new FileInfo("f" + flush, 32 << 20, 0, 0, 230, 101, 0, true, flush, spans)
+              .withSerial(flush));
     }
     assertThat(CompactionPlanner.plan(files, 0, SETTINGS)).isEmpty();
   }
@@ -263,16 +265,17 @@ final class CompactionTest {
 
   private FileInfo file(long bytes, long median, long min, long max, boolean provisional) {
     return new FileInfo(
-        "f" + nextName++,
-        bytes,
-        0,
-        0,
-        bytes,
-        1 + bytes / 200,
-        0,
-        provisional,
-        median,
-        List.of(new FileInfo.Span(min, max)));
+            "f" + nextName++,
+            bytes,
+            0,
+            0,
+            bytes,
+            1 + bytes / 200,
+            0,
+            provisional,
+            median,
+            List.of(new FileInfo.Span(min, max)))
+        .withSerial(nextName);
   }
 
   private static Labels named(String metric) {
@@ -280,7 +283,7 @@ final class CompactionTest {
   }
 
   private FileInfo flush(BatchBuilder batch) throws IOException {
-    return store.flush(Fixtures.buffer(batch.build()), "f" + nextName++);
+    return store.flush(Fixtures.buffer(batch.build()), "f" + nextName++).withSerial(nextName);
   }
 
   private List<FileInfo> compact(List<FileInfo> files, Compaction plan) throws IOException {

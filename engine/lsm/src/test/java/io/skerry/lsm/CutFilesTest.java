@@ -26,6 +26,10 @@ final class CutFilesTest {
     for (int time = 0; time < 40_000; time++) {
       batch.point("load", Map.of("customer", "kept"), time, random.nextDouble());
     }
+    // These take no room, so the merge underrates the others and puts them in one range.
+    for (int time = 0; time < 400_000; time++) {
+      batch.point("still", Map.of("flat_line", "yes"), time, 0);
+    }
     FileStore store = new Fixtures().start(LsmSettings.tiny());
     FileInfo flushed = store.flush(Fixtures.buffer(batch.build()), "f");
     List<FileInfo> parts =
@@ -33,7 +37,7 @@ final class CutFilesTest {
             store, new Compaction(List.of(flushed), Long.MIN_VALUE, Compaction.Coding.QUICK), "m");
 
     assertThat(parts).hasSizeGreaterThan(1);
-    assertThat(parts.stream().mapToLong(FileInfo::points).sum()).isEqualTo(40_015);
+    assertThat(parts.stream().mapToLong(FileInfo::points).sum()).isEqualTo(440_015);
     assertThat(customers(store, parts.subList(0, 1))).contains("gone-0");
     assertThat(customers(store, parts.subList(1, parts.size()))).containsExactly("kept");
   }

@@ -119,6 +119,12 @@ final class RandomWrites {
     };
   }
 
+  /** Windows that the ordinary points spread over. */
+  Months months() {
+    long length = tick * pick(List.of(35L, 200L, 3_000L));
+    return new Months(0, 12 * length, length);
+  }
+
   /** A time within the ordinary points. */
   long someTime() {
     return random.nextLong(latest + 1) * tick;

@@ -12,6 +12,7 @@ import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,8 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Any history of writes, flushes, merges, expiry, deletes and restarts reads the same as a plain
- * map.
+ * Any history of writes, flushes, merges, settling, expiry, deletes and restarts reads the same as
+ * a plain map.
  */
 final class RegionModelTest {
   /** Under the last, most merges write several files. */
@@ -45,6 +46,7 @@ final class RegionModelTest {
   /** What a rule of retention has expired, whenever it was written. */
   private Optional<Selection> ruled = Optional.empty();
 
+  private Months months = Months.of(Duration.ofDays(1));
   private int nextName;
   private int nextSerial;
 
@@ -57,14 +59,15 @@ final class RegionModelTest {
   void readsMatchTheModel(long seed) throws IOException {
     Random random = new Random(seed * 0x9e3779b97f4a7c15L);
     RandomWrites writes = new RandomWrites(random);
+    months = writes.months();
     SeriesSnapshot early = view();
     Model earlyModel = model.copy();
     for (int step = 0; step < 100; step++) {
-      switch (random.nextInt(22)) {
+      switch (random.nextInt(24)) {
         case 0, 1, 2 -> freeze();
         case 3, 4, 5 -> flush();
         case 6 -> mergeAnyNeighbours(random);
-        case 7 -> followPlan();
+        case 7 -> followPlan(0, false);
         case 8, 9 -> model.check(view(), writes.selection());
         case 10 -> store = fixtures.start(SETTINGS.get(random.nextInt(SETTINGS.size())));
         case 11 -> {
@@ -82,6 +85,8 @@ final class RegionModelTest {
             addRule(writes.selection(), writes.someTime());
           }
         }
+        case 14 -> mergeAnyNeighbours(random);
+        case 15 -> followPlan(writes.someTime(), true);
         default -> new BufferFeed(live).append(writes.batch(model));
       }
       model.dropBefore(retainFromNanos);
@@ -102,8 +107,8 @@ final class RegionModelTest {
       model.check(view(), Selection.of());
       model.checkLabels(view());
     }
-    if (!files.isEmpty()) {
-      compact(new Compaction(files, retainFromNanos, Coding.DENSE));
+    for (List<FileInfo> window : Settling.byWindow(List.copyOf(files))) {
+      compact(new Compaction(window, retainFromNanos, Coding.DENSE));
     }
     forgetErasures();
     model.check(view(), Selection.of());
@@ -189,18 +194,37 @@ final class RegionModelTest {
     if (files.isEmpty()) {
       return Optional.empty();
     }
-    int first = random.nextInt(files.size());
-    int end = random.nextInt(first, files.size()) + 1;
-    return Optional.of(
+    List<List<FileInfo>> windows = Settling.byWindow(files);
+    List<FileInfo> window =
+        random.nextBoolean() ? windows.getLast() : windows.get(random.nextInt(windows.size()));
+    boolean settles = !window.getFirst().isSettled() && random.nextBoolean();
+    int first = settles ? 0 : random.nextInt(window.size());
+    int end = random.nextInt(first, window.size()) + 1;
+    var plan =
         new Compaction(
-            files.subList(first, end), retainFromNanos, Coding.values()[random.nextInt(3)]));
+            window.subList(first, end), retainFromNanos, Coding.values()[random.nextInt(3)]);
+    return Optional.of(settles ? plan.settlingInto(months) : plan);
   }
 
-  private void followPlan() throws IOException {
+  private void followPlan(long nowNanos, boolean maySettle) throws IOException {
     files.removeAll(CompactionPlanner.expired(files, retainFromNanos));
+    LsmSettings settings = LsmSettings.tiny().withDay(Duration.ofNanos(months.longestNanos() / 4));
+    var settling =
+        new Settling(settings, months, Duration.ofMillis(Policy.FOREVER), Cutoffs.NONE, nowNanos);
     for (int rounds = 0; ; rounds++) {
+      var choice = new MergeChoice(files, List.of(files), settling, maySettle, false);
       Optional<Compaction> plan =
-          CompactionPlanner.plan(files, retainFromNanos, LsmSettings.tiny());
+          choice
+              .ofRecent()
+              .or(() -> choice.ofHistory().stream().findFirst())
+              .or(
+                  () ->
+                      Settling.byWindow(files).stream()
+                          .flatMap(
+                              window ->
+                                  CompactionPlanner.plan(window, retainFromNanos, settings)
+                                      .stream())
+                          .findFirst());
       if (plan.isEmpty()) {
         return;
       }

@@ -43,7 +43,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BackupTest {
-  private final Rig rig = new Rig(1, 2);
+  private final Rig rig = new Rig(1, 2, Rig.UNSETTLED);
   private final SimStore source = rig.world.store();
   private final SimStore backups = emptyStore();
   private final SimStore restored = emptyStore();

@@ -9,7 +9,6 @@ import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.storage.manifest.Manifest;
-import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
@@ -22,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A manifest's upload fails, and lands after its leader is gone and its new file is deleted. */
 class LateManifestTest {
-  private final Rig rig = new Rig(1, 1, StorageSettings.tiny().withFlushAge(Duration.ofHours(1)));
+  private final Rig rig = new Rig(1, 1, Rig.UNSETTLED.withFlushAge(Duration.ofHours(1)));
   private final SimStore store = rig.world.store();
 
   @ParameterizedTest

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class MassFailoverTest {
   private static final int LOST = 4;
 
-  private final Rig rig = new Rig(1, LOST + 1);
+  private final Rig rig = new Rig(1, LOST + 1, Rig.UNSETTLED);
 
   @BeforeEach
   void flushEveryRegion() {

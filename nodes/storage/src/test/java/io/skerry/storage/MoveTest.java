@@ -153,7 +153,7 @@ class MoveTest {
 
   @Test
   void aWokenLeaderIsRefusedItsAppendCheckpointAndRead() {
-    Rig rig = new Rig(6, 1);
+    Rig rig = new Rig(6, 1, Rig.UNSETTLED);
     rig.write(0, 5, 0);
     rig.host("s1").pause();
     rig.askToFlush(0);

@@ -45,6 +45,7 @@ class PurgeTest {
       rig.write(0, 5, 100);
       rig.flush(0);
     }
+    rig.await("the files to settle", () -> rig.manifest(0).files().getLast().isSettled());
     long withPadding = points();
     Policy policy = Policy.KEEP_ALL.withRule(Selector.of(List.of(Matcher.metric("padding"))), DAY);
     Retention retention = Retention.KEEP_ALL.withPolicy(policy).withClockAt(NOW);

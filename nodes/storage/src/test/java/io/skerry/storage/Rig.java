@@ -7,6 +7,7 @@ import io.skerry.base.env.Address;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.LsmSettings;
 import io.skerry.query.node.RegionSource;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.storage.data.Buffer;
@@ -33,6 +34,10 @@ import java.util.stream.LongStream;
 
 /** Storage nodes s1 to s3, a model log and a sender, with the test as their controller. */
 final class Rig {
+  /** For tests that count files or manifests: the senders' day never ends, so nothing settles. */
+  static final StorageSettings UNSETTLED =
+      StorageSettings.tiny().withLsm(LsmSettings.tiny().withDay(Duration.ofDays(70 * 365)));
+
   static final Duration PATIENCE = Duration.ofSeconds(20);
 
   final SimWorld world;

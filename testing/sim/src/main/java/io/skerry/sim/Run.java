@@ -188,7 +188,8 @@ public final class Run {
         history.reads().size(),
         operator.completedMoves(),
         operator.finishedSplits(),
-        cluster.count("skerry_log_fenced_total"));
+        cluster.count("skerry_log_fenced_total"),
+        cluster.count("skerry_storage_settlings_total"));
   }
 
   private void checkHistory(List<Promise> checked) {

@@ -11,8 +11,9 @@ public record Tally(
     long reads,
     long moves,
     long splits,
-    long fenced) {
-  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    long fenced,
+    long settlings) {
+  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   public Tally plus(Tally other) {
     return new Tally(
@@ -25,6 +26,7 @@ public record Tally(
         reads + other.reads,
         moves + other.moves,
         splits + other.splits,
-        fenced + other.fenced);
+        fenced + other.fenced,
+        settlings + other.settlings);
   }
 }

@@ -6,8 +6,11 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.Overwritten;
 import io.skerry.series.retention.Erasure;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +46,28 @@ public final class FileMerge {
 
     /** Whether it lists a key with no chunk, as files up to 0.5.0 can. Reads the whole file. */
     public boolean hasDeadKeys() {
-      return new MergeInput(this, 0, Long.MIN_VALUE).hasDeadKeys();
+      return new MergeInput(this, 0, Long.MIN_VALUE, Long.MAX_VALUE).hasDeadKeys();
+    }
+
+    /** The last time of each window that it has a point in. Reads all its timestamps' runs. */
+    public Set<Long> windowEnds(LongUnaryOperator endOfWindow) {
+      Set<Long> ends = new HashSet<>();
+      TimeRuns runs = new TimeRuns(index, pages);
+      long[] times = new long[Column.CHUNK_POINTS];
+      for (int run = 0; run < index.runs().count(); run++) {
+        long end = endOfWindow.applyAsLong(runs.at(run).minNanos());
+        ends.add(end);
+        if (runs.maxNanos() > end) {
+          runs.read(times, 0);
+          for (int at = 0; at < runs.count(); at++) {
+            if (times[at] > end) {
+              end = endOfWindow.applyAsLong(times[at]);
+              ends.add(end);
+            }
+          }
+        }
+      }
+      return ends;
     }
 
     public Input without(Erasure gone) {
@@ -82,15 +106,24 @@ public final class FileMerge {
   private final Column pending = new Column();
 
   /**
-   * Prepares to merge files given oldest first, without the points before {@code retainFromNanos}.
+   * Prepares to merge files given oldest first, with only the points in an inclusive range of time.
    * It asks for each file again when it gets to its keys.
    */
   public FileMerge(
-      List<Supplier<Input>> files, long retainFromNanos, long heapBytes, ChunkEncoder encoder) {
+      List<Supplier<Input>> files,
+      long retainFromNanos,
+      long retainToNanos,
+      long heapBytes,
+      ChunkEncoder encoder) {
     this.encoder = encoder;
     this.retainFromNanos = retainFromNanos;
-    ranges = new KeyRanges(files, retainFromNanos, heapBytes);
+    ranges = new KeyRanges(files, retainFromNanos, retainToNanos, heapBytes);
     active = new MergeInput[files.size()];
+  }
+
+  public FileMerge(
+      List<Supplier<Input>> files, long retainFromNanos, long heapBytes, ChunkEncoder encoder) {
+    this(files, retainFromNanos, Long.MAX_VALUE, heapBytes, encoder);
   }
 
   /** A flush's file without some of its points. The writes that replaced them are in it. */

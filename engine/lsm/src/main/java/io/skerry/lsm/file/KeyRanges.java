@@ -13,8 +13,10 @@ import java.util.function.Supplier;
  * an earlier merge take their turns.
  */
 final class KeyRanges {
-  /** The heap is added up once in this many keys. */
+  /** The heap is added up once in this many keys, and before a key with much data. */
   private static final int KEYS_PER_CHECK = 16;
+
+  private static final int MUCH_DATA_BYTES = 4 << 10;
 
   private static final double HEAP_PER_INPUT_BYTE_MIN = 0.25;
 
@@ -35,6 +37,7 @@ final class KeyRanges {
 
   private final long heapBytes;
   private final long retainFromNanos;
+  private final long retainToNanos;
   private final PriorityQueue<Waiting> waiting =
       new PriorityQueue<>(
           Comparator.comparing(Waiting::firstKey, Arrays::compareUnsigned)
@@ -47,7 +50,12 @@ final class KeyRanges {
   /** Learnt from each range for the next, since short series shrink much when merged. */
   private double heapPerInputByte = FileWriter.HEAP_PER_BYTE;
 
-  KeyRanges(List<Supplier<FileMerge.Input>> files, long retainFromNanos, long heapBytes) {
+  KeyRanges(
+      List<Supplier<FileMerge.Input>> files,
+      long retainFromNanos,
+      long retainToNanos,
+      long heapBytes) {
+    this.retainToNanos = retainToNanos;
     this.heapBytes = heapBytes;
     this.retainFromNanos = retainFromNanos;
     lowest = new MergeInput[files.size()];
@@ -78,12 +86,19 @@ final class KeyRanges {
     KeyIndexWriter keys = new KeyIndexWriter();
     for (int count = findLowest(); count > 0; count = findLowest()) {
       int rank = keys.count();
+      double bytes = 0;
+      for (int at = 0; at < count; at++) {
+        bytes += lowest[at].nextKeyDataBytes();
+      }
+      if (rank > 0
+          && (rank % KEYS_PER_CHECK == 1 || bytes > MUCH_DATA_BYTES)
+          && isFull(keys, inputBytes + bytes)) {
+        break;
+      }
+      inputBytes += bytes;
       lowest[0].addNextKeyTo(keys);
       for (int at = 0; at < count; at++) {
-        inputBytes += lowest[at].takeKey(rank);
-      }
-      if (rank % KEYS_PER_CHECK == 0 && isFull(keys)) {
-        break;
+        lowest[at].takeKey(rank);
       }
     }
     List<MergeInput> inputs = open.stream().filter(MergeInput::hasKeysInRange).toList();
@@ -95,7 +110,7 @@ final class KeyRanges {
     int count = findLowestOpen();
     while (!waiting.isEmpty() && (count == 0 || isReached(waiting.element().firstKey))) {
       Waiting next = waiting.remove();
-      open.add(new MergeInput(next.file.get(), next.order, retainFromNanos));
+      open.add(new MergeInput(next.file.get(), next.order, retainFromNanos, retainToNanos));
       open.sort(Comparator.comparingInt(input -> input.order));
       count = findLowestOpen();
     }
@@ -121,9 +136,9 @@ final class KeyRanges {
     return count;
   }
 
-  private boolean isFull(KeyIndexWriter keys) {
+  private boolean isFull(KeyIndexWriter keys, double bytes) {
     long keyBytes = keyHeapBytes(keys);
-    return keyBytes + Math.max(keyBytes, (long) (inputBytes * heapPerInputByte)) >= room();
+    return keyBytes + Math.max(keyBytes, (long) (bytes * heapPerInputByte)) >= room();
   }
 
   private long keyHeapBytes(KeyIndexWriter keys) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * metric by metric. It passes over chunks that are gone whole, and keys that have no others.
  */
 final class MergeInput {
+  private static final int BUCKET_BITS = 10;
+
   final FileIndex index;
 
   /** Of two values for one point, that of the input with the higher order wins. */
@@ -23,9 +25,18 @@ final class MergeInput {
   private final ChunkReader chunks;
   private final KeyIndex keys;
   private final long retainFromNanos;
+  private final long retainToNanos;
   private final SurvivingChunks surviving;
   private final BitSet liveKeys = new BitSet();
-  private final double bytesPerKey;
+
+  /**
+   * The surviving points of each bucket of neighbouring keys. Some keys have a hundred times more
+   * than others.
+   */
+  private final long[] pointsByBucket;
+
+  private final int bucketShift;
+  private long points;
 
   /** The output's rank for each key of the range, from {@link #firstKey} on. */
   private IntList ranks = new IntList();
@@ -45,7 +56,8 @@ final class MergeInput {
   private ChunkCursor cursor;
   private int rank = ChunkCursor.END;
 
-  MergeInput(FileMerge.Input file, int order, long retainFromNanos) {
+  MergeInput(FileMerge.Input file, int order, long retainFromNanos, long retainToNanos) {
+    this.retainToNanos = retainToNanos;
     this.order = order;
     this.retainFromNanos = retainFromNanos;
     index = file.index();
@@ -54,8 +66,9 @@ final class MergeInput {
     chunks = new ChunkReader(index, file.pages(), ScanGuard.NONE);
     keys = new KeyIndex(index, file.pages());
     cursor = chunks.cursor(Blocks.NONE);
-    bytesPerKey = (double) index.pageOffset(index.pageCount()) / Math.max(1, index.keyCount());
-    surviving = new SurvivingChunks(file, retainFromNanos);
+    bucketShift = Integer.SIZE - Integer.numberOfLeadingZeros(index.keyCount() >> BUCKET_BITS);
+    pointsByBucket = new long[(index.keyCount() >> bucketShift) + 1];
+    surviving = new SurvivingChunks(file, retainFromNanos, retainToNanos);
     findLiveKeys();
     moveToKey(0);
   }
@@ -63,13 +76,18 @@ final class MergeInput {
   /** Even with nothing to erase, a file that was cut within its range may list keys in vain. */
   private void findLiveKeys() {
     boolean allSurvive =
-        !surviving.bySeries() && index.runs().earliestEndNanos() >= retainFromNanos;
+        !surviving.bySeries()
+            && retainToNanos == Long.MAX_VALUE
+            && index.runs().earliestEndNanos() >= retainFromNanos;
     while (metrics.next()) {
       surviving.startMetric(metrics.name());
       ChunkCursor all = chunks.cursor(metrics.blocks());
       for (all.next(); all.key() != ChunkCursor.END; all.next()) {
+        int count = all.times().count();
+        points += count;
         if (allSurvive || surviving.survives(all)) {
           liveKeys.set(all.key());
+          pointsByBucket[all.key() >> bucketShift] += count;
         }
       }
     }
@@ -109,8 +127,15 @@ final class MergeInput {
     ranks = new IntList();
   }
 
-  /** Adds the next key to the range, and returns about how many of the file's bytes that adds. */
-  double takeKey(int outputRank) {
+  /** About how many of the file's bytes the next key adds to a range. */
+  double nextKeyDataBytes() {
+    return (double) index.pageOffset(index.pageCount())
+        * pointsByBucket[nextKey >> bucketShift]
+        / (double) (points << bucketShift);
+  }
+
+  /** Adds the next key to the range. */
+  void takeKey(int outputRank) {
     if (ranks.size() == 0) {
       firstKey = nextKey;
     }
@@ -118,7 +143,6 @@ final class MergeInput {
       ranks.add(outputRank);
     }
     moveToKey(nextKey + 1);
-    return bytesPerKey;
   }
 
   boolean hasKeysInRange() {
@@ -188,9 +212,10 @@ final class MergeInput {
 
   /** Appends the chunk's points in a range of time, and moves on if it has none later. */
   void take(long from, long to, Column into) {
-    if (cursor.times().minNanos() <= to) {
+    long last = Math.min(to, retainToNanos);
+    if (from <= last && cursor.times().minNanos() <= last) {
       int first = into.size();
-      chunks.read(cursor.run(), cursor.valuesBit(), from, to, Integer.MAX_VALUE, into);
+      chunks.read(cursor.run(), cursor.valuesBit(), from, last, Integer.MAX_VALUE, into);
       surviving.erase(cursor.key(), into, first);
     }
     if (maxNanos() <= to) {

@@ -13,6 +13,8 @@ import java.util.Arrays;
 /** Tells which of a merge input's chunks keep a point, one metric at a time. */
 final class SurvivingChunks {
   private final long retainFromNanos;
+  private final long retainToNanos;
+  private final long[] times = new long[Column.CHUNK_POINTS];
   private final Erasure erasure;
   private final Overwritten overwritten;
   private final KeyIndex keys;
@@ -21,7 +23,8 @@ final class SurvivingChunks {
   private int lastKey = -1;
   private TimeRanges lastGone = TimeRanges.NONE;
 
-  SurvivingChunks(FileMerge.Input file, long retainFromNanos) {
+  SurvivingChunks(FileMerge.Input file, long retainFromNanos, long retainToNanos) {
+    this.retainToNanos = retainToNanos;
     this.retainFromNanos = retainFromNanos;
     erasure = file.erasure();
     overwritten = file.overwritten();
@@ -64,14 +67,15 @@ final class SurvivingChunks {
   boolean survives(ChunkCursor chunk) {
     TimeRanges gone = gone(chunk.key());
     TimeRuns run = chunk.times();
-    if (run.maxNanos() < retainFromNanos || gone.covers(run.minNanos(), run.maxNanos())) {
+    if (run.maxNanos() < retainFromNanos
+        || run.minNanos() > retainToNanos
+        || gone.covers(run.minNanos(), run.maxNanos())) {
       return false;
-    } else if (!gone.contains(run.maxNanos())) {
+    } else if (run.maxNanos() <= retainToNanos && !gone.contains(run.maxNanos())) {
       return true;
     }
-    long[] times = new long[Column.CHUNK_POINTS];
     run.read(times, 0);
     return Arrays.stream(times, 0, run.count())
-        .anyMatch(time -> time >= retainFromNanos && !gone.contains(time));
+        .anyMatch(time -> time >= retainFromNanos && time <= retainToNanos && !gone.contains(time));
   }
 }

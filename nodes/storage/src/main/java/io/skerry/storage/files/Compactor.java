@@ -8,8 +8,9 @@ import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.Erasures;
 import io.skerry.lsm.ExpiryOrder;
 import io.skerry.lsm.FileInfo;
-import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.Merge;
+import io.skerry.lsm.MergeChoice;
+import io.skerry.lsm.Settling;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.storage.manifest.DeletePurge;
 import io.skerry.storage.manifest.FileSet;
@@ -19,17 +20,19 @@ import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.services.Services;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drops expired files, merges small ones and purges the rest, for a few regions at a time, in turn.
+ * Drops expired files, merges small ones, settles old ones and purges the rest, for a few regions
+ * at a time, in turn. History gets only one of the slots, so that years of it do not hold up the
+ * merges of new files.
  */
 public final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -45,6 +48,9 @@ public final class Compactor {
   /** Shares one region's rewrites between its merges and a purge. */
   static final class Turns {
     private final DamagedFiles damaged = new DamagedFiles();
+    private final BackFill backFill = new BackFill();
+    private int serialsSeen;
+    private boolean awaitsBackFill;
     private boolean purgeWaits;
     private boolean purgeHadLast;
   }
@@ -52,7 +58,11 @@ public final class Compactor {
   private final Services services;
   private final Consumer<ClusterSettings> onSettings;
   private final SequencedMap<Integer, Checkpointer> queue = new LinkedHashMap<>();
-  private int running;
+  private final SequencedMap<Integer, Checkpointer> historyQueue = new LinkedHashMap<>();
+  private final List<Checkpointer> running = new ArrayList<>();
+
+  /** The one of those that works on its history. */
+  private @Nullable Checkpointer atHistory;
 
   /** It passes the settings that it reads from the store to {@code onSettings}. */
   public Compactor(Services services, Consumer<ClusterSettings> onSettings) {
@@ -86,10 +96,22 @@ public final class Compactor {
   public void fillSlots() {
     boolean flushesLag = services.memory().used() > services.memory().slowLevel();
     int manyFiles = MERGES_PUT_OFF * services.settings().lsm().mergeFiles();
-    for (int left = queue.size(); left > 0 && running < SLOTS && !queue.isEmpty(); left--) {
+    while (!flushesLag && atHistory == null && running.size() < SLOTS && !historyQueue.isEmpty()) {
+      Checkpointer region = historyQueue.pollFirstEntry().getValue();
+      if (region.beginRewrite()) {
+        rewrite(region, false);
+      }
+    }
+    for (int left = queue.size(); left > 0 && running.size() < SLOTS && !queue.isEmpty(); left--) {
       Checkpointer region = queue.pollFirstEntry().getValue();
       boolean mergesWait =
-          flushesLag && !region.closed() && region.data().manifest().files().size() < manyFiles;
+          flushesLag
+              && !region.closed()
+              && region.data().manifest().files().reversed().stream()
+                      .takeWhile(file -> !file.isSettled())
+                      .limit(manyFiles)
+                      .count()
+                  < manyFiles;
       if (mergesWait && !region.rewriteTurns().purgeWaits) {
         queue.put(region.region(), region);
       } else if (region.beginRewrite()) {
@@ -104,7 +126,7 @@ public final class Compactor {
     long retainFromNanos = cutoffs.earliestNanos();
     List<FileInfo> expired = CompactionPlanner.expired(set.files(), retainFromNanos);
     if (!expired.isEmpty()) {
-      running++;
+      running.add(region);
       confirmExpiry(
           region,
           expired,
@@ -112,41 +134,46 @@ public final class Compactor {
           retainFromNanos,
           () -> {
             region.finishRewrite(current -> current.without(expired), List.of());
-            freeSlot();
+            freeSlot(region);
           });
       return;
     }
-    LsmSettings lsm = services.removals().adjust(services.settings().lsm());
+
     Turns turns = region.rewriteTurns();
     boolean purgesTurn = turns.purgeWaits && (mergesWait || !turns.purgeHadLast);
     turns.purgeHadLast = purgesTurn;
     turns.purgeWaits = false;
-    List<List<FileInfo>> runs = turns.damaged.soundRuns(set.files(), services.loop().nowNanos());
-    Optional<Compaction> planned =
-        firstOf(
-                runs,
-                run ->
-                    CompactionPlanner.plan(
-                        run, ExpiryOrder.cutoffWithin(run, set.files(), retainFromNanos), lsm))
+    MergeChoice choice = choiceFor(region, set);
+    List<Compaction> planned =
+        choice
+            .ofRecent()
             .filter(_ -> !purgesTurn)
             .or(
                 () ->
-                    firstOf(
-                        runs,
-                        run -> SharedFiles.planRewrite(run, region.region(), retainFromNanos)));
-    if (planned.isPresent()) {
-      running++;
+                    choice.runs().stream()
+                        .flatMap(
+                            run ->
+                                SharedFiles.planRewrite(run, region.region(), retainFromNanos)
+                                    .stream())
+                        .findFirst())
+            .stream()
+            .toList();
+    if (planned.isEmpty() && !purgesTurn) {
+      planned = inHistorySlot(region, choice.ofHistory());
+    }
+    if (!planned.isEmpty()) {
+      running.add(region);
+      Erasures erasures = erasures(region, cutoffs);
       merge(
           region,
-          ExpiryOrder.limit(planned.get(), set.files(), erasures(region, cutoffs)),
+          planned.stream().map(plan -> ExpiryOrder.limit(plan, set.files(), erasures)).toList(),
           (current, _) -> current,
           cutoffs);
       return;
     }
+    Duration day = choice.settling().settings().day();
     DeletePurge.plan(set, services.removals().deletes().purgeThrough())
-        .or(
-            () ->
-                region.rulePurge().plan(set, cutoffs, lsm.window(), services.settings().flushAge()))
+        .or(() -> region.rulePurge().plan(set, cutoffs, day, services.settings().flushAge()))
         .ifPresentOrElse(
             purge -> search(region, purge, cutoffs),
             () -> {
@@ -157,9 +184,56 @@ public final class Compactor {
             });
   }
 
-  private static Optional<Compaction> firstOf(
-      List<List<FileInfo>> runs, Function<List<FileInfo>, Optional<Compaction>> planner) {
-    return runs.stream().map(planner).flatMap(Optional::stream).findFirst();
+  private MergeChoice choiceFor(Checkpointer region, FileSet set) {
+    Settling settling =
+        services.removals().settling(services.settings().lsm(), services.loop().wallMillis());
+    boolean maySettle =
+        services.context().formats().level() >= 4
+            && services.removals().ignoresStampsOf(set.files());
+    return new MergeChoice(
+        set.files(),
+        region.rewriteTurns().damaged.soundRuns(set.files(), services.loop().nowNanos()),
+        settling,
+        maySettle,
+        maySettle && watchBackFill(region, set, settling));
+  }
+
+  /** Returns whether a back-fill goes on, and if so has the region looked at when it should end. */
+  private boolean watchBackFill(Checkpointer region, FileSet set, Settling settling) {
+    Turns turns = region.rewriteTurns();
+    Loop loop = services.loop();
+    if (set.files().stream()
+        .anyMatch(
+            file ->
+                file.serial() >= turns.serialsSeen
+                    && !file.isSettled()
+                    && settling.isBackFill(file))) {
+      turns.backFill.onFlush(loop.nowNanos(), services.settings().lsm().day());
+    }
+    turns.serialsSeen = set.serialsEnd();
+    Duration left = turns.backFill.left(loop.nowNanos());
+    if (left.isPositive() && !turns.awaitsBackFill) {
+      turns.awaitsBackFill = true;
+      loop.after(
+          left,
+          () -> {
+            turns.awaitsBackFill = false;
+            offer(region);
+          });
+    }
+    return left.isPositive();
+  }
+
+  /** The merges if they may begin now. Otherwise none, and the region waits for its turn. */
+  private List<Compaction> inHistorySlot(Checkpointer region, List<Compaction> merges) {
+    if (merges.isEmpty()) {
+      return merges;
+    } else if (atHistory != null) {
+      historyQueue.put(region.region(), region);
+      return List.of();
+    }
+    atHistory = region;
+    return merges;
   }
 
   private Erasures erasures(Checkpointer region, Cutoffs cutoffs) {
@@ -169,7 +243,7 @@ public final class Compactor {
 
   /** Carries out the first of a purge's rewrites that would drop anything. */
   private void search(Checkpointer region, Purge purge, Cutoffs purgeable) {
-    running++;
+    running.add(region);
     Cutoffs cutoffs = purge instanceof RulePurge.Step step ? step.cutoffs() : purgeable;
     FileSet set = region.data().manifest().fileSet();
     var search = new PurgeSearch(services.files(), set.files(), cutoffs, erasures(region, cutoffs));
@@ -182,13 +256,13 @@ public final class Compactor {
               if (found.rewrite().isPresent() && !region.closed()) {
                 merge(
                     region,
-                    found.rewrite().get(),
+                    List.of(found.rewrite().get()),
                     (current, outputs) -> found.note(purge, current, outputs),
                     cutoffs);
               } else {
                 region.finishRewrite(
                     current -> purge.finish(current, found.clean(), List.of()), List.of());
-                freeSlot();
+                freeSlot(region);
               }
             },
             failure -> rest(region, "search its files", failure));
@@ -225,25 +299,27 @@ public final class Compactor {
                 next.run();
               } else {
                 region.cancelRewrite();
+                freeSlot(region);
                 offer(region);
-                freeSlot();
               }
             },
             failure -> rest(region, "confirm the retention", failure));
   }
 
-  private void merge(Checkpointer region, Compaction compaction, Outcome outcome, Cutoffs cutoffs) {
+  private void merge(
+      Checkpointer region, List<Compaction> compactions, Outcome outcome, Cutoffs cutoffs) {
     confirmExpiry(
         region,
-        compaction.inputs(),
+        Compaction.inputsOf(compactions),
         cutoffs,
         cutoffs.latestNanos(),
-        () -> writeNext(region, compaction, services.files().merge(compaction), outcome));
+        () -> writeNext(region, new MergeBatch(services.files(), compactions), outcome));
   }
 
   /** Each output is a job of its own, so flushes get the pool in between and a move ends it. */
-  private void writeNext(Checkpointer region, Compaction compaction, Merge merge, Outcome outcome) {
-    String key = region.objects().reserveFile(compaction.lapsesBefore());
+  private void writeNext(Checkpointer region, MergeBatch rewrite, Outcome outcome) {
+    Merge merge = rewrite.merge();
+    String key = region.objects().reserveFile(rewrite.lapsesBefore());
     region.upload(
         Loop.Pool.BACKGROUND,
         () -> merge.writeNext(key),
@@ -252,23 +328,33 @@ public final class Compactor {
               file -> services.metrics().compactedBytes.add(file.bytes()),
               () -> region.abandon(key));
           if (region.closed()) {
-            abandon(region, merge);
-            freeSlot();
-          } else if (merge.isDone()) {
-            services.metrics().compactions.increment();
-            List<FileInfo> outputs = merge.outputs();
-            region.finishRewrite(
-                current -> outcome.note(current, outputs).replace(compaction, outputs), outputs);
-            freeSlot();
+            abandon(region, rewrite);
+            freeSlot(region);
+          } else if (rewrite.advance()) {
+            writeNext(region, rewrite, outcome);
           } else {
-            writeNext(region, compaction, merge, outcome);
+            finish(region, rewrite.compactions(), rewrite.outputs(), outcome);
           }
         },
         failure -> {
           region.abandon(key);
-          abandon(region, merge);
+          abandon(region, rewrite);
           rest(region, "compact to " + key, failure);
         });
+  }
+
+  private void finish(
+      Checkpointer region,
+      List<Compaction> compactions,
+      List<List<FileInfo>> outputs,
+      Outcome outcome) {
+    services.metrics().compactions.add(compactions.size());
+    if (compactions.getFirst().settlesInto().isPresent()) {
+      services.metrics().settlings.increment();
+    }
+    List<FileInfo> all = outputs.stream().flatMap(List::stream).toList();
+    region.finishRewrite(current -> outcome.note(current, all).replace(compactions, outputs), all);
+    freeSlot(region);
   }
 
   private void rest(Checkpointer region, String attempt, Exception failure) {
@@ -287,16 +373,19 @@ public final class Compactor {
             () -> {
               // Its next checkpoint offers it again, so a damaged file does not hog a slot.
               region.cancelRewrite();
-              freeSlot();
+              freeSlot(region);
             });
   }
 
-  private static void abandon(Checkpointer region, Merge merge) {
-    merge.outputs().forEach(file -> region.abandon(file.name()));
+  private static void abandon(Checkpointer region, MergeBatch rewrite) {
+    rewrite.outputs().stream().flatMap(List::stream).forEach(file -> region.abandon(file.name()));
   }
 
-  private void freeSlot() {
-    running--;
+  private void freeSlot(Checkpointer region) {
+    running.remove(region);
+    if (region.equals(atHistory)) {
+      atHistory = null;
+    }
     fillSlots();
   }
 }

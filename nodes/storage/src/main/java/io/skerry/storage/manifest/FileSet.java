@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
  * A region's files, with what is still to be purged from them. A region that takes over another's
  * files must take the whole set.
  *
- * @param files of two values for one point, that of the later file wins
+ * @param files the settled ones by window and serial, and then the recent ones by serial. Of two
+ *     values for one point, that of the later file wins
  * @param nextSerial the {@link FileInfo#serial} for the next flush. It is zero below format level
  *     4, where a file's serial is its position and so changes with the list.
  */
@@ -62,8 +63,13 @@ public record FileSet(
     return new FileSet(files, tombstones, progress, nextSerial);
   }
 
-  public FileSet replace(Compaction compaction, List<FileInfo> outputs) {
-    return listing(compaction.applyTo(files, outputs));
+  /** After compactions of different files, each of which has its list of outputs. */
+  public FileSet replace(List<Compaction> compactions, List<List<FileInfo>> outputs) {
+    List<FileInfo> merged = files;
+    for (int at = 0; at < compactions.size(); at++) {
+      merged = compactions.get(at).applyTo(merged, outputs.get(at));
+    }
+    return listing(merged);
   }
 
   public FileSet without(List<FileInfo> dropped) {

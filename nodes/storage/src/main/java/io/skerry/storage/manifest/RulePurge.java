@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Purges one region's points that expire under a rule before the rest of their file does. A file is
  * searched when a cutoff passes its end, so once for each period. One that a few far later points
- * stretch is also searched when a cutoff is two windows past its median.
+ * stretch is also searched when a cutoff is two days past its median.
  */
 public final class RulePurge {
   /**
@@ -41,21 +41,21 @@ public final class RulePurge {
    *
    * @param flushAge how late old points may still reach a file
    */
-  public Optional<Purge> plan(FileSet set, Cutoffs now, Duration window, Duration flushAge) {
+  public Optional<Purge> plan(FileSet set, Cutoffs now, Duration day, Duration flushAge) {
     if (pass != null
         && pass.fingerprint() == now.fingerprint()
         && pass.clockMillis() <= now.clockMillis()) {
-      Optional<Purge> unfinished = planAt(set, pass, window, flushAge);
+      Optional<Purge> unfinished = planAt(set, pass, day, flushAge);
       if (unfinished.isPresent()) {
         return unfinished;
       }
     }
-    Optional<Purge> first = planAt(set, now, window, flushAge);
+    Optional<Purge> first = planAt(set, now, day, flushAge);
     pass = first.isPresent() ? now : null;
     return first;
   }
 
-  private Optional<Purge> planAt(FileSet set, Cutoffs now, Duration window, Duration flushAge) {
+  private Optional<Purge> planAt(FileSet set, Cutoffs now, Duration day, Duration flushAge) {
     if (now.latestNanos() == now.earliestNanos()) {
       return Optional.empty();
     } else if (policies != now.fingerprint()) {
@@ -68,7 +68,7 @@ public final class RulePurge {
             ? now.allAt(set.rules().clockMillis).toArray()
             : new long[0];
     Map<String, Long> stillListed = new HashMap<>();
-    set.files().forEach(file -> stillListed.put(file.name(), timesDue(file, earlier, window)));
+    set.files().forEach(file -> stillListed.put(file.name(), timesDue(file, earlier, day)));
     searchedAt.keySet().retainAll(stillListed.keySet());
     searchedAt.forEach((name, times) -> stillListed.merge(name, times, Math::max));
     List<List<FileInfo>> due =
@@ -78,18 +78,18 @@ public final class RulePurge {
                     group.stream()
                         .anyMatch(
                             file ->
-                                timesDue(file, cutoffs, window)
+                                timesDue(file, cutoffs, day)
                                     > stillListed.getOrDefault(file.name(), 0L)))
             .toList();
     Progress whenDone = new Progress(policies, now.clockMillis() - 2 * flushAge.toMillis());
-    return due.isEmpty() ? Optional.empty() : Optional.of(new Step(due, now, window, whenDone));
+    return due.isEmpty() ? Optional.empty() : Optional.of(new Step(due, now, day, whenDone));
   }
 
-  private static long timesDue(FileInfo file, long[] cutoffs, Duration window) {
+  private static long timesDue(FileInfo file, long[] cutoffs, Duration day) {
     long times = 0;
     for (long cutoff : cutoffs) {
       boolean ended = file.maxNanos() < cutoff;
-      boolean mostlyEnded = file.medianNanos() / window.toNanos() + 2 < cutoff / window.toNanos();
+      boolean mostlyEnded = file.medianNanos() / day.toNanos() + 2 < cutoff / day.toNanos();
       times += ended ? 2 : mostlyEnded ? 1 : 0;
     }
     return times;
@@ -99,13 +99,13 @@ public final class RulePurge {
   public final class Step implements Purge {
     private final List<List<FileInfo>> due;
     private final Cutoffs cutoffs;
-    private final Duration window;
+    private final Duration day;
     private final Progress whenDone;
 
-    Step(List<List<FileInfo>> due, Cutoffs cutoffs, Duration window, Progress whenDone) {
+    Step(List<List<FileInfo>> due, Cutoffs cutoffs, Duration day, Progress whenDone) {
       this.due = due;
       this.cutoffs = cutoffs;
-      this.window = window;
+      this.day = day;
       this.whenDone = whenDone;
     }
 
@@ -128,7 +128,7 @@ public final class RulePurge {
 
     private void markSearched(List<FileInfo> files) {
       long[] times = cutoffs.all().toArray();
-      files.forEach(file -> searchedAt.put(file.name(), timesDue(file, times, window)));
+      files.forEach(file -> searchedAt.put(file.name(), timesDue(file, times, day)));
     }
   }
 }

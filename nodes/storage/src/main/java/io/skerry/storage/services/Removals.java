@@ -2,8 +2,11 @@ package io.skerry.storage.services;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.control.Serving;
+import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.LsmSettings;
+import io.skerry.lsm.Months;
+import io.skerry.lsm.Settling;
 import io.skerry.lsm.SharedSelectors;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.retention.Cutoffs;
@@ -12,6 +15,9 @@ import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import java.time.Duration;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What the cluster's settings tell this node to hide and drop. Its own clock and flags have no say,
@@ -82,8 +88,24 @@ public final class Removals {
     return purgeable;
   }
 
-  /** Fits compaction's windows to the retention period. */
-  public LsmSettings adjust(LsmSettings settings) {
-    return settings.forRetention(Duration.ofMillis(policy.periodMillis()));
+  /** Plans by the retention in force. */
+  public Settling settling(LsmSettings settings, long wallMillis) {
+    Duration period = Duration.ofMillis(policy.periodMillis());
+    return new Settling(
+        settings.forRetention(period),
+        Months.of(settings.day()),
+        period,
+        purgeable,
+        TimeUnit.MILLISECONDS.toNanos(wallMillis));
+  }
+
+  /**
+   * Whether no lapse hides points by the stamps of these files, so that any of them may be merged.
+   */
+  public boolean ignoresStampsOf(List<FileInfo> files) {
+    IntSummaryStatistics stamps =
+        files.stream().mapToInt(FileInfo::lapsesBefore).summaryStatistics();
+    return stamps.getMin() >= stamps.getMax()
+        || (stamps.getMax() <= stamp && lapses.lapses().list().isEmpty());
   }
 }

@@ -17,6 +17,7 @@ public final class StorageMetrics {
   public final Counter flushes;
   public final Counter flushedBytes;
   public final Counter compactions;
+  public final Counter settlings;
   public final Counter compactedBytes;
   public final Counter storeFailures;
   public final Counter objectsDeleted;
@@ -60,6 +61,7 @@ public final class StorageMetrics {
     flushes = counter("flushes", "Buffers written to files");
     flushedBytes = counter("flushed_bytes", "Bytes of files written by flushes");
     compactions = counter("compactions", "Compactions finished");
+    settlings = counter("settlings", "Compactions that moved recent files into their months");
     compactedBytes = counter("compacted_bytes", "Bytes of files written by compactions");
     storeFailures = counter("store_failures", "Jobs that failed on the object store");
     objectsDeleted = counter("objects_deleted", "Files and manifests deleted");

@@ -11,6 +11,7 @@ import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.GatewaySettings;
 import io.skerry.log.LogNode;
 import io.skerry.log.LogSettings;
+import io.skerry.lsm.LsmSettings;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.fanout.ClusterReader;
 import io.skerry.sim.history.History;
@@ -54,6 +55,10 @@ public final class SimCluster {
     history = new History(shape.ranges());
     storageSettings =
         StorageSettings.tiny()
+            // With the shorter day, files settle and months end from the start of a run.
+            .withLsm(
+                LsmSettings.tiny()
+                    .withDay(Duration.ofSeconds(Long.bitCount(seed) % 2 == 0 ? 10 : 2)))
             .withWriteBufferBytes(shape.writeBufferBytes())
             .withFlushAge(Duration.ofSeconds(world.random().nextInt(1, 20)))
             .withDeletionDelay(Duration.ofMillis(world.random().nextInt(100, 3_000)));
