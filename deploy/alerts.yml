@@ -121,6 +121,12 @@ groups:
         annotations:
           summary: Rows have none of the partition labels, so they all go to one region
 
+      - alert: SkerryDataLeftOut
+        expr: sum by (token) (increase(skerry_gateway_left_out_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Data from the token {{ $labels.token }} is not stored; skerry status says why"
+
       - alert: SkerryWritesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(skerry_gateway_write_seconds_bucket[5m]))) > 0.1
         for: 10m

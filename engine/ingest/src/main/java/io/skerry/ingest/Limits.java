@@ -9,10 +9,13 @@ public final class Limits {
   public static final int OTLP_BODY_BYTES = 8 << 20;
 
   /**
-   * A request's rows, with labels and names spelled out in each. Of OTLP it is the rows for one
-   * region, which become one log entry.
+   * A request's rows, with labels and names spelled out in each. Of any protocol but lines it is
+   * the rows for one region, which become one log entry.
    */
   public static final int ROWS_BYTES = 48 << 20;
+
+  /** More than fit in {@link #ROWS_BYTES}. Each takes memory besides its bytes. */
+  public static final int ROWS = 1 << 21;
 
   /** The labels and names that a request has spelled out, whether or not they make a row. */
   public static final int SPELLED_BYTES = 512 << 20;
@@ -50,10 +53,11 @@ public final class Limits {
   private Limits() {}
 
   /**
-   * All rows of an OTLP request, at a gateway with this much memory for writes. Each bucket of a
-   * histogram repeats the whole resource, so a collector's usual batch comes to over 100 MiB.
+   * All rows of a request whose protocol gives labels once for many rows, at a gateway with this
+   * much memory for writes. Each row repeats them, so the usual batch of vmctl or an OpenTelemetry
+   * collector comes to over 100 MiB.
    */
-  public static int otlpRowsBytes(long bufferBytes) {
+  public static int repeatingRowsBytes(long bufferBytes) {
     return Math.clamp(bufferBytes / 3, ROWS_BYTES, 256 << 20);
   }
 }

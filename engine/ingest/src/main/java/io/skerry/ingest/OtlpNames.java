@@ -13,6 +13,8 @@ final class OtlpNames {
   enum Kind {
     COUNTER,
     GAUGE,
+    /** Amounts since the point before. Under a counter's name, {@code rate} would misread them. */
+    DELTA,
     OTHER
   }
 
@@ -61,6 +63,10 @@ final class OtlpNames {
     this.everyLetter = everyLetter;
   }
 
+  boolean marksDeltas() {
+    return everyLetter;
+  }
+
   /** The counter {@code http.sent} in {@code By} is {@code http_sent_bytes_total}. */
   String metric(String name, String unit, Kind kind) {
     List<String> words = words(name);
@@ -81,6 +87,9 @@ final class OtlpNames {
     if (!last.isEmpty()) {
       words.removeIf(last::equals);
       words.add(last);
+    }
+    if (kind == Kind.DELTA) {
+      words.add("delta");
     }
     String joined = String.join("_", words);
     return Character.isDigit(joined.charAt(0)) ? "_" + joined : joined;

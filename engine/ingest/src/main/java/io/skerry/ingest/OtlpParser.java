@@ -225,9 +225,15 @@ final class OtlpParser {
       throw new Flaw("exponential histograms are not stored; use explicit buckets");
     } else if (type == GAUGE || type == SUMMARY) {
       return type == GAUGE ? Kind.GAUGE : Kind.OTHER;
-    } else if (in.findVarint(TEMPORALITY, end)
-        != AggregationTemporality.AGGREGATION_TEMPORALITY_CUMULATIVE_VALUE) {
-      throw new Flaw("only cumulative temporality is stored, since PromQL would misread deltas");
+    }
+    long temporality = in.findVarint(TEMPORALITY, end);
+    if (temporality == AggregationTemporality.AGGREGATION_TEMPORALITY_DELTA_VALUE) {
+      if (!translation.marksDeltas()) {
+        throw new Flaw("deltas are stored only once the upgrade is finalized");
+      }
+      return Kind.DELTA;
+    } else if (temporality != AggregationTemporality.AGGREGATION_TEMPORALITY_CUMULATIVE_VALUE) {
+      throw new Flaw("its temporality is neither cumulative nor delta");
     }
     return type == SUM && in.findVarint(MONOTONIC, end) != 0 ? Kind.COUNTER : Kind.OTHER;
   }

@@ -36,6 +36,7 @@ final class Output {
 
   private int rowsBytesMax = Limits.ROWS_BYTES;
   private int causesMax = CAUSES_KEPT;
+  private int rowCount;
   private int rejected;
   private boolean hasUntimedLines;
   private SeriesCutoffs cutoffs = new SeriesCutoffs(Expiry.NONE);
@@ -89,6 +90,8 @@ final class Output {
     if (rows.batchBytes() > rowsBytesMax) {
       throw BodyException.overLimit(
           "the request, with each row's labels and names spelled out,", rowsBytesMax, "bytes");
+    } else if (++rowCount > Limits.ROWS) {
+      throw BodyException.overLimit("the request", Limits.ROWS, "rows");
     }
   }
 
@@ -166,6 +169,7 @@ final class Output {
     rowsBytesMax = Limits.ROWS_BYTES;
     rows.reset();
     causes.clear();
+    rowCount = 0;
     rejected = 0;
     hasUntimedLines = false;
   }

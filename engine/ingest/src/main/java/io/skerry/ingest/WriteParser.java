@@ -14,7 +14,10 @@ public final class WriteParser {
   /** A body or its rows past this size make a request large. */
   public static final int LARGE_BYTES = 4 << 20;
 
-  /** From this format level lines say how they spell a name, and OTLP's names keep every letter. */
+  /**
+   * From this format level lines say how they spell a name, and OTLP's names keep every letter and
+   * mark deltas.
+   */
   private static final int NAMES_APART_LEVEL = 4;
 
   private final Input input;
@@ -23,7 +26,7 @@ public final class WriteParser {
   private final LineParser lines;
   private final RemoteWriteParser remoteWrite;
   private boolean keepsNamesApart = true;
-  private int otlpRowsBytes = Limits.ROWS_BYTES;
+  private int repeatingRowsBytes = Limits.ROWS_BYTES;
 
   public WriteParser(Partitioner partitioner) {
     this(partitioner, () -> {});
@@ -57,9 +60,9 @@ public final class WriteParser {
     keepsNamesApart = level >= NAMES_APART_LEVEL;
   }
 
-  /** See {@link Limits#otlpRowsBytes}. */
-  public void setOtlpRowsBytes(int bytes) {
-    otlpRowsBytes = bytes;
+  /** See {@link Limits#repeatingRowsBytes}. */
+  public void setRepeatingRowsBytes(int bytes) {
+    repeatingRowsBytes = bytes;
   }
 
   /** Parses InfluxDB line protocol. A line with no timestamp gets {@code nowNanos}. */
@@ -75,6 +78,7 @@ public final class WriteParser {
     output.reset();
     input.unsnappy(body);
     input.finish(labels);
+    output.allowRows(repeatingRowsBytes);
     remoteWrite.parse(version2);
     return output.build();
   }
@@ -82,6 +86,7 @@ public final class WriteParser {
   /** Parses the JSON lines of an export. */
   public Parsed jsonLines(Slice body, boolean gzip, Precision precision, RequestLabels labels) {
     load(body, gzip, labels);
+    output.allowRows(repeatingRowsBytes);
     output.allowCauses(Limits.NAMED_JSON_LINES);
     new JsonLinesParser(new PointWriter(output, labels), precision).parse(input);
     return output.build();
@@ -100,7 +105,7 @@ public final class WriteParser {
     } else if (encoding == OtlpEncoding.JSON) {
       load(OtlpJson.toProtobuf(input), false, labels);
     }
-    output.allowRows(otlpRowsBytes);
+    output.allowRows(repeatingRowsBytes);
     var parser =
         new OtlpParser(
             input,

@@ -97,14 +97,35 @@ class DecodedCostTest {
       IntStream.range(0, 14).forEach(bound -> point.addExplicitBounds(bound).addBucketCounts(1));
     }
     Slice body = request(resource);
-    parser.setOtlpRowsBytes(Limits.otlpRowsBytes(512 << 20));
+    parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(512 << 20));
     assertTooLarge(() -> otlp(body), "one region's share");
 
     parser = new WriteParser(new Partitioner(4, List.of()));
-    parser.setOtlpRowsBytes(Limits.otlpRowsBytes(512 << 20));
+    parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(512 << 20));
     assertThat(otlp(body).rows().points()).isEqualTo(4096 * 16);
-    parser.setOtlpRowsBytes(Limits.otlpRowsBytes(64 << 20));
+    parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(64 << 20));
     assertTooLarge(() -> otlp(body), Limits.ROWS_BYTES + " bytes");
+  }
+
+  @Test
+  void aMigrationsBatchWithLongLabelsIsTaken() {
+    var body = new StringBuilder();
+    String numbers = "1,".repeat(499) + "1";
+    for (int series = 0; series < 400; series++) {
+      body.append(
+          "{'metric':{'__name__':'m','id':'%0800d'},'values':[%s],'timestamps':[%s]}\n"
+              .formatted(series, numbers, numbers)
+              .replace('\'', '"'));
+    }
+    parser = new WriteParser(new Partitioner(8, List.of()));
+    parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(512 << 20));
+    Slice bytes = Slice.of(body.toString().getBytes(UTF_8));
+    assertThat(
+            parser
+                .jsonLines(bytes, false, Precision.MILLISECONDS, RequestLabels.NONE)
+                .rows()
+                .points())
+        .isEqualTo(200_000);
   }
 
   private static ResourceMetrics.Builder gauges(int points) {

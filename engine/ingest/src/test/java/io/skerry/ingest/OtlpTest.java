@@ -188,16 +188,39 @@ class OtlpTest {
         parse(
             "",
             """
-            {'name':'d','sum':{'aggregationTemporality':1,'dataPoints':[{'asInt':1},{'asInt':2}]}},
+            {'name':'d','sum':{'aggregationTemporality':0,'dataPoints':[{'asInt':1},{'asInt':2}]}},
             {'name':'e','exponentialHistogram':{'dataPoints':[{}]}},
             {'name':'g','gauge':{'dataPoints':[{'asInt':1},{'timeUnixNano':1},{'timeUnixNano':1,'flags':1}]}}
             """);
     assertThat(parsed.rejected()).isEqualTo(5);
     assertThat(String.join(";", parsed.causes()))
-        .contains("metric d: only cumulative", "exponential", "no timestamp", "no value");
+        .contains("metric d: its temporality", "exponential", "no timestamp", "no value");
     assertThat(Point.all(parsed))
         .extracting(point -> Double.doubleToRawLongBits((Double) point.value()))
         .containsExactly(0x7FF0000000000002L);
+  }
+
+  @Test
+  void deltasAreStoredAsTheyAreUnderNamesOfTheirOwn() {
+    String metrics =
+        """
+        {'name':'d','unit':'By','sum':{'aggregationTemporality':1,'isMonotonic':true,
+          'dataPoints':[{'timeUnixNano':1,'asInt':5},{'timeUnixNano':2,'asInt':3}]}},
+        {'name':'h','histogram':{'aggregationTemporality':1,
+          'dataPoints':[{'timeUnixNano':1,'count':2,'sum':1.5,'bucketCounts':[2]}]}}
+        """;
+    assertThat(Point.all(parse("", metrics)))
+        .extracting(point -> point.metric() + "=" + point.value())
+        .containsExactlyInAnyOrder(
+            "d_bytes_delta=5",
+            "d_bytes_delta=3",
+            "h_delta_count=2",
+            "h_delta_sum=1.5",
+            "h_delta_bucket=2");
+    parser.setFormatLevel(3);
+    assertThat(parse("", metrics).causes())
+        .hasSize(3)
+        .allMatch(cause -> cause.endsWith("finalized"));
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Role;
 import io.skerry.gateway.limits.Growth;
+import io.skerry.gateway.limits.LeftOut;
 import io.skerry.gateway.limits.Limit;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.limits.Sender;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Limits over simulated time, and under faults. These storage nodes never count series. */
@@ -66,7 +68,9 @@ class LimiterTest implements Sender {
   @Test
   void aTokenThatGrewPastItsLimitElsewhereIsNotFreedBySilentLeaders() {
     limit(Limit.NEW_SERIES_PER_HOUR, 10);
-    var use = new UsageMessage.Use(token(), 11, 0, List.of(new Growth(11, "m", "m{}", host())), 0);
+    var use =
+        new UsageMessage.Use(
+            token(), 11, 0, List.of(new Growth(11, "m", "m{}", host())), 0, Optional.empty());
     rig.world
         .addHost(Role.GATEWAY, "g2")
         .start(
@@ -85,6 +89,24 @@ class LimiterTest implements Sender {
     writeAndRun(ofSeconds(2));
     assertThat(endings).containsExactly("Refused");
     assertThat(rig.regions).allMatch(region -> region.timestamps.isEmpty());
+  }
+
+  @Test
+  void whatIsLeftOutIsAProblemForAWhileWithOneExampleOfEachKind() {
+    limit(Limit.POINTS_PER_SECOND, 1000);
+    List<String> causes =
+        new ArrayList<>(List.of("metric a\u001b: its type is not one that is stored"));
+    for (int line = 1; line < 100; line++) {
+      causes.addFirst("line " + line + ": the timestamp is outside the years");
+    }
+    rig.host.post(() -> limiter.noteLeftOut(token(), LeftOut.of(150, causes)));
+    writeAndRun(Duration.ofMinutes(14));
+    assertThat(limiter.problems()).hasSize(1);
+    assertThat(limiter.problems().getFirst().text())
+        .contains("token meters", "150 lines", "metric a : its type")
+        .containsOnlyOnce("outside the years");
+    writeAndRun(Duration.ofMinutes(2));
+    assertThat(limiter.problems()).isEmpty();
   }
 
   private void limit(Limit limit, long value) {

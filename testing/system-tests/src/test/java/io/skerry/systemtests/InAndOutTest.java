@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.metrics.Meter;
@@ -18,6 +20,8 @@ import io.skerry.systemtests.harness.Programs;
 import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -41,6 +45,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
@@ -67,7 +72,8 @@ class InAndOutTest {
   @BeforeAll
   static void start() throws Exception {
     cluster =
-        LocalCluster.start(dir, "--storage 2 --controllers 1 --regions 4 --query-memory 64MiB");
+        LocalCluster.start(
+            dir, "--storage 2 --gateways 2 --controllers 1 --regions 4 --query-memory 64MiB");
     StringBuilder lines = new StringBuilder();
     for (int point = 0; point < LONG_POINTS; point++) {
       lines
@@ -372,6 +378,88 @@ class InAndOutTest {
     assertThat(partial.body()).contains("\"rejectedDataPoints\":\"1\"", "no timestamp");
     assertThat(post("/v1/metrics", "application/x-protobuf", body).statusCode()).isEqualTo(400);
     assertThat(post("/v1/metrics", "text/plain", body).statusCode()).isEqualTo(415);
+  }
+
+  @Test
+  void resentDeltasCountOnceAndWhatIsLeftOutIsAProblemAtEveryGateway() throws Exception {
+    String body =
+        """
+        {"resourceMetrics":[{"scopeMetrics":[{"metrics":[
+          {"name":"reads","sum":{"aggregationTemporality":1,"isMonotonic":true,"dataPoints":[
+            {"timeUnixNano":"170000000?000000000","asInt":5}]}},
+          {"name":"latency","exponentialHistogram":{"dataPoints":[{}]}}]}]}]}
+        """;
+    for (int second : new int[] {2, 1, 2, 3, 1}) {
+      assertThat(
+              post("/v1/metrics", "application/json", body.replace("?", "" + second)).statusCode())
+          .isEqualTo(200);
+    }
+    assertThat(get("/api/v1/query?time=1700000009&query=", "sum_over_time(reads_delta[1m])"))
+        .contains("\"15\"");
+    assertThat(post("/api/v1/write", "application/x-protobuf", "not Snappy").statusCode())
+        .isEqualTo(400);
+    var other = new StoreClient(List.of(cluster.node("g2").url()), null);
+    Await.until(
+        "the other gateway names the token and the reasons",
+        () -> {
+          String problems = other.get("/admin/problems").toString();
+          return Stream.of("token anonymous", "latency: exponential", "snappy")
+              .allMatch(problems::contains);
+        });
+  }
+
+  @Test
+  void anImportFitsItsRequestsToAProxysLimit() throws Exception {
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext("/", InAndOutTest::passOnIfSmall);
+    proxy.start();
+    String line =
+        "{'metric':{'__name__':'proxied'},'values':[%s],'timestamps':[%s]}\n".replace('\'', '"');
+    String times =
+        LongStream.range(0, 20_000)
+            .mapToObj(n -> T0 / 1_000_000 - n + "")
+            .collect(Collectors.joining(","));
+    Path file =
+        Files.writeString(
+            dir.resolve("proxied.jsonl"),
+            line.formatted("1,".repeat(19_999) + 1, times)
+                + line.formatted("\"1.5\"", T0 / 1_000_000)
+                + line.formatted("2,".repeat(19_999) + 2, times));
+    String[] command = {
+      Programs.skerry(),
+      "import",
+      "--url=http://127.0.0.1:" + proxy.getAddress().getPort(),
+      file.toString()
+    };
+    try {
+      assertThatThrownBy(() -> Programs.run(command))
+          .hasMessageContainingAll(
+              "proxied.jsonl, line 2", "imported 40,000 points, and left out 1");
+      assertThat(get("/api/v1/query?time=1700000000&query=", "sum_over_time(proxied[1m])"))
+          .contains("\"40000\"");
+      Files.writeString(file, line.formatted('"' + "x".repeat(60_000) + '"', T0 / 1_000_000));
+      assertThatThrownBy(() -> Programs.run(command)).hasMessageContaining("even one point");
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  private static void passOnIfSmall(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      if (body.length() > 50_000) {
+        exchange.sendResponseHeaders(413, -1);
+        return;
+      }
+      HttpResponse<String> answer = post(exchange.getRequestURI().toString(), "text/plain", body);
+      exchange.sendResponseHeaders(answer.statusCode(), answer.body().isEmpty() ? -1 : 0);
+      if (!answer.body().isEmpty()) {
+        exchange.getResponseBody().write(answer.body().getBytes(UTF_8));
+      }
+    } catch (InterruptedException stopped) {
+      throw new IOException(stopped);
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.skerry.control.Requester;
 import io.skerry.control.SettingsLease;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.promql.syntax.Durations;
 import io.skerry.rows.ReplicaMarks;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,6 +34,7 @@ public final class AdminApi {
   private final NodeContext context;
   private final GatewayLink link;
   private final ReadApi reads;
+  private final Limiter limiter;
 
   /** Built on first use, since that takes longer than the rest of a gateway's start. */
   private static final class Json {
@@ -43,7 +46,8 @@ public final class AdminApi {
 
   record MoveResult(long epoch, double pauseMs, String leader) {}
 
-  public AdminApi(NodeContext context, GatewayLink link, ReadApi reads) {
+  public AdminApi(NodeContext context, GatewayLink link, ReadApi reads, Limiter limiter) {
+    this.limiter = limiter;
     this.context = context;
     this.link = link;
     this.reads = reads;
@@ -208,10 +212,18 @@ public final class AdminApi {
           if (requests.size() > 1 && reply instanceof AdminReply.Done) {
             callInTurn(requests.subList(1, requests.size()), exchange);
           } else {
-            answerOffLoop(request, exchange, reply);
+            answerOffLoop(request, exchange, withSendersProblems(reply));
           }
         };
     context.loop().post(() -> link.call(request, requesterOf(exchange), next));
+  }
+
+  /** Only gateways know of those. */
+  private AdminReply withSendersProblems(AdminReply reply) {
+    return reply instanceof AdminReply.Problems(var problems)
+        ? new AdminReply.Problems(
+            Stream.concat(problems.stream(), limiter.problems().stream()).toList())
+        : reply;
   }
 
   static Requester requesterOf(HttpExchange exchange) {

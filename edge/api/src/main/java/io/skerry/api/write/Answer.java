@@ -2,6 +2,7 @@ package io.skerry.api.write;
 
 import io.skerry.control.GatewayLink;
 import io.skerry.gateway.WriteResult;
+import io.skerry.gateway.limits.LeftOut;
 import io.skerry.gateway.limits.Sender;
 import io.skerry.ingest.Parsed;
 import io.skerry.rows.RoutedRows;
@@ -20,6 +21,7 @@ record Answer(
     int points,
     int rejected,
     String causes,
+    LeftOut leftOut,
     boolean hasUntimedLines,
     String addedMetric,
     Style style,
@@ -35,6 +37,7 @@ record Answer(
         ownPoints(parsed.addedMetric(), parsed.rows()),
         parsed.rejected(),
         listCauses(parsed),
+        LeftOut.of(parsed.rejected(), parsed.causes()),
         parsed.hasUntimedLines(),
         parsed.addedMetric(),
         style,
@@ -95,16 +98,17 @@ record Answer(
   }
 
   @Override
-  public @Nullable Sender withoutPoints(int leftOut, String cause) {
+  public @Nullable Sender withoutPoints(int count, String cause) {
     if (!new WriteParameters(exchange).acceptsPartial()) {
       style.failed(exchange, 400, "nothing was stored, as accept_partial is false: " + cause);
       return null;
     }
     return new Answer(
         exchange,
-        points - leftOut,
-        rejected + leftOut,
+        points - count,
+        rejected + count,
         causes.isEmpty() ? cause : cause + "; " + causes,
+        LeftOut.of(count, List.of(cause)).plus(leftOut),
         hasUntimedLines,
         addedMetric,
         style,

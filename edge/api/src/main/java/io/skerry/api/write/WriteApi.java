@@ -6,9 +6,11 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.GatewayLink;
 import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.limits.LeftOut;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.ingest.BodyException;
@@ -32,6 +34,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
@@ -49,8 +52,14 @@ public final class WriteApi {
   private static final String IMPORT = "/api/v1/import";
   private static final int TYPICAL_SNAPPY_RATIO = 4;
 
+  /** Notes of refused requests that may wait for the loop. */
+  private static final int NOTES_MAX = 1024;
+
+  private final Semaphore notes = new Semaphore(NOTES_MAX);
+  private final Loop loop;
+  private final Limiter limiter;
   private final Parsers parsers;
-  private final int otlpRowsBytes;
+  private final int repeatingRowsBytes;
   private final Mailbox mailbox;
   private final Partitioner partitioner;
   private final IntSupplier formatLevel;
@@ -63,11 +72,13 @@ public final class WriteApi {
   private volatile Duration lookback = Duration.ZERO;
 
   public WriteApi(NodeContext context, GatewayNode gateway, Limiter limiter) {
+    loop = context.loop();
+    this.limiter = limiter;
     link = gateway.controlLink();
     Handover handover = new Handover(gateway.settings().memoryBytes() / 4);
     mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
-    otlpRowsBytes = Limits.otlpRowsBytes(gateway.settings().memoryBytes());
+    repeatingRowsBytes = Limits.repeatingRowsBytes(gateway.settings().memoryBytes());
     partitioner = gateway.partitioner();
     formatLevel = context.formats()::level;
     parsers =
@@ -109,8 +120,22 @@ public final class WriteApi {
         .withMaxBodyBytes(Limits.BODY_BYTES)
         .withRefusal(
             (exchange, status, cause) ->
-                style.apply(new WriteParameters(exchange)).failed(exchange, status, cause))
+                fail(exchange, style.apply(new WriteParameters(exchange)), status, cause))
         .withBatches(mailbox::nextTickNanos);
+  }
+
+  /** A sender gives up after a 4xx, so its operator is told too. */
+  private void fail(HttpExchange exchange, Style style, int status, String cause) {
+    if (status < 500 && notes.tryAcquire()) {
+      String token = exchange.caller().name();
+      LeftOut request = LeftOut.of(1, List.of(cause));
+      loop.post(
+          () -> {
+            notes.release();
+            limiter.noteLeftOut(token, request);
+          });
+    }
+    style.failed(exchange, status, cause);
   }
 
   private HttpHandler lines(Precision byDefault) {
@@ -216,7 +241,7 @@ public final class WriteApi {
           exchange.path().equals(IMPORT) && formatLevel.getAsInt() < ReplicaFilters.LEVEL;
       String takenOff = keepsLabel ? "" : replicaLabel;
       parser.setExpiry(expiry.current(takenOff));
-      parser.setOtlpRowsBytes(otlpRowsBytes);
+      parser.setRepeatingRowsBytes(repeatingRowsBytes);
       parser.setFormatLevel(formatLevel.getAsInt());
       Parsed parsed = decoder.decode(parser, parameters, body);
       rejectedLines.add(parsed.rejected());
@@ -226,7 +251,7 @@ public final class WriteApi {
             400, "nothing was stored, as accept_partial is false: " + answer.causes());
       }
       RoutedRows rows = Replicas.mark(parsed.rows(), takenOff, partitioner);
-      if (style instanceof Style.Otlp) {
+      if (!takenOff.isEmpty() && !(style instanceof Style.Lines)) {
         // Rows that differed only in a replica's label now go to one region.
         RegionShares.check(rows, partitioner);
       }
@@ -246,7 +271,7 @@ public final class WriteApi {
 
     private void reject(int status, Exception cause) {
       rejectedBodies.increment();
-      style.failed(exchange, status, "unable to parse the request: " + cause.getMessage());
+      fail(exchange, style, status, "unable to parse the request: " + cause.getMessage());
     }
   }
 

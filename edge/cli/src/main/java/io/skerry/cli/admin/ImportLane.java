@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.Limits;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,13 +27,23 @@ import tools.jackson.databind.JsonNode;
  * series always takes the same lane, so that of two values for one time the later still wins.
  */
 final class ImportLane {
-  /** What all lanes have had answered. */
-  record Totals(AtomicLong stored, AtomicLong rejected) {}
+  /**
+   * What all lanes have had answered.
+   *
+   * @param bodyBytes where a body ends. It starts under nginx's limit of 1 MiB, and falls with each
+   *     413
+   */
+  record Totals(AtomicLong stored, AtomicLong rejected, AtomicInteger bodyBytes) {
+    Totals() {
+      this(new AtomicLong(), new AtomicLong(), new AtomicInteger(960 << 10));
+    }
+  }
 
   /** A gateway spells out the labels for each point. This keeps it under its large requests. */
   private static final int ROWS_BYTES = 3 << 20;
 
   private static final int ROW_OVERHEAD_BYTES = 24;
+  private static final int TIMESTAMP_BYTES = 22;
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration RETRY_GAP = Duration.ofSeconds(1);
   private static final String PARTIAL = "partial write: ";
@@ -41,6 +53,7 @@ final class ImportLane {
   private final ClusterClient client;
   private final String url;
   private final Totals totals;
+  private final int pointsMax;
   private final ByteWriter body = new ByteWriter();
 
   /** Where in the files each line of the body came from. */
@@ -51,15 +64,25 @@ final class ImportLane {
   private @Nullable Future<?> sending;
 
   ImportLane(ClusterClient client, String url, Totals totals) {
+    this(client, url, totals, Integer.MAX_VALUE);
+  }
+
+  private ImportLane(ClusterClient client, String url, Totals totals, int pointsMax) {
+    this.pointsMax = pointsMax;
     this.client = client;
     this.url = url;
     this.totals = totals;
   }
 
   void add(SeriesReader.Series series) throws IOException {
+    add(series, series.where());
+  }
+
+  private void add(SeriesReader.Series series, String origin) throws IOException {
     for (long left = series.values().count(); left > 0; ) {
+      origins.add(origin);
       left -= addLine(series, left);
-      if (rowsBytes >= ROWS_BYTES || origins.size() == Limits.NAMED_JSON_LINES) {
+      if (isFull(0) || origins.size() == Limits.NAMED_JSON_LINES) {
         flush();
       }
     }
@@ -98,12 +121,11 @@ final class ImportLane {
 
   /** Adds as many of a series' remaining points as fit, and returns how many. */
   private int addLine(SeriesReader.Series series, long left) throws IOException {
-    origins.add(series.where());
     append("{\"metric\":").write(Slice.of(series.labelsJson()));
     append(series.integers() ? ",\"integers\":true" : "");
     append(series.milliseconds() ? ",\"milliseconds\":true" : "");
     int count = 0;
-    for (; count < left && rowsBytes < ROWS_BYTES; count++) {
+    for (; count == 0 || (count < left && !isFull(count)); count++) {
       int before = append(count == 0 ? ",\"values\":[" : ",").size();
       series.values().copyNext(body);
       rowsBytes += body.size() - before + series.labelsJson().length + ROW_OVERHEAD_BYTES;
@@ -114,6 +136,13 @@ final class ImportLane {
     append("]}\n");
     points += count;
     return count;
+  }
+
+  /** With so many more points, whose timestamps are yet to be written. */
+  private boolean isFull(int more) {
+    return rowsBytes >= ROWS_BYTES
+        || points + more >= pointsMax
+        || body.size() + more * TIMESTAMP_BYTES >= totals.bodyBytes().get();
   }
 
   private ByteWriter append(String ascii) {
@@ -131,7 +160,9 @@ final class ImportLane {
       String delay;
       try {
         ClusterClient.Answer answer = client.upload(url, request);
-        if (answer.status() / 100 != 5) {
+        if (answer.status() == 413) {
+          return sendInHalves(request, lines, count);
+        } else if (answer.status() / 100 != 5) {
           return record(answer, lines, count);
         }
         delay = "HTTP " + answer.status() + ": " + answer.json().path("error").asString("");
@@ -144,6 +175,25 @@ final class ImportLane {
       System.err.println("trying again after " + delay);
       Thread.sleep(RETRY_GAP);
     }
+  }
+
+  /** For a request that is over the limit of a proxy. Its points keep their order. */
+  private long sendInHalves(byte[] request, List<String> lines, int count) throws IOException {
+    if (count == 1) {
+      throw new IOException(
+          "%s: a proxy refuses even one point, in %d bytes (HTTP 413); raise its limit on bodies"
+              .formatted(lines.getFirst(), request.length));
+    }
+    totals.bodyBytes().accumulateAndGet(request.length / 2, Math::min);
+    var smaller = new ImportLane(client, url, totals, Math.ceilDiv(count, 2));
+    try (var reader = new SeriesReader("", new ByteArrayInputStream(request), 2 * request.length)) {
+      for (String origin : lines) {
+        smaller.add(Objects.requireNonNull(reader.next()), origin);
+      }
+    }
+    smaller.flush();
+    smaller.await();
+    return totals.stored().get();
   }
 
   private long record(ClusterClient.Answer answer, List<String> lines, int count)

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -17,8 +16,7 @@ final class Importer {
   private static final Pattern EXPORTED = Pattern.compile("^(?:exported_)++");
   private static final int SERIES_MEMORY_BYTES = 16 << 20;
 
-  private final ImportLane.Totals totals =
-      new ImportLane.Totals(new AtomicLong(), new AtomicLong());
+  private final ImportLane.Totals totals = new ImportLane.Totals();
   private final List<ImportLane> lanes;
 
   /** The labels that the gateway may add, for the URL or for a token that is confined to a db. */

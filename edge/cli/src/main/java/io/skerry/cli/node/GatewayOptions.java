@@ -127,7 +127,7 @@ public final class GatewayOptions implements RoleOptions {
     ReadApi readApi = new ReadApi(context, gateway.controlLink(), gateway.log(), reads);
     routes.addAll(readApi.routes());
     routes.addAll(new RulesApi(rulesUrl).routes());
-    routes.addAll(new AdminApi(context, gateway.controlLink(), readApi).routes());
+    routes.addAll(new AdminApi(context, gateway.controlLink(), readApi, limiter).routes());
     routes.addAll(new UpgradeApi(context, gateway.controlLink()).routes());
     routes.addAll(ConsoleApi.routes());
     return new Built(gateway, Tenants.honouredBy(routes, context.formats()));

@@ -3,6 +3,7 @@ package io.skerry.gateway.limits;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
+import io.skerry.control.admin.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,9 +13,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What one token has written through all gateways, and what it may still write. */
 final class Account {
+  private static final Logger LOG = LoggerFactory.getLogger(Account.class);
+  private static final long WARNING_GAP_NANOS = Duration.ofMinutes(1).toNanos();
   private static final Duration HOUR = Duration.ofHours(1);
   private static final long WRITE_LIFE_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int METRICS_KEPT = 16;
@@ -42,11 +48,15 @@ final class Account {
   private final Map<String, Growing> growing = new LinkedHashMap<>();
 
   private final Map<Address, Reserved> reservedElsewhere = new HashMap<>();
+  private final Metrics.Counter leftOutHere;
+  private final RecentlyLeftOut leftOut;
   private long reservedHere;
+  private long nextWarningNanos;
 
   // What the other gateways have not been told yet.
   private long untoldPoints;
   private long untoldRefusals;
+  private LeftOut untoldLeftOut = LeftOut.NOTHING;
   private final List<Growth> untoldGrowth = new ArrayList<>();
 
   Account(String token, Metrics metrics, long nowNanos) {
@@ -61,6 +71,14 @@ final class Account {
     pointsStoredHere =
         metrics.counter(
             "skerry_gateway_token_points_total", "Points acknowledged, by token", "token", token);
+    leftOut = new RecentlyLeftOut(nowNanos);
+    nextWarningNanos = nowNanos;
+    leftOutHere =
+        metrics.counter(
+            "skerry_gateway_left_out_total",
+            "Lines, series, points and whole requests that were refused for good",
+            "token",
+            token);
     newSeriesHere =
         metrics.counter(
             "skerry_gateway_new_series_total",
@@ -114,6 +132,20 @@ final class Account {
     refusedLastHour.add(1, nowNanos);
   }
 
+  void leaveOut(LeftOut more, long nowNanos) {
+    leftOutHere.add(more.count());
+    leftOut.add(more, nowNanos);
+    untoldLeftOut = untoldLeftOut.plus(more);
+    if (nowNanos - nextWarningNanos >= 0) {
+      nextWarningNanos = nowNanos + WARNING_GAP_NANOS;
+      LOG.warn("data from the token {} is left out: {}", token, more.causes());
+    }
+  }
+
+  Optional<Problem> problem(long nowNanos) {
+    return leftOut.problem(token, nowNanos);
+  }
+
   void refuseSeries(long count, long nowNanos) {
     refusedSeriesLastMinute.add(count, nowNanos);
   }
@@ -138,7 +170,13 @@ final class Account {
   UsageMessage.Use takeUntold() {
     var use =
         new UsageMessage.Use(
-            token, untoldPoints, untoldRefusals, List.copyOf(untoldGrowth), reservedHere);
+            token,
+            untoldPoints,
+            untoldRefusals,
+            List.copyOf(untoldGrowth),
+            reservedHere,
+            Optional.of(untoldLeftOut).filter(untold -> untold.count() > 0));
+    untoldLeftOut = LeftOut.NOTHING;
     untoldPoints = 0;
     untoldRefusals = 0;
     untoldGrowth.clear();
@@ -149,6 +187,7 @@ final class Account {
     reservedElsewhere.put(from, new Reserved(use.reservedSeries(), nowNanos));
     addPoints(use.points(), nowNanos);
     refusedLastHour.add(use.refusedWrites(), nowNanos);
+    use.leftOut().ifPresent(more -> leftOut.add(more, nowNanos));
     use.growth().forEach(growth -> addGrowth(growth, nowNanos));
   }
 

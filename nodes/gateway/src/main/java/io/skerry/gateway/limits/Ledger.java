@@ -9,6 +9,7 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.control.ControlLink;
+import io.skerry.control.admin.Problem;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -62,6 +63,12 @@ final class Ledger {
       accounts.put(token, account);
     }
     return account;
+  }
+
+  List<Problem> problems() {
+    return accounts.values().stream()
+        .flatMap(each -> each.problem(loop.nowNanos()).stream())
+        .toList();
   }
 
   private void configure(Account account, ClusterSettings settings) {

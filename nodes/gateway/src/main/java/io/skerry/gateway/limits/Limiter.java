@@ -4,6 +4,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
+import io.skerry.control.admin.Problem;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteListener;
 import io.skerry.gateway.WriteResult;
@@ -48,6 +49,19 @@ public final class Limiter {
 
   public TokenUsage usage(String token) {
     return ledger.account(token).usage(loop.nowNanos());
+  }
+
+  /** One for each token that has lately had data left out, at any gateway. */
+  public List<Problem> problems() {
+    return ledger.problems();
+  }
+
+  public void noteLeftOut(String token, LeftOut leftOut) {
+    if (leftOut.count() > 0) {
+      Account account = ledger.account(token);
+      account.leaveOut(leftOut, loop.nowNanos());
+      ledger.tell(account, TELL_OTHERWISE);
+    }
   }
 
   /** As {@link GatewayNode#write}, but the sender may hear of a limit inside this call. */
@@ -163,6 +177,8 @@ public final class Limiter {
     usePoints(account, rest == null ? -write.points : -leftOut);
     if (rest != null) {
       gateway.write(known, arrivedNanos, new Charged(account, known, rest));
+    } else {
+      noteLeftOut(account.token, LeftOut.of(1, List.of(cause)));
     }
   }
 
@@ -220,6 +236,7 @@ public final class Limiter {
         usePoints(account, -points);
       } else if (result instanceof WriteResult.Stored) {
         account.pointsStoredHere.add(points);
+        noteLeftOut(account.token, sender.leftOut());
         sample();
       }
       sender.onResult(result);

@@ -13,6 +13,11 @@ public interface Sender extends WriteListener {
   /** The address that the write came from. */
   String host();
 
+  /** What it will be told was left out, if the rest is stored. */
+  default LeftOut leftOut() {
+    return LeftOut.NOTHING;
+  }
+
   /** Nothing was stored, and the write would be within the limit after a wait. */
   void onOverLimit(String cause, Duration wait);
 

@@ -3,6 +3,7 @@ package io.skerry.gateway.limits;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Protocol;
 import java.util.List;
+import java.util.Optional;
 
 /** What gateways tell each other, so that each holds a token to one limit for the whole cluster. */
 public sealed interface UsageMessage {
@@ -29,5 +30,10 @@ public sealed interface UsageMessage {
    * @param reservedSeries the new series in all the sender's writes that are now on their way
    */
   record Use(
-      String token, long points, long refusedWrites, List<Growth> growth, long reservedSeries) {}
+      String token,
+      long points,
+      long refusedWrites,
+      List<Growth> growth,
+      long reservedSeries,
+      Optional<LeftOut> leftOut) {}
 }
