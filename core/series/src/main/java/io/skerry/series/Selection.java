@@ -55,6 +55,10 @@ public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Ne
     return new Selection(matchers, newMinNanos, maxNanos, need, use);
   }
 
+  public Selection between(long newMinNanos, long newMaxNanos) {
+    return new Selection(matchers, newMinNanos, newMaxNanos, need, use);
+  }
+
   public Selection withUse(Use newUse) {
     return new Selection(matchers, minNanos, maxNanos, need, newUse);
   }

@@ -1,7 +1,6 @@
 package io.skerry.series;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -24,9 +23,11 @@ public interface SeriesSnapshot extends AutoCloseable {
     DistinctLabels.values(this, name, selection, guard, values);
   }
 
-  /** The state of the region that this shows, held until it is closed. Empty if none is kept. */
-  default Optional<ChangeLog.Version> version() {
-    return Optional.empty();
+  /**
+   * The state of the region that this shows, held until it is closed. By default, like no other.
+   */
+  default ChangeLog.Version version() {
+    return new ChangeLog().now(0);
   }
 
   /** How far a snapshot reached. It pins none of the snapshot's data. */

@@ -20,6 +20,7 @@ import io.skerry.query.node.RegionSource;
 import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.rows.Partitioner;
+import io.skerry.series.ChangeLog;
 import io.skerry.series.Labels;
 import io.skerry.series.MemorySnapshot;
 import io.skerry.series.Points;
@@ -40,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** A gateway and storage nodes with the real read code, over regions that the test hands around. */
 final class ReadWorld {
@@ -103,6 +105,7 @@ final class ReadWorld {
   private final RouteTable routes = new RouteTable(REGIONS);
   private final SimHost[] leaders = new SimHost[REGIONS];
   private final List<SeriesSnapshot> regions = new ArrayList<>();
+  private final List<ChangeLog> changes = Stream.generate(ChangeLog::new).limit(REGIONS).toList();
   private final Map<String, int[]> openByNode = new TreeMap<>();
   private final Map<String, ReadService> services = new TreeMap<>();
   private long epoch;
@@ -149,13 +152,31 @@ final class ReadWorld {
       series.put(Labels.of("__name__", "m", "site", "s" + id % 50, "id", "" + id), points);
     }
     for (int region = 0; region < REGIONS; region++) {
-      Map<Labels, Points> held = new TreeMap<>(series);
-      int number = region;
-      held.keySet().removeIf(labels -> regionOf(labels) != number);
-      regions.add(new MemorySnapshot(held));
+      regions.add(snapshotOf(region));
       move(region, nodes.get(region % nodes.size()), Duration.ZERO);
     }
     world.runFor(Duration.ofMillis(1));
+  }
+
+  private SeriesSnapshot snapshotOf(int region) {
+    Map<Labels, Points> held = new TreeMap<>(series);
+    held.keySet().removeIf(labels -> regionOf(labels) != region);
+    return new MemorySnapshot(held);
+  }
+
+  /** Adds or replaces points, by their nanoseconds, of a series that has only numbers. */
+  void write(Labels labels, Map<Long, Double> written) {
+    Points before = series.getOrDefault(labels, new Points());
+    Map<Long, Double> values = new TreeMap<>(written);
+    for (int i = 0; i < before.size(); i++) {
+      values.putIfAbsent(before.timestamps()[i], before.number(i));
+    }
+    var points = new Points();
+    values.forEach(points::addFloat);
+    series.put(labels, points);
+    int region = regionOf(labels);
+    regions.set(region, snapshotOf(region));
+    changes.get(region).record(times -> written.keySet().forEach(at -> times.add(at, at)));
   }
 
   int regionOf(Labels labels) {
@@ -216,8 +237,11 @@ final class ReadWorld {
   }
 
   Outcome read(ReadTask task, ReadClient client, int concurrentMax) {
+    return read(ReadRequest.of(task, world.cluster(), false).by(client, concurrentMax));
+  }
+
+  Outcome read(ReadRequest request) {
     var outcome = new Outcome();
-    var request = ReadRequest.of(task, world.cluster(), false).by(client, concurrentMax);
     gateway.post(
         () -> outcome.read = reader.start(request, new QueryMemory(64 << 20).newBudget(), outcome));
     return outcome;
@@ -245,6 +269,8 @@ final class ReadWorld {
         continue;
       }
       open[0]++;
+      SeriesSnapshot data = regions.get(region);
+      ChangeLog.Version version = changes.get(region).now(0);
       answers.add(
           new RegionSource.Pinned(
               region,
@@ -262,7 +288,12 @@ final class ReadWorld {
                     fetch(store);
                   }
                   onOpen.accept(region, guard);
-                  return regions.get(region).open(selection, guard);
+                  return data.open(selection, guard);
+                }
+
+                @Override
+                public ChangeLog.Version version() {
+                  return version;
                 }
 
                 @Override
@@ -280,6 +311,7 @@ final class ReadWorld {
                 public void close() {
                   assertThat(closed).isFalse();
                   closed = true;
+                  version.release();
                   open[0]--;
                 }
               }));

@@ -12,9 +12,15 @@ import java.time.Duration;
  * @param pageBytes the most data in one message. Two pages stay under the size at which the
  *     collector gives an array regions of its own, which is slow
  * @param sliceWork about how many points a scan reads before it lets others run
+ * @param resultCacheBytes for a storage node's cached results
  */
 public record ReadSettings(
-    long memoryBytes, int parallelism, int spareLongScans, int pageBytes, int sliceWork) {
+    long memoryBytes,
+    int parallelism,
+    int spareLongScans,
+    int pageBytes,
+    int sliceWork,
+    long resultCacheBytes) {
   /** How long a region may stay unreadable before the read fails. */
   public static final Duration PATIENCE = Duration.ofSeconds(15);
 
@@ -22,7 +28,7 @@ public record ReadSettings(
   private static final long GLANCE_WORK_MIN = 20;
 
   public static ReadSettings defaults() {
-    return new ReadSettings(256 << 20, 4, 6, 120 << 10, 1 << 22);
+    return new ReadSettings(256 << 20, 4, 6, 120 << 10, 1 << 22, 128 << 20);
   }
 
   /** An export holds a series whole up to this many points, which is about a page of values. */
@@ -46,15 +52,21 @@ public record ReadSettings(
   }
 
   public ReadSettings withMemoryBytes(long bytes) {
-    return new ReadSettings(bytes, parallelism, spareLongScans, pageBytes, sliceWork);
+    return new ReadSettings(
+        bytes, parallelism, spareLongScans, pageBytes, sliceWork, resultCacheBytes);
   }
 
   public ReadSettings withParallelism(int scans) {
-    return new ReadSettings(memoryBytes, scans, spareLongScans, pageBytes, sliceWork);
+    return new ReadSettings(
+        memoryBytes, scans, spareLongScans, pageBytes, sliceWork, resultCacheBytes);
+  }
+
+  public ReadSettings withResultCacheBytes(long bytes) {
+    return new ReadSettings(memoryBytes, parallelism, spareLongScans, pageBytes, sliceWork, bytes);
   }
 
   /** Tiny pages and slices, so that a simulation with little data still pages and yields. */
   public static ReadSettings tiny() {
-    return new ReadSettings(64 << 20, 2, 0, 512, 200);
+    return new ReadSettings(64 << 20, 2, 0, 512, 200, 256 << 10);
   }
 }

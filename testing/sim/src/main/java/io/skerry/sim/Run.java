@@ -6,6 +6,7 @@ import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Corrector;
 import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.Pair;
+import io.skerry.sim.cluster.Panels;
 import io.skerry.sim.cluster.ReadStorm;
 import io.skerry.sim.cluster.Remover;
 import io.skerry.sim.cluster.SelectiveReads;
@@ -64,6 +65,7 @@ public final class Run {
   private final SimWorld world;
   private final Clients clients;
   private final SelectiveReads selective;
+  private final Panels panels;
   private final Operator operator;
   private final OnlySlowNodesAreSetAside verdicts;
   private final Optional<Remover> remover;
@@ -105,6 +107,7 @@ public final class Run {
     world.network().addFilter((from, to, message) -> oneLeader.allow(from, to, message));
     clients = new Clients(cluster);
     selective = new SelectiveReads(cluster);
+    panels = new Panels(cluster, scenario.hasPair(seed));
     operator = new Operator(cluster);
     verdicts = new OnlySlowNodesAreSetAside(world);
     promises.add(new NoReadFails(scenario::mayFail));
@@ -164,6 +167,7 @@ public final class Run {
       }
       converge();
       remover.ifPresent(it -> it.finish(PATIENCE));
+      panels.stop();
       restartEverything();
       remover.ifPresent(it -> it.readAll(PATIENCE));
       pair.ifPresent(it -> it.readAll(PATIENCE));
@@ -205,6 +209,7 @@ public final class Run {
   private void warmUp() {
     cluster.awaitReady(PATIENCE);
     operator.awaitSettled(PATIENCE);
+    panels.start();
     clients.start();
     selective.start();
     pair.ifPresent(Pair::start);
@@ -217,6 +222,7 @@ public final class Run {
     } else {
       clients.start();
       selective.start();
+      panels.start();
       pair.ifPresent(Pair::start);
     }
     operator.startMoving();
@@ -344,6 +350,7 @@ public final class Run {
   private void lengthenedRetention() {
     cluster.awaitReady(PATIENCE);
     operator.awaitSettled(PATIENCE);
+    panels.start();
     new Corrector(cluster, operator).run();
   }
 

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -74,6 +75,12 @@ final class Parameters {
 
   boolean fromFollowers() {
     return choice("read_from", "leader", "follower").equals("follower");
+  }
+
+  boolean allowsCache() {
+    String control = Objects.requireNonNullElse(exchange.header("cache-control"), "");
+    return text("nocache").map(value -> value.matches("(?i)0|f|false|no")).orElse(true)
+        && !control.toLowerCase(Locale.ROOT).contains("no-store");
   }
 
   /** The most results wanted. */

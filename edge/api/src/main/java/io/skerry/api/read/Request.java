@@ -210,7 +210,8 @@ final class Request implements AutoCloseable {
   }
 
   private ReadRequest requestFor(ReadTask task) {
-    return limits.applyTo(ReadRequest.of(task, context.cluster(), parameters.fromFollowers()));
+    ReadRequest usual = ReadRequest.of(task, context.cluster(), parameters.fromFollowers());
+    return limits.applyTo(parameters.allowsCache() ? usual : usual.withoutCache());
   }
 
   private void run(ReadRequest request, ChunkHandler handler) throws IOException {

@@ -50,6 +50,13 @@ public final class StorageOptions implements RoleOptions {
   @Nullable ByteSize scanMemory;
 
   @Option(
+      names = "--result-cache",
+      paramLabel = "SIZE",
+      description =
+          "A storage node's memory for cached results (default: an eighth of its spare heap).")
+  @Nullable ByteSize resultCache;
+
+  @Option(
       names = "--query-parallelism",
       paramLabel = "N",
       description =
@@ -79,9 +86,13 @@ public final class StorageOptions implements RoleOptions {
 
   @Override
   public long heapBytes(boolean small) {
-    return writeBuffer.bytes() * 2
-        + ((small ? 192L : 1024L) << 20)
-        + (scanMemory == null ? 0 : scanMemory.bytes());
+    return writeBuffer.bytes() * 2 + ((small ? 192L : 1024L) << 20) + givenBytes();
+  }
+
+  /** The memory for reads that options have set, which is not part of the spare heap. */
+  private long givenBytes() {
+    return (scanMemory == null ? 0 : scanMemory.bytes())
+        + (resultCache == null ? 0 : resultCache.bytes());
   }
 
   @Override
@@ -104,11 +115,12 @@ public final class StorageOptions implements RoleOptions {
 
   /** Shares out a heap of this size. */
   StorageSettings settings(long wholeHeapBytes) {
-    long heapBytes = wholeHeapBytes - (scanMemory == null ? 0 : scanMemory.bytes());
+    long heapBytes = wholeHeapBytes - givenBytes();
     if (writeBuffer.bytes() > heapBytes / 4 * 3) {
       String scans = scanMemory == null ? "" : " with --scan-memory " + scanMemory;
+      String results = resultCache == null ? "" : " with --result-cache " + resultCache;
       throw new StartupException(
-          "--write-buffer " + writeBuffer + scans + " needs a larger --heap");
+          "--write-buffer " + writeBuffer + scans + results + " needs a larger --heap");
     }
     // Slow readers may keep as much again as the write buffer alive.
     long spareBytes = Math.max(heapBytes - 2 * writeBuffer.bytes(), heapBytes / 4);
@@ -121,7 +133,12 @@ public final class StorageOptions implements RoleOptions {
                 .withDiskCacheBytes(cache.bytes())
                 .withMemoryCacheBytes(spareBytes / 4)
                 .withMergeHeapBytes(spareBytes / 6))
-        .withReads(DEFAULTS.reads().withMemoryBytes(scanBytes).withParallelism(scansAmong(1)))
+        .withReads(
+            DEFAULTS
+                .reads()
+                .withMemoryBytes(scanBytes)
+                .withResultCacheBytes(resultCache != null ? resultCache.bytes() : spareBytes / 8)
+                .withParallelism(scansAmong(1)))
         .withFlushAge(flushAge.duration())
         .withDeletionDelay(deletionDelay.duration());
   }

@@ -4,6 +4,7 @@ import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Row;
 import io.skerry.promql.model.Scalars;
 import io.skerry.series.ScanGuard;
+import java.util.function.UnaryOperator;
 
 /**
  * A range function slid along a series. An instant selector is one too: the latest point in the
@@ -24,6 +25,18 @@ public record RangeCall(
     long anchorMillis) {
   /** Points that a window may hold before each step checks for cancellation. */
   private static final int LARGE_WINDOW = 256;
+
+  /** The same function at other steps, for which its scalars are changed too. */
+  public RangeCall at(Grid newTimes, Grid newEnds, UnaryOperator<Scalars> change) {
+    return new RangeCall(
+        function,
+        newTimes,
+        newEnds,
+        rangeMillis,
+        change.apply(first),
+        change.apply(second),
+        anchorMillis);
+  }
 
   public long minNanos() {
     return Grid.firstNano(ends.startMillis() - rangeMillis - anchorMillis + 1);

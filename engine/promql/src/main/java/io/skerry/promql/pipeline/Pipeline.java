@@ -3,15 +3,23 @@ package io.skerry.promql.pipeline;
 import io.skerry.base.codec.Tag;
 import io.skerry.promql.function.RangeCall;
 import io.skerry.promql.model.Aggregator;
+import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Grouping;
 import io.skerry.promql.model.Scalars;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** What is done to each selected series, and what is sent back. Travels to storage nodes. */
 public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
   /** What a pipeline yields. */
-  public sealed interface Output {}
+  public sealed interface Output {
+    default Output withScalars(UnaryOperator<Scalars> change) {
+      return this instanceof Aggregation(var aggregator, var grouping, var parameter)
+          ? new Aggregation(aggregator, grouping, change.apply(parameter))
+          : this;
+    }
+  }
 
   /** The points that the source would read, with no function applied. */
   @Tag(1)
@@ -83,11 +91,23 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
 
   /** The number of values that each series has after the last stage. */
   public int steps() {
-    int steps = source.times().count();
+    return times().count();
+  }
+
+  /** The times of those values. */
+  public Grid times() {
+    Grid times = source.times();
     for (Stage stage : stages) {
-      steps =
-          stage instanceof Stage.OverSubquery subquery ? subquery.call().times().count() : steps;
+      times = stage instanceof Stage.OverSubquery subquery ? subquery.call().times() : times;
     }
-    return steps;
+    return times;
+  }
+
+  /**
+   * Whether its {@linkplain StepRange steps can be computed apart}. A subquery that joins metrics
+   * can fail for what lies between two of its windows.
+   */
+  public boolean hasSeparateSteps() {
+    return !(output instanceof RawPoints) && stagesBeforeJoin() == stages.size();
   }
 }

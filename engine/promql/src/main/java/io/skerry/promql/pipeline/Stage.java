@@ -12,6 +12,7 @@ import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
 import io.skerry.promql.model.Scalars;
 import io.skerry.series.ScanGuard;
+import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,26 @@ public sealed interface Stage {
   }
 
   boolean dropsName();
+
+  /** The earlier fragment that it needs, if any. */
+  default OptionalInt partner() {
+    return switch (this) {
+      case WithPartner with -> OptionalInt.of(with.fragment);
+      case Joined joined -> OptionalInt.of(joined.fragment);
+      case Transform _, WithScalar _, OverSubquery _ -> OptionalInt.empty();
+    };
+  }
+
+  /** The same, with other scalars. A subquery's go with its times: see {@link RangeCall#at}. */
+  default Stage withScalars(UnaryOperator<Scalars> change) {
+    return switch (this) {
+      case Transform(var function, var first, var second) ->
+          new Transform(function, change.apply(first), change.apply(second));
+      case WithScalar(var operator, var returnBool, var onLeft, var scalar) ->
+          new WithScalar(operator, returnBool, onLeft, change.apply(scalar));
+      case WithPartner _, Joined _, OverSubquery _ -> this;
+    };
+  }
 
   /** See {@link Pipeline#after}. */
   default Stage after(int others) {

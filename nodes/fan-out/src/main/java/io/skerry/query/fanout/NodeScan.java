@@ -89,7 +89,8 @@ final class NodeScan {
             read.request.fromFollowers(),
             read.request.task(),
             Optional.of(read.request.client()),
-            Optional.of(read.indexOf(regions)));
+            Optional.of(read.indexOf(regions)),
+            read.request.cached());
     sendingTicks = open.task().length() / TASK_BYTES_PER_TICK;
     read.reader.register(id, this);
     read.reader.send(node, open);

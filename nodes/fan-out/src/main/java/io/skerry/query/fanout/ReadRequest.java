@@ -15,6 +15,7 @@ import io.skerry.query.protocol.Whereabouts;
  *     time, and losing one in the middle of a region fails the read.
  * @param splitsSeries whether the chunks are a {@link io.skerry.query.protocol.SeriesStream}
  * @param concurrentMax how many reads of the client's token may run at once; 0 for any number
+ * @param cached whether nodes are to use their result caches
  */
 public record ReadRequest(
     Slice task,
@@ -24,7 +25,8 @@ public record ReadRequest(
     boolean splitsSeries,
     boolean fromFollowers,
     ReadClient client,
-    int concurrentMax) {
+    int concurrentMax,
+    boolean cached) {
 
   /** The gateway's own reads are few, and something waits for each. */
   public static final ReadClient GATEWAY = new ReadClient(ReadClient.Rank.RULE, "", 0);
@@ -44,17 +46,31 @@ public record ReadRequest(
         splitsSeries,
         fromFollowers,
         GATEWAY,
-        0);
+        0,
+        task.isWorthCaching());
   }
 
   public ReadRequest streamed() {
     return new ReadRequest(
-        task, regions, partitions, true, splitsSeries, fromFollowers, client, concurrentMax);
+        task, regions, partitions, true, splitsSeries, fromFollowers, client, concurrentMax, false);
   }
 
   /** The same read, for a client. */
   public ReadRequest by(ReadClient who, int readsMax) {
     return new ReadRequest(
-        task, regions, partitions, streaming, splitsSeries, fromFollowers, who, readsMax);
+        task, regions, partitions, streaming, splitsSeries, fromFollowers, who, readsMax, cached);
+  }
+
+  public ReadRequest withoutCache() {
+    return new ReadRequest(
+        task,
+        regions,
+        partitions,
+        streaming,
+        splitsSeries,
+        fromFollowers,
+        client,
+        concurrentMax,
+        false);
   }
 }

@@ -3,6 +3,7 @@ package io.skerry.query.node;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
+import io.skerry.query.cache.CachedTask;
 import io.skerry.query.protocol.Cardinality;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
@@ -16,14 +17,20 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the series that one worker scans into the entries of chunks. */
-sealed interface Collector {
+interface Collector {
   static Collector of(ScanJob job, ScanWorker guard, ByteWriter out) {
     return switch (job.decoded().task()) {
-      case ReadTask.Evaluate evaluate ->
-          new Evaluating(
-              job,
-              new FragmentRunner(evaluate.pipelines(), job.budget, guard),
-              (fragment, partial) -> Chunks.writePartial(fragment, partial, out));
+      case ReadTask.Evaluate evaluate -> {
+        var evaluating =
+            new Evaluating(
+                job,
+                new FragmentRunner(evaluate.pipelines(), job.budget, guard),
+                (fragment, partial) -> Chunks.writePartial(fragment, partial, out));
+        CachedTask cached = job.decoded().cached();
+        yield cached == null
+            ? evaluating
+            : new CachingCollector(cached, evaluate.pipelines(), evaluating, guard);
+      }
       case ReadTask.ListSeries _ -> new ListingSeries(job.decoded().selections(), out);
       case ReadTask.StreamPoints points ->
           new Streaming(
@@ -34,6 +41,11 @@ sealed interface Collector {
       case ReadTask.CountSeries _ ->
           new Counting(job.decoded().selections(), new Cardinality(job.budget), out);
     };
+  }
+
+  /** Returns what is to be scanned of a region, in place of the task's selections. */
+  default List<Selection> beginRegion(RegionSource.Pinned region, List<Selection> selections) {
+    return selections;
   }
 
   /** Starts on one region for one filter. Null means that there is nothing more to do for them. */

@@ -111,7 +111,11 @@ public final class ReadService {
     active.set(runs.size());
     keepTicking();
     keepProbing();
-    run.begin();
+    if (open.cached() && shared.settings().resultCacheBytes() > 0) {
+      shared.identical().begin(run, open);
+    } else {
+      run.begin();
+    }
   }
 
   private void refuse(Address to, long scan, long run, String reason) {

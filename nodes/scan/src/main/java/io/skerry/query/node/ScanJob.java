@@ -6,6 +6,7 @@ import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.query.ReadSettings;
+import io.skerry.query.cache.CachedTask;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadTask;
@@ -24,8 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class ScanJob {
   /**
    * The task, decoded by whichever worker starts first, since that compiles regular expressions.
+   *
+   * @param cached null unless the scan uses the result cache
    */
-  record Decoded(ReadTask task, List<Selection> selections) {}
+  record Decoded(ReadTask task, List<Selection> selections, @Nullable CachedTask cached) {}
 
   final Queue<Pinned> unscanned = new ConcurrentLinkedQueue<>();
   final ReadClient client;
@@ -33,6 +36,7 @@ final class ScanJob {
   final ReadSettings settings;
 
   private final Slice codedTask;
+  private final boolean usesCache;
   private final Queue<Holdings> holdings = new ConcurrentLinkedQueue<>();
   private final AtomicInteger unfinishedWorkers = new AtomicInteger();
   private volatile @Nullable Decoded decoded;
@@ -64,8 +68,13 @@ final class ScanJob {
 
   /** Takes over the place in which a queue has admitted the scan, if one has. */
   ScanJob(
-      Slice codedTask, ReadClient client, ScanServices services, @Nullable ScanQueue admittedBy) {
+      Slice codedTask,
+      boolean usesCache,
+      ReadClient client,
+      ScanServices services,
+      @Nullable ScanQueue admittedBy) {
     this.codedTask = codedTask;
+    this.usesCache = usesCache && services.settings().resultCacheBytes() > 0;
     this.client = client;
     this.services = services;
     budget = services.memory().newBudget();
@@ -162,7 +171,12 @@ final class ScanJob {
   private synchronized Decoded decode() {
     if (decoded == null) {
       ReadTask task = ReadTask.CODEC.decode(codedTask);
-      decoded = new Decoded(task, task.selections());
+      List<Selection> selections = task.selections();
+      CachedTask cached =
+          usesCache && task instanceof ReadTask.Evaluate evaluate
+              ? new CachedTask(services.results(), evaluate, selections, settings)
+              : null;
+      decoded = new Decoded(task, selections, cached);
     }
     return decoded;
   }

@@ -115,7 +115,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
           wanted.without(
               refused.stream().map(ReadMessage.Refusal::region).collect(Collectors.toSet()));
     }
-    var job = new ScanJob(request.task(), client, services, admittedBy);
+    var job = new ScanJob(request.task(), request.cached(), client, services, admittedBy);
     job.prefetched = prefetched;
     attempt = new ScanAttempt(services, job, pinned, this);
     if (ended) {
@@ -169,20 +169,30 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     return waitingIn != null && waitingIn != services.shortScans();
   }
 
-  private void sayWorking() {
+  void sayWorking() {
+    ScanRun working = services.identical().workingFor(this);
     long scanNanos = attempt == null ? 0 : attempt.scanNanos();
     send.accept(
         new ReadMessage.Working(
-            request.scan(), isQueued(), scanNanos, lengthy, services.delayMicros()));
+            request.scan(),
+            working.isQueued(),
+            scanNanos,
+            working.lengthy,
+            services.delayMicros()));
   }
 
   /** The gateway is told at once, so that it lets its next read begin. */
   @Override
   public void onLengthy() {
     if (!lengthy) {
-      lengthy = true;
-      sayWorking();
+      sayLengthy();
     }
+  }
+
+  private void sayLengthy() {
+    lengthy = true;
+    sayWorking();
+    services.identical().behind(this).forEach(ScanRun::sayWorking);
   }
 
   private void release(long pageBytes) {
@@ -196,6 +206,9 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
    * client is the gateway's to judge: it alone knows whether these pages merely wait their turn.
    */
   void onSecond() {
+    if (pages.full()) {
+      services.identical().release(this);
+    }
     stalledSeconds = pages.awaitsGateway() ? 0 : stalledSeconds + 1;
     if (++silentSeconds > ReadService.SILENT_SECONDS_MAX) {
       end();
@@ -219,6 +232,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
       if (waitingIn != null) {
         waitingIn.cancel(this);
       }
+      services.identical().onEnded(this);
       onEnd.run();
       if (attempt != null) {
         attempt.end();
@@ -231,6 +245,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     stalledSeconds = 0;
     pages.add(chunk, progress, last);
     if (last) {
+      services.identical().release(this);
       endIfOnePage();
     } else if (nodeStops) {
       refuseUnbegun();
@@ -280,8 +295,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     queue.enqueue(this);
     if (isQueued()) {
       // At once, since the gateway bounds the number of queued reads.
-      lengthy = true;
-      sayWorking();
+      sayLengthy();
     }
   }
 
@@ -311,6 +325,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
 
   void fail(QueryException.Kind kind, String message) {
     send.accept(new ReadMessage.Failed(request.scan(), token, kind, message));
+    services.identical().release(this);
     end();
   }
 }

@@ -5,6 +5,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.ReadSettings;
+import io.skerry.query.cache.ResultCache;
 import io.skerry.query.protocol.QueueDelay;
 
 /**
@@ -31,7 +32,9 @@ record ScanServices(
     ScanQueue longScans,
     Prefetcher prefetcher,
     Allowance helpers,
-    Allowance exportHelpers) {
+    Allowance exportHelpers,
+    ResultCache results,
+    IdenticalScans identical) {
   static ScanServices of(NodeContext context, RegionSource regions, ReadSettings settings) {
     var memory = new QueryMemory(settings.memoryBytes());
     int places = settings.parallelism() + settings.spareLongScans();
@@ -49,7 +52,9 @@ record ScanServices(
             places, () -> memory.usedBytes() < memory.queryBytesMax(), queued(context, "long")),
         new Prefetcher(context.loop()),
         new Allowance(settings.parallelism() - 1),
-        new Allowance(settings.parallelism() - 1));
+        new Allowance(settings.parallelism() - 1),
+        new ResultCache(settings.resultCacheBytes(), context.metrics()),
+        new IdenticalScans(context.metrics()));
   }
 
   /** What the node tells gateways of its delay. */

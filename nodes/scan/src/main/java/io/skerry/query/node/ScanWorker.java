@@ -133,12 +133,14 @@ final class ScanWorker implements ScanGuard {
         region = regions.poll();
         regionsBegun++;
         filter = 0;
+        selections =
+            region == null ? List.of() : into.beginRegion(region, job.decoded().selections());
       }
       if (region == null) {
         into.finish();
         return endChunk(released, true);
       }
-      work += advance(into, region.snapshot());
+      work += selections.isEmpty() ? 0 : advance(into, region.snapshot());
       into.limitMemory();
       if (filter == selections.size()) {
         into.endRegion();
@@ -281,7 +283,6 @@ final class ScanWorker implements ScanGuard {
 
   private Collector collector() {
     if (collector == null) {
-      selections = job.decoded().selections();
       partPoints = job.streamsPoints() ? settings.partPoints() : Integer.MAX_VALUE;
       collector = Collector.of(job, this, out);
     }

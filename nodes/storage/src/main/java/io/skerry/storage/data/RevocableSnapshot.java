@@ -10,7 +10,6 @@ import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +50,8 @@ final class RevocableSnapshot implements SeriesSnapshot {
   }
 
   @Override
-  public Optional<ChangeLog.Version> version() {
-    return Optional.of(version);
+  public ChangeLog.Version version() {
+    return version;
   }
 
   @Override

@@ -28,6 +28,8 @@ public sealed interface ReadMessage {
   /**
    * Starts a scan, and is repeated until a page arrives. The task is a coded {@link ReadTask}. A
    * repeat may leave it empty, and then fails if the node does not have the scan.
+   *
+   * @param cached whether the node is to use its result cache
    */
   @Tag(1)
   record Open(
@@ -36,10 +38,11 @@ public sealed interface ReadMessage {
       boolean followerWillDo,
       Slice task,
       Optional<ReadClient> client,
-      Optional<ReadIndex> index)
+      Optional<ReadIndex> index,
+      boolean cached)
       implements ReadMessage {
     public Open withoutTask() {
-      return new Open(scan, regions, followerWillDo, Slice.of(new byte[0]), client, index);
+      return new Open(scan, regions, followerWillDo, Slice.of(new byte[0]), client, index, cached);
     }
   }
 

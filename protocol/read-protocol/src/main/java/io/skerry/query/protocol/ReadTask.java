@@ -2,11 +2,13 @@ package io.skerry.query.protocol;
 
 import io.skerry.base.codec.Codec;
 import io.skerry.base.codec.Tag;
+import io.skerry.promql.function.RangeCall;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.series.Condition;
 import io.skerry.series.Selection;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -37,6 +39,11 @@ public sealed interface ReadTask {
     return filters().stream().map(Filter::compile).toList();
   }
 
+  /** Whether nodes can cache its results, and should. */
+  default boolean isWorthCaching() {
+    return false;
+  }
+
   /** Runs each pipeline on the series that pass the filter at the same index. */
   @Tag(1)
   record Evaluate(List<Filter> filters, List<Pipeline> pipelines) implements ReadTask {
@@ -44,6 +51,18 @@ public sealed interface ReadTask {
       return new Evaluate(
           fragments.stream().map(fragment -> Filter.of(fragment.selection())).toList(),
           fragments.stream().map(Fragment::pipeline).toList());
+    }
+
+    /** A rule is never asked twice, and one step of under an hour costs little if it is. */
+    @Override
+    public boolean isWorthCaching() {
+      return pipelines.stream().allMatch(Pipeline::hasSeparateSteps)
+          && pipelines.stream().anyMatch(each -> each.steps() > 1 || spansAnHour(each.source()));
+    }
+
+    private static boolean spansAnHour(RangeCall call) {
+      return call.ends().endMillis() - call.ends().startMillis() + call.rangeMillis()
+          >= Duration.ofHours(1).toMillis();
     }
 
     @Override
@@ -95,6 +114,10 @@ public sealed interface ReadTask {
     public static Filter of(Selection selection) {
       List<Condition> conditions = selection.matchers().stream().map(Condition::of).toList();
       return new Filter(conditions, selection.minNanos(), selection.maxNanos(), selection.need());
+    }
+
+    public Filter between(long newMinNanos, long newMaxNanos) {
+      return new Filter(conditions, newMinNanos, newMaxNanos, need);
     }
 
     public Selection compile() {

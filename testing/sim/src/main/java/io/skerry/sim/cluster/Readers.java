@@ -66,7 +66,8 @@ final class Readers {
             true,
             !fromLeaders,
             ReadRequest.GATEWAY,
-            0);
+            0,
+            false);
     cluster
         .anyGateway()
         .ifPresent(

@@ -258,7 +258,8 @@ public final class SelectiveReads {
             request.splitsSeries(),
             false,
             request.client(),
-            0);
+            0,
+            request.cached());
     cluster.anyGateway().ifPresent(gateway -> Readers.start(gateway, sent, () -> listener));
   }
 }

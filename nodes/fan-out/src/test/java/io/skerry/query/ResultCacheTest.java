@@ -1,0 +1,270 @@
+package io.skerry.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.promql.Query;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.model.Row;
+import io.skerry.promql.plan.PushDown;
+import io.skerry.promql.plan.Result;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.query.fanout.ReadRequest;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadClient;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Labels;
+import io.skerry.testkit.RandomPromql;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ResultCacheTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final QueryTimes TEN_STEPS = new QueryTimes(10_000, 100_000, 10_000);
+  private static final String FLEET = "sum(sum_over_time(m[10s]))";
+  private static final Labels EXTRA = Labels.of("__name__", "m", "site", "s1", "id", "extra");
+
+  /** What the random queries lack. */
+  private static final List<String> OTHERS =
+      List.of(
+          "a * on (site, id) group_left (le) b",
+          "sum by (zone) (a * on (site) group_left (le) b{id=~'.'})",
+          "sum(increase(a[1m] anchored))",
+          "max_over_time(rate(a[1m] offset -2m)[5m:30s]) * time()",
+          "predict_linear(a[5m], time())",
+          "sum(a * b @ end() - b offset 3m)");
+
+  private ReadWorld test = new ReadWorld(1);
+
+  private final class Asked {
+    final QueryBudget budget = new QueryMemory(1 << 30).newBudget();
+    final Query query;
+    final ReadWorld.Outcome outcome;
+
+    Asked(String text, QueryTimes times, boolean cached) {
+      this(text, times, cached, ReadRequest.GATEWAY);
+    }
+
+    Asked(String text, QueryTimes times, boolean cached, ReadClient client) {
+      var pushDown = new PushDown(true, true, List.of("site"), "");
+      query = Query.plan(text, times, 100_000, pushDown, budget);
+      var task = ReadTask.Evaluate.of(query.fragments());
+      var request = ReadRequest.of(task, test.world.cluster(), false).by(client, 0);
+      outcome = test.read(cached ? request : request.withoutCache());
+    }
+
+    /** Values are rounded, since sums are taken in any order. */
+    List<Object> answer() {
+      test.await(outcome);
+      if (outcome.failure != null) {
+        return List.of(outcome.failure.kind());
+      }
+      List<Object> shown = new ArrayList<>();
+      try {
+        var outputs = Chunks.readPartials(outcome.chunks, query.fragments().size(), budget);
+        Result result = query.finish(outputs);
+        for (Result.Series series :
+            result instanceof Result.Matrix(var all) ? all : ((Result.Vector) result).series()) {
+          shown.add(series.labels());
+          for (int i = 0; i < series.millis().length; i++) {
+            shown.add(series.millis()[i]);
+            shown.add((float) (series.values()[i] + 0.1));
+          }
+        }
+      } catch (QueryException failure) {
+        return List.of(failure.kind());
+      }
+      return shown;
+    }
+  }
+
+  @Test
+  void cachedAnswersEqualUncachedOnesWhilePanelsMoveAndPointsAreWritten() {
+    double hits = 0;
+    for (long seed = 0; seed < Long.getLong("seeds", 10); seed++) {
+      var random = new Random(seed);
+      test = new ReadWorld(seed);
+      for (int i = 0; i < 60; i++) {
+        writeSome(random, 30);
+      }
+      for (int panel = 0; panel < 20 + OTHERS.size(); panel++) {
+        String text = panel < OTHERS.size() ? OTHERS.get(panel) : new RandomPromql(random).query();
+        long step = 20_000L + random.nextInt(60_000);
+        long start = random.nextInt(600_000);
+        for (int refresh = 0; refresh < 5; refresh++) {
+          start += step * random.nextInt(-2, 4);
+          compare(text, new QueryTimes(start, start + step * random.nextInt(20), step));
+          for (int writes = random.nextInt(8); writes > 0; writes--) {
+            writeSome(random, 2);
+          }
+          if (random.nextInt(4) == 0) {
+            test.move(
+                random.nextInt(ReadWorld.REGIONS), test.world.pick(test.nodes), Duration.ZERO);
+          }
+        }
+      }
+      hits += steps("hit");
+    }
+    assertThat(hits).isGreaterThan(10_000);
+  }
+
+  private void writeSome(Random random, int count) {
+    int id = random.nextInt(20);
+    Map<Long, Double> points = new HashMap<>();
+    while (points.size() < count) {
+      double value = random.nextInt(20) == 0 ? Row.ABSENT : random.nextInt(-4, 40) / 4.0;
+      points.put(random.nextLong(1_800) * SECOND, value);
+    }
+    Labels key =
+        Labels.of(
+            "id",
+            "" + id,
+            "site",
+            "s" + id % 10,
+            "le",
+            "" + id % 3,
+            "zone",
+            id % 2 == 0 ? "x" : "z");
+    test.write(key.with("__name__", random.nextBoolean() ? "a" : "b"), points);
+  }
+
+  @Test
+  void aCorrectionCostsOneStepOfOneRegionAtEitherEdgeOfItsWindow() {
+    assertThat(missed(FLEET, TEN_STEPS)).isEqualTo(10 * ReadWorld.REGIONS);
+    assertThat(missed(FLEET, TEN_STEPS)).isZero();
+
+    for (long nanos : List.of(30 * SECOND + 999_999, 30 * SECOND + 1_000_000)) {
+      test.write(EXTRA, Map.of(nanos, 1e6));
+      assertThat(missed(FLEET, TEN_STEPS)).isEqualTo(1);
+    }
+    test.write(EXTRA, Map.of(999_999L, 1.0, 100 * SECOND + 1_000_000, 1.0));
+    assertThat(missed(FLEET, TEN_STEPS)).isZero();
+  }
+
+  @Test
+  void aRefreshedPanelCostsItsNewStepsAndOtherRangesStayCached() {
+    var earlier = new QueryTimes(-90_000, 0, 10_000);
+    compare(FLEET, earlier);
+    compare(FLEET, TEN_STEPS);
+
+    assertThat(missed(FLEET, new QueryTimes(30_000, 120_000, 10_000)))
+        .isEqualTo(2 * ReadWorld.REGIONS);
+    assertThat(missed(FLEET, earlier)).isZero();
+  }
+
+  @Test
+  void anInstantQueryIsCachedOnlyIfItReadsAnHourOrMore() {
+    compare("sum(m)", QueryTimes.instant(50_000));
+    assertThat(sum("skerry_storage_result_cache_bytes")).isZero();
+
+    compare("sum(sum_over_time(m[1h]))", QueryTimes.instant(50_000));
+    assertThat(missed("sum(sum_over_time(m[1h]))", QueryTimes.instant(50_000))).isZero();
+    assertThat(missed("sum(sum_over_time(m[1h]))", QueryTimes.instant(20_000))).isPositive();
+  }
+
+  @Test
+  void queriesThatAreAskedOnceStayWithinTheBoundAndLeaveAPanelCached() {
+    compare(FLEET, TEN_STEPS);
+    compare(FLEET, TEN_STEPS);
+    for (int other = 0; other < 100; other++) {
+      new Asked("sum(m > " + other + ")", TEN_STEPS, true).answer();
+    }
+
+    long capacity = test.nodes.size() * ReadSettings.tiny().resultCacheBytes();
+    assertThat(sum("skerry_storage_result_cache_bytes")).isBetween(0.9 * capacity, 1.0 * capacity);
+    assertThat(missed(FLEET, TEN_STEPS)).isZero();
+  }
+
+  @Test
+  void aCachedResultThatOutgrowsTheCacheIsStillAnswered() {
+    var times = new QueryTimes(0, 5_000_000, 1_000);
+    compare("big", times);
+    for (int id = 0; id < 120; id++) {
+      test.write(Labels.of("__name__", "big", "site", "s1", "id", "" + id), Map.of(SECOND, 1.0));
+    }
+
+    compare("big", times);
+    assertThat(missed("big", times)).isEqualTo(5_001);
+    assertThat(test.openSnapshots()).isZero();
+  }
+
+  @Test
+  void identicalQueriesReadEachRegionOnceEvenIfTheFirstIsCancelled() {
+    List<Asked> people = askTogether();
+    Asked first = people.removeFirst();
+    test.gateway().post(first.outcome.read::cancel);
+
+    List<Object> right = new Asked(FLEET, TEN_STEPS, false).answer();
+    people.forEach(asked -> assertThat(asked.answer()).isEqualTo(right));
+    assertThat(steps("miss")).isEqualTo(10 * ReadWorld.REGIONS);
+  }
+
+  @Test
+  void aQueryThatWaitsForAnIdenticalOneHoldsTheWritesThatCameAfterThat() {
+    Asked first = askTogether().getFirst();
+    test.write(EXTRA, Map.of(30 * SECOND, 1e6));
+    double joined = sum("skerry_storage_scans_joined_total");
+
+    assertThat(new Asked(FLEET, TEN_STEPS, true).answer())
+        .isEqualTo(new Asked(FLEET, TEN_STEPS, false).answer())
+        .isNotEqualTo(first.answer());
+    assertThat(sum("skerry_storage_scans_joined_total")).isEqualTo(joined + test.nodes.size());
+  }
+
+  @Test
+  void nobodyWaitsForAnotherTokensQuery() {
+    askTogether();
+    double joined = sum("skerry_storage_scans_joined_total");
+
+    new Asked(FLEET, TEN_STEPS, true, new ReadClient(ReadClient.Rank.RULE, "other", 0)).answer();
+    assertThat(sum("skerry_storage_scans_joined_total")).isEqualTo(joined);
+  }
+
+  /** Returns while the first has its snapshots and waits for the store. */
+  private List<Asked> askTogether() {
+    for (int region = 0; region < ReadWorld.REGIONS; region++) {
+      test.uncached.add(region);
+    }
+    test.world.store().delayGets("a file"::equals, Duration.ofSeconds(1));
+    List<Asked> people = new ArrayList<>(List.of(new Asked(FLEET, TEN_STEPS, true)));
+    test.world.runFor(Duration.ofMillis(500));
+    assertThat(test.openSnapshots()).isEqualTo(ReadWorld.REGIONS);
+    Stream.generate(() -> new Asked(FLEET, TEN_STEPS, true)).limit(29).forEach(people::add);
+    test.world.await(
+        "joins",
+        Duration.ofSeconds(1),
+        () -> sum("skerry_storage_scans_joined_total") == 29 * test.nodes.size());
+    return people;
+  }
+
+  private void compare(String text, QueryTimes times) {
+    assertThat(new Asked(text, times, true).answer())
+        .as("%s at %s", text, times)
+        .isEqualTo(new Asked(text, times, false).answer());
+  }
+
+  private double missed(String text, QueryTimes times) {
+    double before = steps("miss");
+    compare(text, times);
+    return steps("miss") - before;
+  }
+
+  private double steps(String result) {
+    return test.nodes.stream()
+        .mapToDouble(
+            node ->
+                node.metrics().value("skerry_storage_result_cache_steps_total", "result", result))
+        .sum();
+  }
+
+  private double sum(String metric) {
+    return test.nodes.stream().mapToDouble(node -> node.metrics().sum(metric)).sum();
+  }
+}

@@ -1,0 +1,74 @@
+package io.skerry.query.cache;
+
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.promql.pipeline.StepRange;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.ChangeLog;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * One region of a scan that uses the cache. The caller runs the {@link #pipelines} over the {@link
+ * #selections}, which are those of the missing steps, with this for their sink. What comes out is
+ * what the task's own pipelines would have given.
+ */
+public final class CachedRegion implements Partial.Sink {
+  private final CachedTask task;
+  private final Formula.Cuts missing = new Formula.Cuts();
+  private final List<RegionOutput> outputs = new ArrayList<>();
+  private final Map<Integer, Consumer<Partial>> fillers = new HashMap<>();
+  private boolean joinsCopies;
+
+  /** The sink must not change the partials. */
+  public CachedRegion(
+      CachedTask task,
+      int region,
+      ChangeLog.Version version,
+      QueryBudget budget,
+      Partial.Sink out) {
+    this.task = task;
+    for (CachedTask.Output each : task.outputs) {
+      var output = new RegionOutput(task, each, region, version, budget.newPart(), out);
+      outputs.add(output);
+      for (StepRange range : output.missing) {
+        fillers.put(missing.add(output.formula, range), output.filler(range));
+      }
+    }
+  }
+
+  public List<Pipeline> pipelines() {
+    return missing.pipelines();
+  }
+
+  public List<Selection> selections() {
+    List<Selection> selections = new ArrayList<>();
+    for (ReadTask.Filter filter : missing.filters()) {
+      Selection whole = task.selections.get(missing.origins().get(selections.size()));
+      selections.add(whole.between(filter.minNanos(), filter.maxNanos()));
+    }
+    return selections;
+  }
+
+  /** To be called with the cursor of each selection. */
+  public void onOpened(SeriesCursor cursor) {
+    joinsCopies |= cursor.joinsCopies();
+  }
+
+  @Override
+  public void accept(int fragment, Partial partial) {
+    Objects.requireNonNull(fillers.get(fragment)).accept(partial);
+  }
+
+  /** Called once the pipelines have yielded all they have. */
+  public void finish() {
+    outputs.forEach(output -> output.finish(joinsCopies));
+  }
+}

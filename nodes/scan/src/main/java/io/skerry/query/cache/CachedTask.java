@@ -1,0 +1,72 @@
+package io.skerry.query.cache;
+
+import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.query.ReadSettings;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One scan's use of the cache: what its {@link CachedRegion regions} share. Thread-safe. */
+public final class CachedTask {
+  /**
+   * A fragment that yields something.
+   *
+   * @param agreements whether each earlier question that it has met computes the same
+   */
+  record Output(Formula formula, Question question, Map<Question, Boolean> agreements) {}
+
+  final ResultCache cache;
+  final List<Selection> selections;
+  final List<Output> outputs = new ArrayList<>();
+
+  /** The most that one region's results may take and be cached, since a worker holds them whole. */
+  private final long regionBytesMax;
+
+  private final long steps;
+
+  /** A task too large for the cache keeps its first regions, instead of pushing them out. */
+  private final AtomicLong roomBytes;
+
+  /** The selections are the task's own, which are costly to compile. */
+  public CachedTask(
+      ResultCache cache,
+      ReadTask.Evaluate task,
+      List<Selection> selections,
+      ReadSettings settings) {
+    this.cache = cache;
+    this.selections = selections;
+    roomBytes = new AtomicLong(cache.capacityBytes / 2);
+    regionBytesMax = settings.memoryBytes() / 8 / Math.max(4, settings.parallelism());
+    for (int fragment = 0; fragment < task.pipelines().size(); fragment++) {
+      var formula = new Formula(task, fragment);
+      if (!(formula.pipeline().output() instanceof Pipeline.KeptAsPartner)) {
+        outputs.add(new Output(formula, new Question(formula), new ConcurrentHashMap<>()));
+      }
+    }
+    steps = outputs.stream().mapToLong(output -> output.question.times.count()).sum();
+  }
+
+  /** One output's share of what a region may take. */
+  long bytesMax(Question question) {
+    return regionBytesMax * question.times.count() / steps;
+  }
+
+  @Nullable Entry find(int region, Output output) {
+    Entry entry = cache.find(region, output.question);
+    return entry != null
+            && output.agreements.computeIfAbsent(entry.question, output.question::agreesWith)
+        ? entry
+        : null;
+  }
+
+  void add(Entry entry, boolean wasAskedBefore) {
+    if (roomBytes.addAndGet(-entry.heapBytes) >= 0) {
+      cache.add(entry, wasAskedBefore);
+    }
+  }
+}

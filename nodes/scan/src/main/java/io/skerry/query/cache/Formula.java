@@ -1,0 +1,142 @@
+package io.skerry.query.cache;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.promql.function.RangeCall;
+import io.skerry.promql.model.Grid;
+import io.skerry.promql.model.Scalars;
+import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.promql.pipeline.Stage;
+import io.skerry.promql.pipeline.StepRange;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.ReadTask.Evaluate;
+import io.skerry.query.protocol.ReadTask.Filter;
+import io.skerry.series.ChangedTimes;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One fragment of a task that has an output, together with the partners that it needs. */
+record Formula(Evaluate task, int fragment) {
+  /**
+   * A task that is put together from steps of formulas.
+   *
+   * @param origins for each fragment, the one that it was cut from
+   */
+  record Cuts(List<Filter> filters, List<Pipeline> pipelines, List<Integer> origins) {
+    Cuts() {
+      this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    }
+
+    /** Returns the number of the fragment that yields those steps. */
+    int add(Formula formula, StepRange steps) {
+      Map<Integer, Integer> shifts = new HashMap<>();
+      Pipeline cut =
+          steps.of(
+              formula.pipeline(),
+              (needed, partner) ->
+                  shifts.put(partner, add(new Formula(formula.task, partner), needed) - partner));
+      List<Stage> stages = new ArrayList<>(cut.stages());
+      stages.replaceAll(stage -> stage.after(shifts.getOrDefault(stage.partner().orElse(-1), 0)));
+      Filter whole = formula.task.filters().get(formula.fragment);
+      filters.add(whole.between(cut.source().minNanos(), cut.source().maxNanos()));
+      pipelines.add(new Pipeline(cut.source(), stages, cut.output()));
+      origins.add(formula.fragment);
+      return origins.size() - 1;
+    }
+  }
+
+  Pipeline pipeline() {
+    return task.pipelines().get(fragment);
+  }
+
+  StepRange allSteps() {
+    return new StepRange(0, pipeline().steps());
+  }
+
+  /** Some of its steps, in a task that has nothing else. */
+  Formula cut(StepRange steps) {
+    var cuts = new Cuts();
+    int last = cuts.add(this, steps);
+    return new Formula(new Evaluate(cuts.filters, cuts.pipelines), last);
+  }
+
+  Slice coded() {
+    return Slice.of(ReadTask.CODEC.encode(task));
+  }
+
+  /** What is left the same when a panel moves on by some steps. */
+  Slice shape() {
+    return Slice.of(
+        ReadTask.CODEC.encode(
+            new Evaluate(
+                task.filters().stream().map(filter -> filter.between(0, 0)).toList(),
+                task.pipelines().stream().map(Formula::shapeOf).toList())));
+  }
+
+  /** The steps whose values may depend on points at those times. */
+  BitSet stepsReading(ChangedTimes times) {
+    var steps = new BitSet();
+    for (int range = 0; range < times.size(); range++) {
+      addReading(pipeline().source(), times.minNanos(range), times.maxNanos(range), steps);
+    }
+    for (Stage stage : pipeline().stages()) {
+      if (stage instanceof Stage.OverSubquery(Grid inner, RangeCall call, _)) {
+        List<StepRange> innerSteps = runsOf(steps, 0);
+        steps.clear();
+        for (StepRange run : innerSteps) {
+          long minNanos = Grid.firstNano(inner.at(run.from()));
+          addReading(call, minNanos, Grid.lastNano(inner.at(run.to() - 1)), steps);
+        }
+      }
+      stage.partner().ifPresent(other -> steps.or(new Formula(task, other).stepsReading(times)));
+    }
+    return steps;
+  }
+
+  /** Ranges that cover the steps, with more than {@code gapMax} others between any two. */
+  static List<StepRange> runsOf(BitSet steps, long gapMax) {
+    List<StepRange> runs = new ArrayList<>();
+    for (int from = steps.nextSetBit(0); from >= 0; from = steps.nextSetBit(runs.getLast().to())) {
+      boolean joins = !runs.isEmpty() && from - runs.getLast().to() <= gapMax;
+      runs.add(new StepRange(joins ? runs.removeLast().from() : from, steps.nextClearBit(from)));
+    }
+    return runs;
+  }
+
+  private static void addReading(RangeCall call, long minNanos, long maxNanos, BitSet steps) {
+    StepRange reading = StepRange.reading(call, minNanos, maxNanos);
+    steps.set(reading.from(), reading.to());
+  }
+
+  private static Pipeline shapeOf(Pipeline pipeline) {
+    return new Pipeline(
+        shapeOf(pipeline.source()),
+        pipeline.stages().stream().map(Formula::shapeOf).toList(),
+        pipeline.output().withScalars(Formula::shapeOf));
+  }
+
+  private static Stage shapeOf(Stage stage) {
+    return stage instanceof Stage.OverSubquery(Grid inner, RangeCall call, boolean joins)
+        ? new Stage.OverSubquery(shapeOf(inner), shapeOf(call), joins)
+        : stage.withScalars(Formula::shapeOf);
+  }
+
+  private static RangeCall shapeOf(RangeCall call) {
+    Grid ends = call.ends();
+    long base = ends.stepMillis() == 0 ? 0 : call.times().startMillis();
+    var offset = new Grid(ends.startMillis() - base, ends.stepMillis(), 0);
+    return call.at(shapeOf(call.times()), offset, Formula::shapeOf);
+  }
+
+  private static Grid shapeOf(Grid grid) {
+    long step = grid.stepMillis();
+    return new Grid(
+        step == 0 ? grid.startMillis() : Math.floorMod(grid.startMillis(), step), step, 0);
+  }
+
+  private static Scalars shapeOf(Scalars scalars) {
+    return scalars.constant() ? scalars : Scalars.UNUSED;
+  }
+}
