@@ -1,6 +1,7 @@
 package io.skerry.series;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a scan asks for.
@@ -45,6 +46,11 @@ public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Ne
 
   public Selection withMatchers(List<Matcher> others) {
     return new Selection(others, minNanos, maxNanos, need, use);
+  }
+
+  /** Those of its series that some more matchers accept. */
+  public Selection and(List<Matcher> more) {
+    return withMatchers(Stream.concat(matchers.stream(), more.stream()).toList());
   }
 
   public Selection withNeed(Need newNeed) {

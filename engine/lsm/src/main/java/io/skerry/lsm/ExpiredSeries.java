@@ -33,14 +33,13 @@ final class ExpiredSeries {
     this.cutoffs = cutoffs;
   }
 
-  boolean anyIn(Source source, ScanGuard guard) {
-    Set<Selector> unmatched = source.unmatched();
+  boolean anyIn(Part part, ScanGuard guard) {
     for (Policy policy : cutoffs.policies()) {
-      if (anyIn(source, EVERY_SERIES, policy.periodMillis(), unmatched, guard)) {
+      if (anyIn(part, EVERY_SERIES, policy.periodMillis(), guard)) {
         return true;
       }
       for (Policy.Rule rule : policy.rules()) {
-        if (anyIn(source, rule.selector(), rule.periodMillis(), unmatched, guard)) {
+        if (anyIn(part, rule.selector(), rule.periodMillis(), guard)) {
           return true;
         }
       }
@@ -48,14 +47,11 @@ final class ExpiredSeries {
     return false;
   }
 
-  private boolean anyIn(
-      Source source,
-      Selector selector,
-      long periodMillis,
-      Set<Selector> unmatched,
-      ScanGuard guard) {
+  private boolean anyIn(Part part, Selector selector, long periodMillis, ScanGuard guard) {
     long cutoff = cutoffs.nanosFor(periodMillis);
-    if (cutoff == Cutoffs.NEVER || unmatched.contains(selector)) {
+    Source source = part.stored();
+    Set<Selector> unmatched = source.unmatched();
+    if (!part.beginsBefore().test(cutoff) || unmatched.contains(selector)) {
       return false;
     }
     Selection all = compiled.computeIfAbsent(selector, Selector::compile);

@@ -5,7 +5,10 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.lsm.file.FileIndex;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.stream.Stream;
 
 /** Tells whether a stored file is the one that a manifest describes, for those who copy it. */
 public final class FileCheck {
@@ -24,6 +27,18 @@ public final class FileCheck {
       throw new MalformedException(file.name() + " is damaged: " + damage.getMessage());
     }
     return content;
+  }
+
+  /**
+   * Whether a read has failed since its file is damaged or missing, and not for a passing cause.
+   */
+  public static boolean isDamage(Exception failure) {
+    return Stream.<Throwable>iterate(failure, cause -> cause != null, Throwable::getCause)
+        .anyMatch(
+            cause ->
+                cause instanceof MalformedException
+                    || cause instanceof NoSuchFileException
+                    || cause instanceof EOFException);
   }
 
   /**

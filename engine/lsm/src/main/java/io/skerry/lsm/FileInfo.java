@@ -2,6 +2,7 @@ package io.skerry.lsm;
 
 import io.skerry.base.format.Since;
 import io.skerry.lsm.file.FileImage;
+import io.skerry.lsm.volume.Presence;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -151,6 +152,16 @@ public record FileInfo(
   public int lapsesBefore() {
     int at = name.lastIndexOf(AFTER);
     return at < 0 ? 0 : Integer.parseInt(name, at + AFTER.length(), name.lastIndexOf('.'), 10);
+  }
+
+  /** The time of the earliest point. */
+  public long minNanos() {
+    return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().minNanos;
+  }
+
+  /** How volumes say when a series is in it. */
+  Presence presence() {
+    return new Presence(minNanos(), maxNanos());
   }
 
   /** The time of the latest point. */

@@ -9,6 +9,7 @@ import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.series.RequiredLabels;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Erasure;
@@ -25,6 +26,8 @@ import java.util.function.LongSupplier;
 public final class FileStore {
   private final CachedObjects objects;
   private final OpenFiles files;
+  private final OpenVolumes volumes;
+  private final Output indexed;
   private final Output flushed;
   private final Output compacted;
   private final long mergeHeapBytes;
@@ -51,9 +54,10 @@ public final class FileStore {
     this.clockNanos = clockNanos;
     DiskCache disk = new DiskCache(cacheDisk, settings.diskCacheBytes(), size(metrics, "disk"));
     objects = new CachedObjects(store, disk, metrics);
-    files =
-        new OpenFiles(
-            objects, new MemoryCache(settings.memoryCacheBytes(), size(metrics, "memory")));
+    MemoryCache memory = new MemoryCache(settings.memoryCacheBytes(), size(metrics, "memory"));
+    files = new OpenFiles(objects, memory);
+    volumes = new OpenVolumes(files, memory, metrics);
+    indexed = Output.of(metrics, "index");
     flushed = Output.of(metrics, "flush");
     compacted = Output.of(metrics, "compaction");
     mergeHeapBytes = settings.mergeHeapBytes();
@@ -76,6 +80,27 @@ public final class FileStore {
         compaction, objects, mergeHeapBytes, pace, (name, image) -> store(name, image, compacted));
   }
 
+  /** Prepares the next step of indexing a region's files. Nothing is read or written yet. */
+  public Indexing indexing(
+      List<FileInfo> regionFiles, List<Volume> regionVolumes, Ownership ownership) {
+    return new Indexing(
+        volumes,
+        objects,
+        (name, image) -> store(name, image, indexed),
+        mergeHeapBytes,
+        regionFiles,
+        regionVolumes,
+        ownership);
+  }
+
+  /**
+   * Never blocks. False only if a filter that is in memory shows that a file has no such series.
+   */
+  public boolean mayHold(FileInfo file, Volumes regionVolumes, RequiredLabels required) {
+    Volumes.Place place = regionVolumes.placeOf(file);
+    return place == null || volumes.mayHold(place.volume(), required);
+  }
+
   /** Whether a compaction may drop points by its erasures, or labels that they name. Blocks. */
   public boolean erasesAny(Compaction compaction) {
     for (int index = 0; index < compaction.inputs().size(); index++) {
@@ -95,6 +120,7 @@ public final class FileStore {
 
   /** Drops the local copies of files that neither this call nor the last one names. Blocks. */
   public void sweepCache(Set<String> wanted) {
+    volumes.retain(wanted);
     objects.sweep(wanted);
   }
 
@@ -125,12 +151,22 @@ public final class FileStore {
       Erasures erasures,
       Runnable onClose) {
     return view(
-        regionFiles, buffers, retainFromNanos, ReplicaMarks.DEFAULT_INTERVAL, erasures, onClose);
+        regionFiles,
+        Volumes.NONE,
+        buffers,
+        retainFromNanos,
+        ReplicaMarks.DEFAULT_INTERVAL,
+        erasures,
+        onClose);
   }
 
-  /** The same, for HA pairs that poll at up to an {@linkplain ReplicaMarks#INTERVAL interval}. */
+  /**
+   * The same, through volumes, and for HA pairs that poll at up to an {@linkplain
+   * ReplicaMarks#INTERVAL interval}.
+   */
   public SeriesSnapshot view(
       List<FileInfo> regionFiles,
+      Volumes regionVolumes,
       List<BufferSnapshot> buffers,
       long retainFromNanos,
       Duration pairInterval,
@@ -138,7 +174,9 @@ public final class FileStore {
       Runnable onClose) {
     return new RegionView(
         files,
+        volumes,
         List.copyOf(regionFiles),
+        regionVolumes,
         List.copyOf(buffers),
         retainFromNanos,
         pairInterval.toNanos(),

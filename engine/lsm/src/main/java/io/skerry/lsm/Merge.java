@@ -56,12 +56,16 @@ public final class Merge {
   private @Nullable FileMerge merge;
 
   Merge(Compaction compaction, CachedObjects objects, long heapBytes, UploadPace pace, Sink sink) {
-    long cacheBytes = heapBytes / CACHE_DIVISOR;
-    files = new OpenFiles(objects, new MemoryCache(cacheBytes, _ -> {}));
+    files = uncachedFiles(objects, heapBytes);
     this.compaction = compaction;
-    this.heapBytes = heapBytes - cacheBytes;
+    this.heapBytes = heapBytes - heapBytes / CACHE_DIVISOR;
     this.pace = pace;
     this.sink = sink;
+  }
+
+  /** A way to files that leaves the reads' memory cache alone, for a job with this much heap. */
+  static OpenFiles uncachedFiles(CachedObjects objects, long heapBytes) {
+    return new OpenFiles(objects, new MemoryCache(heapBytes / CACHE_DIVISOR, _ -> {}));
   }
 
   /** Blocks. */

@@ -6,6 +6,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.cache.CachedObjects;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.cache.MemoryCache.Slot;
+import io.skerry.lsm.file.ChunkWalk;
 import io.skerry.lsm.file.FileIndex;
 import io.skerry.lsm.file.FileMerge;
 import io.skerry.lsm.file.FileScan;
@@ -98,6 +99,17 @@ final class OpenFiles {
     };
   }
 
+  /** Fetches the file {@code whole}, or as the walk needs it. */
+  ChunkWalk walk(FileInfo file, boolean whole, Selection selection, ScanGuard guard) {
+    OpenFile opened = load(file, guard, whole);
+    IntPredicate wantsSegments = whole ? _ -> true : new ReadAhead()::wantsSegments;
+    return new ChunkWalk(opened.index, opened.pages(guard, wantsSegments), selection, guard);
+  }
+
+  boolean isOpen(FileInfo file) {
+    return open.containsKey(file.name());
+  }
+
   boolean isLocal(FileInfo file) {
     return objects.isLocal(file.name(), file.bytes());
   }
@@ -131,13 +143,7 @@ final class OpenFiles {
                     bytes -> index(file, bytes, guard)));
     guard.release(readBytes);
 
-    Runnable dropEntry = () -> open.computeIfPresent(file.name(), (_, s) -> s.isEmpty() ? null : s);
-    Slot<OpenFile> added = memory.add(loaded, loaded.index.heapBytes(), dropEntry);
-    Slot<OpenFile> replaced = open.put(file.name(), added);
-    if (replaced != null) {
-      memory.release(replaced);
-    }
-    dropEntry.run();
+    memory.addTo(open, file.name(), loaded, loaded.index.heapBytes());
     return loaded;
   }
 

@@ -1,7 +1,9 @@
 package io.skerry.lsm;
 
+import static java.util.Objects.requireNonNull;
+
 import io.skerry.lsm.buffer.BufferContents;
-import io.skerry.lsm.scan.ErasingSource;
+import io.skerry.lsm.scan.CopiesApart;
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
 import io.skerry.series.LabelSink;
@@ -12,19 +14,22 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
-import io.skerry.series.retention.Cutoffs;
-import io.skerry.series.retention.Erasure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A region's files and buffers, each oldest first, read as one. */
 record RegionView(
     OpenFiles opener,
+    OpenVolumes indexes,
     List<FileInfo> files,
+    Volumes volumes,
     List<BufferSnapshot> buffers,
     long retainFromNanos,
     long pairReachNanos,
@@ -32,21 +37,10 @@ record RegionView(
     Runnable onClose)
     implements SeriesSnapshot {
 
-  /**
-   * A file or buffer that a read needs.
-   *
-   * @param stored with its expired and deleted points
-   * @param shown without those, but for the ones before {@code retainFromNanos}
-   * @param beginsBefore whether it may have a point before a time
-   * @param lapsed see {@link Erasure#lapsed}
-   */
-  private record Part(
-      Source stored, Source shown, LongPredicate beginsBefore, List<Cutoffs> lapsed) {}
-
   @Override
   public SeriesCursor open(Selection asked, ScanGuard guard) {
     return MergingCursor.open(
-        selection -> parts(selection).stream().map(Part::shown).toList(),
+        selection -> sources(selection, guard),
         retained(asked),
         retainFromNanos,
         pairReachNanos,
@@ -111,21 +105,67 @@ record RegionView(
       ScanGuard guard,
       BiConsumer<Source, ScanGuard> byIndex,
       BiConsumer<SeriesSnapshot, ScanGuard> byScan) {
+    Selection range = retained(selection).withNeed(Selection.Need.LABELS);
     ExpiredSeries expired = new ExpiredSeries(erasures.cutoffs());
-    for (Part part : parts(selection.withNeed(Selection.Need.LABELS))) {
+    Predicate<Part> holdsExpired =
+        part ->
+            part.beginsBefore().test(retainFromNanos)
+                || expired.anyIn(part, guard)
+                || part.erasure().lapsed().stream()
+                    .anyMatch(each -> new ExpiredSeries(each).anyIn(part, guard));
+    Function<Part, Selection> ranges =
+        part -> part.liesIn(range) || holdsExpired.test(part) ? range : Selection.of();
+    for (Part part :
+        DescribedParts.leftToOpen(
+            parts(range), indexes, each -> each.list(ranges, byIndex, guard))) {
       guard.check();
       try (ScanScope scope = new ScanScope(guard)) {
-        if (part.beginsBefore.test(retainFromNanos)
-            || (part.beginsBefore.test(erasures.cutoffs().latestNanos())
-                && expired.anyIn(part.stored, guard))
-            || part.lapsed.stream()
-                .anyMatch(each -> new ExpiredSeries(each).anyIn(part.stored, guard))) {
-          byScan.accept(only(part.shown), scope);
+        if (holdsExpired.test(part)) {
+          byScan.accept(only(part.shown()), scope);
         } else {
-          byIndex.accept(part.shown, scope);
+          byIndex.accept(part.shown(), scope);
         }
       }
     }
+  }
+
+  /** What a scan must merge, oldest first. */
+  private List<Source> sources(Selection selection, ScanGuard guard) {
+    List<Source> sources = new ArrayList<>();
+    DescribedParts.leftToOpen(
+            parts(selection),
+            indexes,
+            each -> {
+              DescribedParts.Answer answer = each.ask(selection, guard);
+              if (answer.standIn() != null) {
+                sources.add(answer.standIn().asSource());
+              }
+              return answer;
+            })
+        .forEach(part -> sources.add(part.shown()));
+    return sources;
+  }
+
+  /** Blocks. The jobs for those of the files that their volumes cannot rule out. */
+  private List<Prefetch> prefetchesAfterVolumes(List<Selection> selections, ScanGuard guard) {
+    Map<FileInfo, List<Selection>> wanted = new LinkedHashMap<>();
+    for (Selection asked : selections) {
+      Selection selection = CopiesApart.ofAllCopies(retained(asked));
+      for (DescribedParts described : DescribedParts.among(parts(selection), indexes)) {
+        DescribedParts.Answer answer = described.ask(selection, guard);
+        for (Part part : described.parts()) {
+          if (answer.toOpen().get(part.number())) {
+            wanted
+                .computeIfAbsent(requireNonNull(part.file()), _ -> new ArrayList<>())
+                .add(selection.and(answer.narrowing()));
+          }
+        }
+      }
+    }
+    List<Prefetch> jobs = new ArrayList<>();
+    wanted.forEach(
+        (file, narrowed) -> jobs.addAll(FilePrefetch.of(opener, List.of(file), narrowed)));
+    return jobs;
   }
 
   private SeriesSnapshot only(Source source) {
@@ -152,26 +192,18 @@ record RegionView(
     if (from <= to) {
       for (FileInfo file : files) {
         if (file.overlaps(from, to)) {
-          Source stored = opener.source(file);
-          Erasure erasure = erasures.of(file, erasedFrom, erasedTo);
           parts.add(
-              new Part(
-                  stored,
-                  ErasingSource.of(stored, erasure),
-                  nanos -> file.spans().getFirst().minNanos() < nanos,
-                  erasure.lapsed()));
+              Part.of(
+                  file,
+                  volumes.placeOf(file),
+                  opener.source(file),
+                  erasures.of(file, erasedFrom, erasedTo)));
         }
       }
       for (BufferSnapshot buffer : buffers) {
         BufferContents stored = buffer.contents();
         if (stored.overlaps(from, to)) {
-          Erasure erasure = erasures.of(buffer, erasedFrom);
-          parts.add(
-              new Part(
-                  stored,
-                  ErasingSource.of(stored, erasure),
-                  nanos -> nanos > Long.MIN_VALUE && stored.overlaps(Long.MIN_VALUE, nanos - 1),
-                  erasure.lapsed()));
+          parts.add(Part.of(stored, erasures.of(buffer, erasedFrom)));
         }
       }
     }
@@ -185,7 +217,35 @@ record RegionView(
 
   @Override
   public List<Prefetch> prefetches(List<Selection> selections) {
-    return FilePrefetch.of(opener, files, selections);
+    List<FileInfo> undescribed = new ArrayList<>();
+    Map<String, List<FileInfo>> byVolume = new LinkedHashMap<>();
+    for (FileInfo file : files) {
+      Volumes.Place place = volumes.placeOf(file);
+      if (place == null) {
+        undescribed.add(file);
+      } else if (selections.stream()
+          .anyMatch(each -> file.overlaps(each.minNanos(), each.maxNanos()))) {
+        byVolume.computeIfAbsent(place.volume().name(), _ -> new ArrayList<>()).add(file);
+      }
+    }
+    List<Prefetch> jobs = new ArrayList<>();
+    for (List<FileInfo> described : byVolume.values()) {
+      // Without the buffers, which a job that waits must not keep alive.
+      var view =
+          new RegionView(
+              opener,
+              indexes,
+              described,
+              volumes,
+              List.of(),
+              retainFromNanos,
+              pairReachNanos,
+              erasures,
+              () -> {});
+      jobs.add(guard -> view.prefetchesAfterVolumes(selections, guard));
+    }
+    jobs.addAll(FilePrefetch.of(opener, undescribed, selections));
+    return jobs;
   }
 
   @Override

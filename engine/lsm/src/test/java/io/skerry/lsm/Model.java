@@ -87,19 +87,30 @@ final class Model {
     assertThat(named).allMatch(labels -> series.containsKey(labels) && matches(selection, labels));
   }
 
+  /** The series and the labels that a snapshot lists. */
+  static Set<String> lookUps(SeriesSnapshot snapshot, Selection selection) {
+    Set<String> found = labels(snapshot, selection);
+    snapshot.labelNames(selection, ScanGuard.NONE, LabelSink.of(found::add));
+    read(snapshot, selection.withNeed(Selection.Need.LABELS))
+        .keySet()
+        .forEach(series -> found.add(series.toString()));
+    return found;
+  }
+
+  static Set<String> labels(SeriesSnapshot snapshot, Selection selection) {
+    Set<String> names = new TreeSet<>();
+    snapshot.labelNames(selection, ScanGuard.NONE, LabelSink.of(names::add));
+    Set<String> found = new TreeSet<>();
+    for (String name : names) {
+      snapshot.labelValues(
+          name, selection, ScanGuard.NONE, LabelSink.of(value -> found.add(name + "=" + value)));
+    }
+    return found;
+  }
+
   /** Checks that the names and values are those of the series, with none from nowhere. */
   void checkLabels(SeriesSnapshot snapshot) {
-    Set<String> found = new TreeSet<>();
-    snapshot.labelNames(
-        Selection.of(),
-        ScanGuard.NONE,
-        LabelSink.of(
-            name ->
-                snapshot.labelValues(
-                    name,
-                    Selection.of(),
-                    ScanGuard.NONE,
-                    LabelSink.of(value -> found.add(name + "=" + value)))));
+    Set<String> found = labels(snapshot, Selection.of());
     Set<String> expected = new TreeSet<>();
     series.forEach(
         (labels, points) -> {

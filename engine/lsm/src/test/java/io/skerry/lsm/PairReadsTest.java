@@ -21,6 +21,7 @@ import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,6 +76,7 @@ final class PairReadsTest {
   private final List<FileInfo> files = new ArrayList<>();
   private BatchBuilder batch = new BatchBuilder();
   private int nextSerial;
+  private List<Volume> volumes = List.of();
   private Tombstones tombstones = Tombstones.NONE;
   private int written;
   private Duration declared = ReplicaMarks.DEFAULT_INTERVAL;
@@ -1251,11 +1253,22 @@ final class PairReadsTest {
   }
 
   private SeriesSnapshot view() {
+    try {
+      volumes = store.indexing(files, volumes, Ownership.WHOLE).run("v" + written++);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     batch.point("other", Map.of(), -SECOND, 0);
     List<BufferSnapshot> buffers = List.of(Fixtures.buffer(batch.build()));
     batch = new BatchBuilder();
     return store.view(
-        files, buffers, Long.MIN_VALUE, declared, new Erasures(Cutoffs.NONE, tombstones), () -> {});
+        files,
+        new Volumes(volumes),
+        buffers,
+        Long.MIN_VALUE,
+        declared,
+        new Erasures(Cutoffs.NONE, tombstones),
+        () -> {});
   }
 
   private NavigableMap<Long, Double> counted() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Codec;
 import io.skerry.lsm.Compaction.Coding;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Cutoffs;
@@ -47,6 +48,7 @@ final class RegionModelTest {
   private Optional<Selection> ruled = Optional.empty();
 
   private Months months = Months.of(Duration.ofDays(1));
+  private List<Volume> volumes = List.of();
   private int nextName;
   private int nextSerial;
 
@@ -68,7 +70,11 @@ final class RegionModelTest {
         case 3, 4, 5 -> flush();
         case 6 -> mergeAnyNeighbours(random);
         case 7 -> followPlan(0, false);
-        case 8, 9 -> model.check(view(), writes.selection());
+        case 8, 9 -> {
+          Selection selection = writes.selection();
+          model.check(view(), selection);
+          compareLookUps(selection, new Random(seed + step));
+        }
         case 10 -> store = fixtures.start(SETTINGS.get(random.nextInt(SETTINGS.size())));
         case 11 -> {
           if (seed % 4 == 0) {
@@ -88,6 +94,9 @@ final class RegionModelTest {
         case 14 -> mergeAnyNeighbours(random);
         case 15 -> followPlan(writes.someTime(), true);
         default -> new BufferFeed(live).append(writes.batch(model));
+      }
+      if (step % 7 == 0) {
+        index();
       }
       model.dropBefore(retainFromNanos);
       ruled.ifPresent(model::delete);
@@ -118,10 +127,51 @@ final class RegionModelTest {
     }
   }
 
+  /** One step only, so that the volumes are often behind. */
+  private void index() throws IOException {
+    volumes = store.indexing(files, volumes, Ownership.WHOLE).run("v" + nextName++);
+  }
+
+  /** Also over ranges that are short, or end at a file's bounds. */
+  private void compareLookUps(Selection selection, Random random) {
+    long[] times =
+        LongStream.concat(
+                LongStream.of(selection.minNanos(), selection.maxNanos()),
+                files.stream()
+                    .flatMapToLong(
+                        file ->
+                            LongStream.of(file.minNanos(), file.medianNanos(), file.maxNanos())))
+            .toArray();
+    long one = times[random.nextInt(times.length)] + random.nextInt(-1, 2);
+    long other =
+        random.nextBoolean()
+            ? times[random.nextInt(times.length)]
+            : one + (random.nextLong() >> random.nextInt(20, 64));
+    var edgy =
+        new Selection(
+            selection.matchers(), Math.min(one, other), Math.max(one, other), selection.need());
+    for (Selection each : List.of(selection, edgy, edgy.withMatchers(List.of()))) {
+      assertThat(Model.lookUps(view(), each))
+          .as("%s", each)
+          .isEqualTo(Model.lookUps(view(Volumes.NONE), each));
+    }
+  }
+
   private SeriesSnapshot view() {
+    return view(new Volumes(volumes));
+  }
+
+  private SeriesSnapshot view(Volumes through) {
     List<BufferSnapshot> buffers = new ArrayList<>(frozen);
     buffers.add(live.snapshot());
-    return store.view(files, buffers, retainFromNanos, erasures(), () -> {});
+    return store.view(
+        files,
+        through,
+        buffers,
+        retainFromNanos,
+        ReplicaMarks.DEFAULT_INTERVAL,
+        erasures(),
+        () -> {});
   }
 
   private Erasures erasures() {

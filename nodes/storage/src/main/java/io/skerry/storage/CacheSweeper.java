@@ -38,7 +38,8 @@ final class CacheSweeper {
 
   /**
    * Drops the unlisted files at once, as soon as every region here has the manifest of a purge.
-   * Returns the latest delete that the cache is known to hold nothing of.
+   * Volumes go too, since they follow their files a little later. Returns the latest delete that
+   * the cache is known to hold nothing of.
    */
   long wipe(long throughId) {
     if (!wiping
@@ -98,6 +99,7 @@ final class CacheSweeper {
 
   private void sweep() {
     Set<String> wanted = listedFiles();
+    regions.all().forEach(region -> wanted.addAll(region.data().manifest().objects()));
     wanted.addAll(snapshots.filesInUse());
     services
         .loop()

@@ -83,7 +83,9 @@ class PurgeTest {
             both,
             RulePurge.Progress.NONE,
             Slice.EMPTY,
-            0)
+            0,
+            List.of(),
+            Optional.empty())
         .save(store, key);
     StoredManifest.load(store, ManifestKey.parse(key).orElseThrow())
         .forNewCluster(Set.of(files.getFirst()))

@@ -6,7 +6,6 @@ import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.Checkpoint;
-import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.query.node.RegionSource;
 import io.skerry.series.SeriesSnapshot;
@@ -218,7 +217,7 @@ final class Rig {
   /** The committed manifest and the files it lists. */
   List<String> listedObjects(int region) {
     List<String> keys = new ArrayList<>();
-    manifest(region).files().stream().map(FileInfo::name).forEach(keys::add);
+    keys.addAll(manifest(region).objects());
     if (log.state(region).checkpoint().version() > 0) {
       keys.add(log.state(region).checkpoint().key());
     }

@@ -2,6 +2,7 @@ package io.skerry.lsm.cache;
 
 import io.skerry.base.env.Metrics;
 import java.util.ArrayDeque;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,17 @@ public final class MemoryCache {
     queue.addLast(slot);
     gauge.set((double) usedBytes);
     return slot;
+  }
+
+  /** Caches a value in a concurrent map, whose entry goes when the value does. */
+  public <T> void addTo(Map<String, Slot<T>> slots, String key, T value, long bytes) {
+    Runnable dropEntry =
+        () -> slots.computeIfPresent(key, (_, slot) -> slot.isEmpty() ? null : slot);
+    Slot<T> replaced = slots.put(key, add(value, bytes, dropEntry));
+    if (replaced != null) {
+      release(replaced);
+    }
+    dropEntry.run();
   }
 
   /** Frees a value that will not be asked for again. */

@@ -28,7 +28,7 @@ public final class FileMerge {
       this(index, pages, Erasure.NONE, Overwritten.NONE);
     }
 
-    static Input of(FileImage image) {
+    public static Input of(FileImage image) {
       Slice content = image.content();
       int indexOffset = content.length() - image.indexBytes();
       FileIndex index =

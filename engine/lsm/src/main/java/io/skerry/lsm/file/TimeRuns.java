@@ -55,11 +55,11 @@ public final class TimeRuns {
     return this;
   }
 
-  long minNanos() {
+  public long minNanos() {
     return minNanos;
   }
 
-  long maxNanos() {
+  public long maxNanos() {
     return maxNanos;
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Goes through the copies of a series that a selection with {@linkplain Matcher#onReplica matchers
  * on the replica} asks for. Each is a series of its own, with the label that it was sent with.
  */
-final class CopiesApart {
+public final class CopiesApart {
   private final Selection onReplica;
   private final byte[] label;
   private final SeriesKey key = new SeriesKey();
@@ -35,7 +35,7 @@ final class CopiesApart {
   }
 
   /** A scan needs every copy, since a write to one may have replaced a point of another. */
-  static Selection ofAllCopies(Selection selection) {
+  public static Selection ofAllCopies(Selection selection) {
     return selection.withMatchers(
         selection.matchers().stream().filter(matcher -> !matcher.onReplica()).toList());
   }

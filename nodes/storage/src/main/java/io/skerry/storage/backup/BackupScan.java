@@ -7,6 +7,7 @@ import io.skerry.lsm.Erasures;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.TombstoneIndex;
+import io.skerry.lsm.Volumes;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.rows.ReplicaMarks;
@@ -122,6 +123,7 @@ public final class BackupScan {
           try (SeriesSnapshot view =
               files.view(
                   manifest.files(),
+                  Volumes.NONE,
                   List.of(),
                   visible.earliestNanos(),
                   pairInterval,

@@ -6,6 +6,7 @@ import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.TombstoneIndex;
 import io.skerry.lsm.Tombstones;
+import io.skerry.lsm.Volumes;
 import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.storage.manifest.Manifest;
@@ -55,6 +56,7 @@ public final class RegionData {
   private Checkpoint checkpoint = Checkpoint.NONE;
   private Manifest manifest;
   private TombstoneIndex tombstones;
+  private Volumes volumes = Volumes.NONE;
   private Tombstones held = Tombstones.NONE;
   private Marks marks = new Marks(List.of());
   private Spellings spellings;
@@ -93,6 +95,11 @@ public final class RegionData {
   /** Those of the manifest. */
   public TombstoneIndex tombstones() {
     return tombstones;
+  }
+
+  /** Those of the manifest. */
+  public Volumes volumes() {
+    return volumes;
   }
 
   /**
@@ -369,6 +376,7 @@ public final class RegionData {
     manifest = nextManifest.sharing(services.removals().selectors());
     hold(closed ? Tombstones.NONE : manifest.tombstones());
     tombstones = tombstones.updatedTo(manifest.tombstones());
+    volumes = volumes.updatedTo(manifest.volumes());
     fileBytes =
         manifest.files().stream()
             .filter(file -> !SharedFiles.isShared(file, manifest.region()))

@@ -1,8 +1,8 @@
 package io.skerry.storage.data;
 
 import io.skerry.lsm.Erasures;
-import io.skerry.lsm.FileInfo;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.services.Services;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,7 +15,7 @@ import java.util.Set;
  * writers; once those pass an allowance of their own, the oldest readers are ended.
  */
 public final class Snapshots {
-  private record Reader(RevocableSnapshot snapshot, List<Buffer> buffers, List<FileInfo> files) {}
+  private record Reader(RevocableSnapshot snapshot, List<Buffer> buffers, Manifest manifest) {}
 
   private final Services services;
   private final Map<Long, Reader> readers = new LinkedHashMap<>();
@@ -33,6 +33,7 @@ public final class Snapshots {
             .files()
             .view(
                 data.manifest().files(),
+                data.volumes(),
                 buffers.stream().map(Buffer::snapshot).toList(),
                 services.removals().visible().earliestNanos(),
                 services.removals().pairInterval(),
@@ -46,14 +47,14 @@ public final class Snapshots {
     RevocableSnapshot snapshot =
         new RevocableSnapshot(view, data.changes().now(), () -> release(id));
     buffers.forEach(Buffer::pin);
-    readers.put(id, new Reader(snapshot, buffers, data.manifest().files()));
+    readers.put(id, new Reader(snapshot, buffers, data.manifest()));
     return snapshot;
   }
 
   /** The keys of the files that readers on this node may still open. */
   public Set<String> filesInUse() {
     Set<String> keys = new HashSet<>();
-    readers.values().forEach(reader -> reader.files.forEach(file -> keys.add(file.name())));
+    readers.values().forEach(reader -> keys.addAll(reader.manifest.objects()));
     return keys;
   }
 

@@ -6,11 +6,13 @@ import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.Origin;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.Volume;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.data.Marks;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.data.Stage;
 import io.skerry.storage.intake.Intake;
+import io.skerry.storage.manifest.FileList;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.ObjectKeys;
@@ -260,6 +262,12 @@ public final class Checkpointer {
       changes.finishRewrite(change);
       publish();
     }
+  }
+
+  /** Ends a rewrite that has changed no file. */
+  void finishIndexing(List<Volume> volumes, Optional<FileList> list) {
+    changes.finishIndexing(volumes, list);
+    publish();
   }
 
   /** Publishes all that is ready, unless a checkpoint is already on its way. */

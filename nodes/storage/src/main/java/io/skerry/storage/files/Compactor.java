@@ -72,7 +72,7 @@ public final class Compactor {
 
   /** Has the region's files looked at, since they have changed or time has passed. */
   public void offer(Checkpointer region) {
-    if (!region.closed() && !region.data().manifest().files().isEmpty()) {
+    if (!region.closed() && !region.data().manifest().objects().isEmpty()) {
       queue.put(region.region(), region);
       fillSlots();
     }
@@ -177,6 +177,14 @@ public final class Compactor {
         .ifPresentOrElse(
             purge -> search(region, purge, cutoffs),
             () -> {
+              if (new Indexer(services)
+                  .start(
+                      region,
+                      () -> freeSlot(region),
+                      failure -> rest(region, "index its files", failure))) {
+                running.add(region);
+                return;
+              }
               region.cancelRewrite();
               if (purgesTurn) {
                 queue.put(region.region(), region);

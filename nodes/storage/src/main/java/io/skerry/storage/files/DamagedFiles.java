@@ -1,16 +1,13 @@
 package io.skerry.storage.files;
 
-import io.skerry.base.bytes.MalformedException;
 import io.skerry.lsm.CompactionPlanner;
+import io.skerry.lsm.FileCheck;
 import io.skerry.lsm.FileInfo;
-import java.io.EOFException;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** A region's files that a rewrite has found damaged or missing, which merges go around. */
 final class DamagedFiles {
@@ -21,12 +18,7 @@ final class DamagedFiles {
 
   /** Takes in the failure of a read, which names its file. One that may pass counts for nothing. */
   void onFailure(List<FileInfo> files, Exception failure, long nowNanos) {
-    if (Stream.<Throwable>iterate(failure, cause -> cause != null, Throwable::getCause)
-        .anyMatch(
-            cause ->
-                cause instanceof MalformedException
-                    || cause instanceof NoSuchFileException
-                    || cause instanceof EOFException)) {
+    if (FileCheck.isDamage(failure)) {
       files.stream()
           .map(FileInfo::name)
           .filter(String.valueOf(failure.getMessage())::contains)

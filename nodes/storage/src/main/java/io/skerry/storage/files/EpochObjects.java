@@ -1,11 +1,9 @@
 package io.skerry.storage.files;
 
 import io.skerry.logclient.Checkpoint;
-import io.skerry.lsm.FileInfo;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.ObjectKeys;
-import io.skerry.storage.manifest.SharedFiles;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -40,11 +38,15 @@ final class EpochObjects {
 
   /** Names a file that is about to be written. */
   String reserveFile(int lapsesBefore) {
-    return reserve(keys.nextData(lapsesBefore));
+    return reserveKey(keys.nextData(lapsesBefore));
+  }
+
+  String reserve(ObjectKeys.Kind kind) {
+    return reserveKey(keys.next(kind));
   }
 
   String reserveManifest(long sequence, boolean sealed) {
-    return reserve(keys.nextManifest(data.checkpoint(), sequence, sealed));
+    return reserveKey(keys.nextManifest(data.checkpoint(), sequence, sealed));
   }
 
   /** The flag to store before a flush's file, if the region has no checkpoint yet. */
@@ -96,7 +98,7 @@ final class EpochObjects {
   void deleteOnceSuperseded(List<String> garbage) {
     boolean superseded = ObjectKeys.epochOf(data.checkpoint().key()).orElse(0) == epoch;
     for (String key : garbage) {
-      if (!superseded && ObjectKeys.isData(key) && ObjectKeys.epochOf(key).orElse(0) < epoch) {
+      if (!superseded && ObjectKeys.isNeeded(key) && ObjectKeys.epochOf(key).orElse(0) < epoch) {
         deferred.add(key);
       } else {
         janitor.deleteLater(key);
@@ -115,9 +117,9 @@ final class EpochObjects {
     if (data.checkpoint().version() > 0) {
       janitor.deleteLater(data.checkpoint().key());
     }
-    for (FileInfo file : data.manifest().files()) {
-      if (!listed.contains(file.name()) && !SharedFiles.isShared(file, manifest.region())) {
-        janitor.deleteLater(file.name());
+    for (String key : data.manifest().objects()) {
+      if (!listed.contains(key) && key.startsWith(ObjectKeys.prefix(manifest.region()))) {
+        janitor.deleteLater(key);
       }
     }
     unlisted.removeIf(listed::contains);
@@ -126,15 +128,15 @@ final class EpochObjects {
     deferred.clear();
   }
 
-  private String reserve(String key) {
+  private String reserveKey(String key) {
     unlisted.add(key);
     return key;
   }
 
   private static Set<String> objectsOf(Checkpoint checkpoint, Manifest manifest) {
-    Set<String> keys = new HashSet<>();
+    Set<String> keys = new HashSet<>(manifest.objects());
     keys.add(checkpoint.key());
-    manifest.files().forEach(file -> keys.add(file.name()));
+
     return keys;
   }
 }

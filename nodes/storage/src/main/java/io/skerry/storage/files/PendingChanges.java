@@ -5,12 +5,15 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.format.FormatLevel;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
+import io.skerry.lsm.Volume;
 import io.skerry.storage.data.RegionData;
+import io.skerry.storage.manifest.FileList;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.Mark;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
@@ -30,6 +33,8 @@ final class PendingChanges {
     record None() implements Rewrite {}
 
     record Running() implements Rewrite {}
+
+    record Indexed(List<Volume> volumes, Optional<FileList> list) implements Rewrite {}
 
     record Finished(UnaryOperator<FileSet> change) implements Rewrite {}
   }
@@ -85,9 +90,17 @@ final class PendingChanges {
     endRewrite(new Rewrite.Finished(change));
   }
 
+  void finishIndexing(List<Volume> volumes, Optional<FileList> list) {
+    endRewrite(new Rewrite.Indexed(volumes, list));
+  }
+
   Draft draft(FormatLevel formats) {
     Manifest current = data.manifest();
-    boolean withRewrite = rewrite instanceof Rewrite.Finished;
+    boolean withRewrite = rewrite instanceof Rewrite.Finished || rewrite instanceof Rewrite.Indexed;
+    Rewrite.Indexed index =
+        rewrite instanceof Rewrite.Indexed made
+            ? made
+            : new Rewrite.Indexed(current.volumes(), current.list());
     UnaryOperator<FileSet> upgrade =
         formats.level() >= 4 ? FileSet::withLastingSerials : UnaryOperator.identity();
     FileSet set = upgrade.apply(current.fileSet());
@@ -128,7 +141,9 @@ final class PendingChanges {
             tombstones,
             set.rules(),
             spellings,
-            set.nextSerial()),
+            set.nextSerial(),
+            index.volumes,
+            index.list),
         withRewrite,
         withRewrite || withDelete || dropsDefinitions || sequence > current.sequence());
   }

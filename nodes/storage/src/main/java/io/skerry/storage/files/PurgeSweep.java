@@ -1,8 +1,10 @@
 package io.skerry.storage.files;
 
+import io.skerry.lsm.Volume;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.services.Services;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +32,9 @@ public final class PurgeSweep {
   private final Scope scope;
   private final long beganNanos;
 
+  /** The volumes that may have labels which the files no longer do. */
+  private final List<Volume> outdated;
+
   /** What the first listing showed to be garbage, and each since has too. */
   private @Nullable List<String> left;
 
@@ -43,6 +48,7 @@ public final class PurgeSweep {
     this.throughId = throughId;
     this.scope = scope;
     beganNanos = services.loop().nowNanos();
+    outdated = new Indexer(services).indexing(region).outdated();
   }
 
   public boolean isOutdated(long purgeThrough) {
@@ -52,7 +58,10 @@ public final class PurgeSweep {
   /** Returns what it waits for; empty if it is complete. */
   public String proceed(boolean hasten) {
     Janitor janitor = workers.janitor();
-    if (left != null && left.isEmpty()) {
+    if (!Collections.disjoint(outdated, region.data().manifest().volumes())) {
+      workers.compactor().offerForPurge(region);
+      return "the rewrite of its index";
+    } else if (left != null && left.isEmpty()) {
       return "";
     } else if (left != null && left.stream().anyMatch(janitor::willDelete)) {
       long patienceNanos = services.settings().deletionDelay().toNanos() * DELAYS_FOR_READERS;

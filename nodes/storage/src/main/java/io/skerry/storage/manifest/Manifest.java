@@ -13,10 +13,12 @@ import io.skerry.logclient.Origin;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.SharedSelectors;
 import io.skerry.lsm.Tombstones;
+import io.skerry.lsm.Volume;
 import io.skerry.storage.migration.EarlierManifest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +32,7 @@ import java.util.Set;
  * @param tombstones with {@code files}, {@code rules} and {@code nextSerial}, the region's {@link
  *     FileSet}
  * @param spellings see {@link io.skerry.rows.Spellings}
+ * @param list where some of the {@code files} are stored. In memory that has them all
  */
 public record Manifest(
     int region,
@@ -40,7 +43,9 @@ public record Manifest(
     Tombstones tombstones,
     RulePurge.Progress rules,
     @Since(4) Slice spellings,
-    @Since(4) int nextSerial) {
+    @Since(4) int nextSerial,
+    @Since(4) List<Volume> volumes,
+    @Since(4) Optional<FileList> list) {
   private static final StoredFormat<Manifest> FORMAT =
       StoredFormat.of("skerry-manifest", 3, Manifest.class);
 
@@ -64,7 +69,9 @@ public record Manifest(
         Tombstones.NONE,
         RulePurge.Progress.NONE,
         Slice.EMPTY,
-        0);
+        0,
+        List.of(),
+        Optional.empty());
   }
 
   public FileSet fileSet() {
@@ -81,14 +88,46 @@ public record Manifest(
         set.tombstones(),
         set.rules(),
         spellings,
-        set.nextSerial());
+        set.nextSerial(),
+        volumes,
+        list);
+  }
+
+  public Manifest with(
+      List<FileInfo> newFiles, List<Volume> newVolumes, Optional<FileList> newList) {
+    return new Manifest(
+        region,
+        sequence,
+        newFiles,
+        marks,
+        definitions,
+        tombstones,
+        rules,
+        spellings,
+        nextSerial,
+        newVolumes,
+        newList);
+  }
+
+  /** The keys of all that it names. */
+  public Set<String> objects() {
+    Set<String> keys = new LinkedHashSet<>();
+    files.forEach(file -> keys.add(file.name()));
+    volumes.forEach(volume -> keys.add(volume.name()));
+    list.ifPresent(stored -> keys.addAll(stored.copies()));
+    return keys;
   }
 
   /** Serials that are only positions are not stored, so that the bytes are those of level 3. */
   private Manifest asStored() {
     return nextSerial > 0
-        ? this
+        ? list.map(stored -> stored.leaveOutOf(this)).orElse(this)
         : with(new FileSet(files.stream().map(FileInfo::unplaced).toList(), tombstones, rules, 0));
+  }
+
+  /** Blocks. */
+  private Manifest filledIn(ObjectStore store) throws IOException {
+    return list.isEmpty() ? this : list.get().fillIn(this, store);
   }
 
   private Manifest asLoaded() {
@@ -114,13 +153,33 @@ public record Manifest(
 
   public Manifest withMarks(List<Mark> others) {
     return new Manifest(
-        region, sequence, files, others, definitions, tombstones, rules, spellings, nextSerial);
+        region,
+        sequence,
+        files,
+        others,
+        definitions,
+        tombstones,
+        rules,
+        spellings,
+        nextSerial,
+        volumes,
+        list);
   }
 
   /** The first manifest of a child, given its parent's last. */
   public Manifest inheritedBy(int child) {
     return new Manifest(
-        child, 0, files, marks, Slice.EMPTY, tombstones, rules, spellings, nextSerial);
+        child,
+        0,
+        files,
+        marks,
+        Slice.EMPTY,
+        tombstones,
+        rules,
+        spellings,
+        nextSerial,
+        volumes,
+        Optional.empty());
   }
 
   public static Manifest empty(int region) {
@@ -138,13 +197,15 @@ public record Manifest(
         shared.share(tombstones),
         rules,
         spellings,
-        nextSerial);
+        nextSerial,
+        volumes,
+        list);
   }
 
   /** Blocks. */
   public static Manifest load(ObjectStore store, int region, Checkpoint checkpoint)
       throws IOException {
-    return decode(fetch(store, checkpoint), region, checkpoint);
+    return decode(fetch(store, checkpoint), region, checkpoint).filledIn(store);
   }
 
   /**
@@ -156,11 +217,13 @@ public record Manifest(
       throws IOException {
     Slice bytes = fetch(store, checkpoint);
     if (bytes.length() < LARGE_BYTES) {
-      return decode(bytes, region, checkpoint).sharing(shared);
+      return decode(bytes, region, checkpoint).sharing(shared).filledIn(store);
     }
+    Manifest stored;
     synchronized (DECODING_LARGE) {
-      return decode(bytes, region, checkpoint).sharing(shared);
+      stored = decode(bytes, region, checkpoint).sharing(shared);
     }
+    return stored.filledIn(store);
   }
 
   /** Blocks. Empty if the manifest does not say. */
@@ -181,7 +244,17 @@ public record Manifest(
   /** The same as of a later entry, so that those up to there are never replayed. */
   Manifest skippingTo(long later) {
     return new Manifest(
-        region, later, files, marks, Slice.EMPTY, tombstones, rules, spellings, nextSerial);
+        region,
+        later,
+        files,
+        marks,
+        Slice.EMPTY,
+        tombstones,
+        rules,
+        spellings,
+        nextSerial,
+        volumes,
+        list);
   }
 
   private static Slice fetch(ObjectStore store, Checkpoint checkpoint) throws IOException {

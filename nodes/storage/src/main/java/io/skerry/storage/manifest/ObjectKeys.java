@@ -8,6 +8,7 @@ import io.skerry.lsm.FileInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,10 +21,21 @@ import java.util.regex.Pattern;
 public final class ObjectKeys {
   private static final Pattern KEY =
       Pattern.compile(
-          "regions/[0-9]+/([0-9]{1,18})-[0-9]+(?:\\.after[0-9]+)?\\.(?:data|manifest|first)");
+          "regions/[0-9]+/([0-9]{1,18})-[0-9]+(?:\\.after[0-9]+)?\\.(?:data|manifest|first|volume|list|table)");
 
   private static final String DATA = ".data";
   private static final String FIRST = ".first";
+
+  /** What a manifest names besides data files. Each is the ending of its objects' keys. */
+  public enum Kind {
+    VOLUME,
+    LIST,
+    TABLE;
+
+    String ending() {
+      return "." + name().toLowerCase(Locale.ROOT);
+    }
+  }
 
   private final ClusterSpec cluster;
   private final int region;
@@ -62,7 +74,7 @@ public final class ObjectKeys {
   }
 
   private static int turnToDelete(String key) {
-    return isData(key) ? 1 : isFlag(key) ? 2 : 0;
+    return isNeeded(key) ? 1 : isFlag(key) ? 2 : 0;
   }
 
   /**
@@ -82,6 +94,11 @@ public final class ObjectKeys {
     return key.endsWith(DATA);
   }
 
+  /** Whether a manifest that names it is of no use without it. */
+  public static boolean isNeeded(String key) {
+    return isData(key) || key.endsWith(Kind.LIST.ending()) || key.endsWith(Kind.TABLE.ending());
+  }
+
   /** The epoch that wrote an object; empty if the key is not one of ours. */
   public static OptionalLong epochOf(String key) {
     Matcher matcher = KEY.matcher(key);
@@ -93,6 +110,10 @@ public final class ObjectKeys {
   /** Names a file with this {@link FileInfo#lapsesBefore}. */
   public String nextData(int lapsesBefore) {
     return prefix(region) + epoch + "-" + ++counter + FileInfo.stampFor(lapsesBefore) + DATA;
+  }
+
+  public String next(Kind kind) {
+    return prefix(region) + epoch + "-" + ++counter + kind.ending();
   }
 
   /** Names the manifest that is to follow a checkpoint. */

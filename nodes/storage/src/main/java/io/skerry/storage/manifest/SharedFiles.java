@@ -1,5 +1,6 @@
 package io.skerry.storage.manifest;
 
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.ObjectStore;
@@ -129,9 +130,9 @@ public final class SharedFiles {
   private static boolean namesNoneOf(ObjectStore store, ManifestKey key, int ancestor)
       throws IOException {
     try {
-      return StoredManifest.load(store, key).files().stream()
-          .allMatch(file -> isShared(file, ancestor));
-    } catch (NoSuchFileException replacedMeanwhile) {
+      return Manifest.load(store, key.region(), key.checkpoint()).objects().stream()
+          .noneMatch(name -> name.startsWith(ObjectKeys.prefix(ancestor)));
+    } catch (NoSuchFileException | MalformedException replacedMeanwhile) {
       return false;
     }
   }

@@ -10,9 +10,13 @@ import io.skerry.series.retention.Deletes.Delete;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
-/** A manifest, for those who copy it to another store. Calls that take a store block. */
+/**
+ * A manifest, for those who copy it to another store. It spells out all its files, and has no
+ * volumes, which a leader makes again. Calls that take a store block.
+ */
 public final class StoredManifest {
   private final Manifest manifest;
 
@@ -21,7 +25,8 @@ public final class StoredManifest {
   }
 
   public static StoredManifest load(ObjectStore store, ManifestKey key) throws IOException {
-    return new StoredManifest(Manifest.load(store, key.region(), key.checkpoint()));
+    Manifest loaded = Manifest.load(store, key.region(), key.checkpoint());
+    return new StoredManifest(loaded.with(loaded.files(), List.of(), Optional.empty()));
   }
 
   /** That of a region which holds nothing. */
@@ -57,7 +62,9 @@ public final class StoredManifest {
             kept.tombstones(),
             kept.rules(),
             manifest.spellings(),
-            kept.nextSerial()));
+            kept.nextSerial(),
+            List.of(),
+            Optional.empty()));
   }
 
   public Tombstones tombstones() {
