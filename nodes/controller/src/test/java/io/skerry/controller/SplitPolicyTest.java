@@ -148,11 +148,11 @@ class SplitPolicyTest {
   }
 
   @Test
-  void aLargeRegionIsSplit() {
+  void aRegionIsNotSplitForItsHistory() {
     ModelCluster cluster = loaded(24, 3, ControllerSettings.defaults());
     cluster.fileBytes.put(7, 20L << 30);
     cluster.run(30_000);
-    assertThat(ids(cluster)).doesNotContain(7).hasSize(25);
+    assertThat(ids(cluster)).contains(7).hasSize(24);
   }
 
   @Test

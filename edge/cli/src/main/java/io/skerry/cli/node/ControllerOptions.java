@@ -34,7 +34,7 @@ public final class ControllerOptions implements RoleOptions {
       names = "--auto-split",
       paramLabel = "on|off",
       description =
-          "Split regions that are too hot, too large or too few, while balancing (default:"
+          "Split regions that are too hot or too few, while balancing (default:"
               + " ${DEFAULT-VALUE}).")
   OnOff autoSplit = new OnOff(DEFAULTS.autoSplit());
 

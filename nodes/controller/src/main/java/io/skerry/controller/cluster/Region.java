@@ -55,7 +55,6 @@ public final class Region {
   public long steadyBytesPerSecond;
   public long bufferBytes;
   public long memoryBytes;
-  public long fileBytes;
 
   /** The partition key that most of its writes have; empty if there is none. */
   public String hotKey = "";

@@ -42,7 +42,7 @@ public final class Surveys {
         region.steadyBytesPerSecond = load.steadyBytesPerSecond();
         region.bufferBytes = load.bufferBytes();
         region.memoryBytes = load.memoryBytes();
-        region.fileBytes = load.fileBytes();
+
         region.hotKey = load.hotKey();
       }
     }

@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Decides which regions to split unasked: those that are too hot or too large, and the widest while
- * there are too few for the nodes. It surveys two nodes a second, whatever the cluster's size.
+ * Decides which regions to split unasked: those that are too hot, and the widest while there are
+ * too few for the nodes. It surveys two nodes a second, whatever the cluster's size.
  */
 public final class SplitPolicy {
   /** Leaves the other half of the splits that may run at once to operators. */
@@ -34,11 +34,6 @@ public final class SplitPolicy {
 
   private static final double HOT_SHARE_OF_MEAN_NODE = 0.25;
   private static final double HOT_TIMES_OTHER_REGIONS = 3;
-
-  private static final long LARGE_FILE_BYTES = 16L << 30;
-
-  /** A split was in vain if one child has this many times the files of the other. */
-  private static final int LOPSIDED = 16;
 
   private final Surroundings around;
   private final Roster roster;
@@ -144,7 +139,6 @@ public final class SplitPolicy {
         surveyed.stream().flatMap(node -> node.leads.stream()).map(regions::get).toList();
     led.forEach(region -> judgeHeat(region, roster, regions.all().size(), around.ticks().now()));
     split(led.stream().filter(this::staysHot), MAX_UNFINISHED, "they are too hot");
-    split(led.stream().filter(this::isLarge), MAX_UNFINISHED, "they are too large");
   }
 
   /**
@@ -156,17 +150,6 @@ public final class SplitPolicy {
         && around.ticks().since(region.hotSince) >= PATIENCE_TICKS
         && (2 * region.steadyBytesPerSecond > Math.max(HOT_BYTES_PER_SECOND, region.bytesPerSecond)
             || (region.holder != null && region.fillsBufferOf(region.holder)));
-  }
-
-  private boolean isLarge(Region region) {
-    if (region.fileBytes <= LARGE_FILE_BYTES || !region.hotKey.isEmpty()) {
-      return false;
-    }
-    RegionLayout layout = regions.layout();
-    return layout.parent(region.id).stream()
-        .map(layout::firstChild)
-        .mapToObj(first -> regions.get(first == region.id ? first + 1 : first))
-        .allMatch(sibling -> sibling.retired || LOPSIDED * sibling.fileBytes >= region.fileBytes);
   }
 
   /** How many splits may begin now. */
