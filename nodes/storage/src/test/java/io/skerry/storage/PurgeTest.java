@@ -9,8 +9,10 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
+import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
@@ -26,7 +28,9 @@ import io.skerry.storage.services.Services;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -36,6 +40,9 @@ import org.junit.jupiter.api.Test;
 class PurgeTest {
   private static final long NOW = 1_800_000_000_000L;
   private static final long DAY = Duration.ofDays(1).toMillis();
+
+  private static final int MONTHS = 12;
+  private static final int MONTHS_POINTS = 20_000;
 
   private final Rig rig = new Rig(3, 1);
 
@@ -165,6 +172,66 @@ class PurgeTest {
     purgePadding();
     rig.stopWriting();
     rig.assertWhole(0);
+  }
+
+  @Test
+  void anErasureRewritesOneFileOfEachMonthAndPutsFewManifests() {
+    List<FileInfo> before = settleMonths(NOW - DAY);
+    assertThat(before).hasSizeGreaterThanOrEqualTo(3 * MONTHS);
+    long version = rig.log.state(0).checkpoint().version();
+
+    purgePadding();
+
+    assertThat(before).filteredOn(file -> !rig.manifest(0).files().contains(file)).hasSize(MONTHS);
+    assertThat(points()).isEqualTo(MONTHS * MONTHS_POINTS);
+    assertThat(rig.log.state(0).checkpoint().version() - version).isLessThanOrEqualTo(MONTHS / 3);
+  }
+
+  /** Back-fills months of 100 meters, of which one has a point of padding in each. */
+  private List<FileInfo> settleMonths(long fromMillis) {
+    Random random = new Random(1);
+    for (int month = 0; month < MONTHS; month++) {
+      long nanos = (fromMillis + month * 40_000L) * 1_000_000;
+      for (int part = 0; part < 5; part++) {
+        BatchBuilder batch = new BatchBuilder().point("padding", Map.of("meter", "m50"), nanos, 1);
+        for (int point = part; point < MONTHS_POINTS; point += 5) {
+          batch.point("kwh", Map.of("meter", "m" + point % 100), nanos + point, random.nextLong());
+        }
+        flush(batch);
+      }
+    }
+    rig.await(
+        "a layer for each month",
+        () ->
+            CompactionPlanner.groupsOf(rig.manifest(0).files()).size() == MONTHS
+                && rig.manifest(0).files().getLast().isSettled());
+    return rig.manifest(0).files();
+  }
+
+  /** The older layer keeps the settling from applying the rule, and the pass is long over. */
+  @Test
+  void aRuleReachesTheOldPointsThatSettlingCutsFromANewFile() {
+    long old = (NOW - 3 * DAY) * 1_000_000;
+    flush(new BatchBuilder().point("kwh", Map.of(), old, 1));
+    rig.await("it to settle", () -> rig.manifest(0).files().getLast().isSettled());
+    long soon = NOW * 1_000_000 + rig.world.nowNanos() + 10_000_000_000L;
+    flush(
+        new BatchBuilder()
+            .point("padding", Map.of(), old, 1)
+            .point("kwh", Map.of(), soon, 1)
+            .point("kvarh", Map.of(), soon, 1));
+    Policy policy = Policy.KEEP_ALL.withRule(Selector.of(List.of(Matcher.metric("padding"))), DAY);
+
+    set(Retention.KEEP_ALL.withPolicy(policy).withClockAt(NOW - DAY).advance(DAY, NOW), 15_000);
+
+    rig.await("the padding to go", () -> points() == 3);
+  }
+
+  private void flush(BatchBuilder batch) {
+    rig.host("g1").post(() -> rig.sender.write(0, batch.build()));
+    rig.runMillis(1);
+    rig.await("the acknowledgement", rig.sender::idle);
+    rig.flush(0);
   }
 
   @Test

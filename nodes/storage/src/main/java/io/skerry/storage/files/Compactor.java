@@ -254,17 +254,23 @@ public final class Compactor {
     running.add(region);
     Cutoffs cutoffs = purge instanceof RulePurge.Step step ? step.cutoffs() : purgeable;
     FileSet set = region.data().manifest().fileSet();
-    var search = new PurgeSearch(services.files(), set.files(), cutoffs, erasures(region, cutoffs));
+    var search =
+        new PurgeSearch(
+            services.files(),
+            set.files(),
+            cutoffs,
+            erasures(region, cutoffs),
+            services.settings().lsm());
     services
         .loop()
         .offload(
             Loop.Pool.BACKGROUND,
             () -> search.run(purge),
             found -> {
-              if (found.rewrite().isPresent() && !region.closed()) {
+              if (!found.rewrites().isEmpty() && !region.closed()) {
                 merge(
                     region,
-                    List.of(found.rewrite().get()),
+                    found.rewrites(),
                     (current, outputs) -> found.note(purge, current, outputs),
                     cutoffs);
               } else {

@@ -1,6 +1,5 @@
 package io.skerry.storage.manifest;
 
-import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones.Tombstone;
 import java.util.Comparator;
@@ -8,7 +7,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Purges the deletes up to an id, from the oldest file on. The tombstones record how far it is.
+ * Purges the deletes up to an id, from the oldest file on. The tombstones record how far it has
+ * searched, and each rewritten file that it is clean.
  *
  * @param laterSerial the lowest of the files that are left for later steps
  */
@@ -22,22 +22,28 @@ public record DeletePurge(List<List<FileInfo>> candidates, long throughId, int l
     if (due.isEmpty()) {
       return Optional.empty();
     }
-    List<List<FileInfo>> groups =
-        CompactionPlanner.groupsOf(
-            set.files().stream()
-                .filter(file -> due.stream().anyMatch(stone -> stone.covers(file)))
-                .sorted(Comparator.comparingInt(FileInfo::serial))
-                .toList());
-    int count = Math.min(groups.size(), GROUPS_PER_STEP);
+    List<List<FileInfo>> units =
+        Purge.unitsOf(set.files())
+            .filter(
+                unit ->
+                    unit.stream()
+                        .anyMatch(file -> due.stream().anyMatch(stone -> stone.covers(file))))
+            .sorted(Comparator.comparingInt(unit -> unit.getFirst().serial()))
+            .toList();
+    int count = Math.min(units.size(), CANDIDATES_PER_STEP);
+    // Only a whole serial can be noted as searched.
+    while (serialAt(count, units, -1) == units.get(count - 1).getFirst().serial()) {
+      count++;
+    }
     return Optional.of(
         new DeletePurge(
-            groups.subList(0, count),
+            units.subList(0, count),
             due.getLast().id(),
-            serialAt(count, groups, Integer.MAX_VALUE)));
+            serialAt(count, units, Integer.MAX_VALUE)));
   }
 
-  private static int serialAt(int index, List<List<FileInfo>> groups, int pastEnd) {
-    return index < groups.size() ? groups.get(index).getFirst().serial() : pastEnd;
+  private static int serialAt(int index, List<List<FileInfo>> units, int pastEnd) {
+    return index < units.size() ? units.get(index).getFirst().serial() : pastEnd;
   }
 
   /**

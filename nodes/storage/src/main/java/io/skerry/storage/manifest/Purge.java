@@ -1,24 +1,37 @@
 package io.skerry.storage.manifest;
 
+import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One step of ridding a region's files of points that reads already hide. The compactor searches
- * the candidates in turn, and rewrites the first that holds such points.
+ * the candidates in turn, and rewrites as many of those that hold such points as share a manifest.
  */
 public sealed interface Purge permits DeletePurge, RulePurge.Step {
-  /** A step looks at no more groups than this, so that other regions get their turn. */
-  int GROUPS_PER_STEP = 64;
+  /** A step looks at about this many candidates at most, so that other regions get their turn. */
+  int CANDIDATES_PER_STEP = 256;
 
-  /** Not empty. Each is the files of one flush or merge, which share their keys. */
+  /**
+   * Cuts files into those that are rewritten together. A settled file lists only its own keys, so
+   * it stands alone. The parts of a merge by 0.5.0 or earlier may list each other's.
+   */
+  static Stream<List<FileInfo>> unitsOf(List<FileInfo> files) {
+    return CompactionPlanner.groupsOf(files).stream()
+        .flatMap(
+            group ->
+                group.getFirst().isSettled() ? group.stream().map(List::of) : Stream.of(group));
+  }
+
+  /** Some {@linkplain #unitsOf units}, at least one. */
   List<List<FileInfo>> candidates();
 
   /**
    * Notes the step's result, in a set that still lists the old files.
    *
    * @param searched how many of the candidates are now clean
-   * @param outputs the files that replace the last of those, if it was rewritten
+   * @param outputs the files that replace those of them that were rewritten
    */
   FileSet finish(FileSet set, int searched, List<FileInfo> outputs);
 }

@@ -1,6 +1,6 @@
 package io.skerry.storage.manifest;
 
-import io.skerry.lsm.CompactionPlanner;
+import io.skerry.base.format.Since;
 import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.Cutoffs;
 import java.time.Duration;
@@ -20,9 +20,15 @@ public final class RulePurge {
    * Every file has been searched that was due at this time, under these policies.
    *
    * @param policies their {@link Cutoffs#fingerprint}
+   * @param settledBefore files of this serial or a higher one were still recent. Those that
+   *     settling has since cut from them may be long due, and count as unsearched.
    */
-  public record Progress(long policies, long clockMillis) {
-    public static final Progress NONE = new Progress(0, 0);
+  public record Progress(long policies, long clockMillis, @Since(4) int settledBefore) {
+    public static final Progress NONE = new Progress(0, 0, 0);
+
+    boolean includes(FileInfo file) {
+      return !file.isSettled() || file.serial() < settledBefore;
+    }
   }
 
   /** For each file that this epoch searched, how many times it had come due by then. */
@@ -68,11 +74,15 @@ public final class RulePurge {
             ? now.allAt(set.rules().clockMillis).toArray()
             : new long[0];
     Map<String, Long> stillListed = new HashMap<>();
-    set.files().forEach(file -> stillListed.put(file.name(), timesDue(file, earlier, day)));
+    set.files()
+        .forEach(
+            file ->
+                stillListed.put(
+                    file.name(), set.rules().includes(file) ? timesDue(file, earlier, day) : 0));
     searchedAt.keySet().retainAll(stillListed.keySet());
     searchedAt.forEach((name, times) -> stillListed.merge(name, times, Math::max));
     List<List<FileInfo>> due =
-        CompactionPlanner.groupsOf(set.files()).stream()
+        Purge.unitsOf(set.files())
             .filter(
                 group ->
                     group.stream()
@@ -81,7 +91,14 @@ public final class RulePurge {
                                 timesDue(file, cutoffs, day)
                                     > stillListed.getOrDefault(file.name(), 0L)))
             .toList();
-    Progress whenDone = new Progress(policies, now.clockMillis() - 2 * flushAge.toMillis());
+    int settledBefore =
+        set.files().stream()
+            .filter(FileInfo::isSettled)
+            .mapToInt(file -> file.serial() + 1)
+            .max()
+            .orElse(0);
+    Progress whenDone =
+        new Progress(policies, now.clockMillis() - 2 * flushAge.toMillis(), settledBefore);
     return due.isEmpty() ? Optional.empty() : Optional.of(new Step(due, now, day, whenDone));
   }
 
@@ -116,7 +133,7 @@ public final class RulePurge {
 
     @Override
     public List<List<FileInfo>> candidates() {
-      return due.subList(0, Math.min(due.size(), GROUPS_PER_STEP));
+      return due.subList(0, Math.min(due.size(), CANDIDATES_PER_STEP));
     }
 
     @Override
