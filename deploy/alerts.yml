@@ -115,12 +115,6 @@ groups:
         annotations:
           summary: Writes have ended with 504
 
-      - alert: SkerryRowsNotPartitioned
-        expr: sum(increase(skerry_gateway_unpartitioned_rows_total[15m])) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: Rows have none of the partition labels, so they all go to one region
-
       - alert: SkerryDataLeftOut
         expr: sum by (token) (increase(skerry_gateway_left_out_total[15m])) > 0
         labels: {severity: warning}

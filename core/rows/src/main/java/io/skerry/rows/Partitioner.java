@@ -6,13 +6,15 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.Splits;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 
 /**
- * Chooses a row's region. Regions own equal ranges of a hash of the partition labels. Stored data
- * depends on this function, so it must never change. Safe to share between threads.
+ * Chooses a row's region. Regions own equal ranges of a hash of the partition labels, or of all
+ * labels if a row has none of those. Stored data depends on this function, so it must never change.
+ * Safe to share between threads.
  */
 public final class Partitioner {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -22,21 +24,27 @@ public final class Partitioner {
   private final byte[][] names;
   private final Digests digests;
 
+  /** Rows without partition labels take this many of the first partitions, or else only 0. */
+  private volatile long spread;
+
   public Partitioner(ClusterSpec cluster) {
-    this(cluster.regions(), cluster.partitionBy());
+    this(cluster, new Digests(0));
   }
 
   /** For a gateway, whose parsers make the digests that it numbers keys by. */
   public Partitioner(ClusterSpec cluster, Digests digests) {
-    this(cluster.regions(), cluster.partitionBy(), digests);
+    this(cluster.regions(), cluster.partitionBy(), false, digests);
   }
 
-  /** With no labels named, the whole key is hashed, but for a replica's mark. */
+  /**
+   * As in a new cluster. With no labels named, the whole key is hashed, but for a replica's mark.
+   */
   public Partitioner(int regions, List<String> partitionBy) {
-    this(regions, partitionBy, new Digests(0));
+    this(regions, partitionBy, true, new Digests(0));
   }
 
-  private Partitioner(int regions, List<String> partitionBy, Digests digests) {
+  private Partitioner(int regions, List<String> partitionBy, boolean spreads, Digests digests) {
+    spread = spreads || partitionBy.isEmpty() ? Splits.ALL_PARTITIONS : 0;
     this.digests = digests;
     this.regions = regions;
     this.partitionBy = List.copyOf(partitionBy);
@@ -61,12 +69,29 @@ public final class Partitioner {
     return regions;
   }
 
+  /** Takes in {@link Splits#spread}. */
+  public void spreadOver(long partitions) {
+    if (spread == 0) {
+      spread = partitions;
+    }
+  }
+
+  boolean spreads() {
+    return spread != 0;
+  }
+
   /** The high half of the hash of a key's partition labels, to be read as unsigned. */
   public int partitionOf(byte[] array, int keyOffset, int keyLength) {
-    long hash =
-        names.length == 0
-            ? hash(array, keyOffset, ReplicaMarks.seriesLength(array, keyOffset, keyLength))
-            : hashPartitionLabels(array, keyOffset, keyOffset + keyLength);
+    return partitionOf(array, keyOffset, keyLength, 0);
+  }
+
+  /** The same, for a key whose first so many bytes are known to hold no partition label. */
+  int partitionOf(byte[] array, int keyOffset, int keyLength, int skip) {
+    long hash = hashPartitionLabels(array, keyOffset + skip, keyOffset + keyLength);
+    if (hash == 0) {
+      int length = ReplicaMarks.seriesLength(array, keyOffset, keyLength);
+      hash = (hash(array, keyOffset, length) >>> 32) * spread;
+    }
     return (int) (hash >>> 32);
   }
 
@@ -94,11 +119,12 @@ public final class Partitioner {
 
   /**
    * The one region that can hold series with these label values, where an empty value means that
-   * the label is absent. There is none unless partition labels are named and all are given.
+   * the label is absent. There is none unless partition labels are named, all are given, and one is
+   * present.
    */
   public OptionalInt regionMatching(Map<String, String> equalities) {
-    return !partitionBy.isEmpty()
-            && equalities.keySet().containsAll(partitionBy)
+    return equalities.keySet().containsAll(partitionBy)
+            && partitionBy.stream().anyMatch(name -> !"".equals(equalities.get(name)))
             && !partitionBy.contains("__name__")
         ? OptionalInt.of(regionOf(equalities))
         : OptionalInt.empty();

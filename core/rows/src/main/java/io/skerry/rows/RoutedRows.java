@@ -10,7 +10,7 @@ import java.util.Arrays;
  *
  * @param bodies the rows' bodies, end to end
  * @param offsets where each row starts in {@code bodies}, and the last ends
- * @param partitions for each row, its {@link Partitioner#partitionOf partition}
+ * @param partitions for each row, its {@link #partition} as it was when the row was parsed
  * @param schemaIndexes for each row, its schema's place in {@code schemas}
  * @param schemas which may list one twice
  * @param digests the rows' {@link Digests} if they are {@link #mostlyKeys}, and otherwise none
@@ -22,7 +22,8 @@ public record RoutedRows(
     int[] schemaIndexes,
     Schema[] schemas,
     int points,
-    long[] digests) {
+    long[] digests,
+    Partitioner partitioner) {
   private static final long[] NO_DIGESTS = {};
 
   /** With less than this for each point, rows have many values to a key. */
@@ -67,6 +68,15 @@ public record RoutedRows(
     return partitions.length;
   }
 
+  /** Rows without partition labels may have begun to spread since they were parsed. */
+  public int partition(int row) {
+    if (partitions[row] != 0 || !partitioner.spreads()) {
+      return partitions[row];
+    }
+    int body = offsets[row];
+    return partitioner.partitionOf(bodies, Rows.keyOffset(body), Rows.keyLength(bodies, body));
+  }
+
   public Schema schema(int row) {
     return schemas[schemaIndexes[row]];
   }
@@ -103,7 +113,8 @@ public record RoutedRows(
     for (int index = 0; index < rows.length; index++) {
       System.arraycopy(bodies, offsets[rows[index]], kept, starts[index], bytes(rows[index]));
     }
-    return new RoutedRows(kept, starts, keptPartitions, keptSchemas, schemas, points, NO_DIGESTS);
+    return new RoutedRows(
+        kept, starts, keptPartitions, keptSchemas, schemas, points, NO_DIGESTS, partitioner);
   }
 
   /** Collects rows that a parser writes in place. It can be used again after {@link #reset}. */
@@ -154,7 +165,7 @@ public record RoutedRows(
     /**
      * Takes in the body that was written at {@link #end}.
      *
-     * @param skip the size of some first labels of the key that do not decide its partition, or 0
+     * @param skip the size of some first labels of the key that are not partition labels, or 0
      */
     public void add(Schema schema, int values, int skip) {
       byte[] array = bodies.array();
@@ -166,8 +177,7 @@ public record RoutedRows(
       }
       int length = Rows.length(array, body);
       partitions[count] =
-          partitioner.partitionOf(
-              array, Rows.keyOffset(body) + skip, Rows.keyLength(array, body) - skip);
+          partitioner.partitionOf(array, Rows.keyOffset(body), Rows.keyLength(array, body), skip);
       schemaIndexes[count] = indexOf(schema);
       offsets[++count] = body + length;
       bodies.setSize(body + length);
@@ -216,7 +226,8 @@ public record RoutedRows(
           points,
           mostlyKeys(written.size(), points)
               ? partitioner.digests().of(written.array(), offsets, count)
-              : NO_DIGESTS);
+              : NO_DIGESTS,
+          partitioner);
     }
 
     public void reset() {

@@ -154,13 +154,7 @@ final class Output {
     if (rows.batchBytes() > Limits.ROWS_BYTES) {
       RegionShares.check(built, partitioner);
     }
-    return new Parsed(
-        built,
-        rejected,
-        List.copyOf(causes),
-        Unpartitioned.among(built, partitioner),
-        hasUntimedLines,
-        "");
+    return new Parsed(built, rejected, List.copyOf(causes), hasUntimedLines, "");
   }
 
   void reset() {

@@ -8,7 +8,6 @@ import java.util.List;
  *
  * @param rejected how many lines or series were left out, in whole or in part
  * @param causes where and why, for the first few
- * @param unpartitioned the rows that have none of the partition labels, and so share one region
  * @param hasUntimedLines whether a line had no timestamp, so that resending it makes a new point
  * @param addedMetric a metric of which the parser added every point, or empty
  */
@@ -16,10 +15,9 @@ public record Parsed(
     RoutedRows rows,
     int rejected,
     List<String> causes,
-    Unpartitioned unpartitioned,
     boolean hasUntimedLines,
     String addedMetric) {
   Parsed withAddedMetric(String name) {
-    return new Parsed(rows, rejected, causes, unpartitioned, hasUntimedLines, name);
+    return new Parsed(rows, rejected, causes, hasUntimedLines, name);
   }
 }

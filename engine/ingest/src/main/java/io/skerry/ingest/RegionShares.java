@@ -18,7 +18,7 @@ public final class RegionShares {
     }
     int[] shares = new int[partitioner.regions()];
     for (int row = 0; row < rows.count(); row++) {
-      int region = partitioner.regionOf(rows.partitions()[row]);
+      int region = partitioner.regionOf(rows.partition(row));
       shares[region] += rows.spelledBytes(row);
       if (shares[region] > Limits.ROWS_BYTES) {
         throw BodyException.overLimit(

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -242,17 +241,21 @@ class LineProtocolTest {
   }
 
   @Test
-  void rowsWithNoPartitionLabelAreCounted() {
-    Slice body = Slice.of("m,site=a f=1\nm,Site=a f=1\nm f=1\nm,zone=z f=1".getBytes(UTF_8));
-    for (int regions : List.of(1, 100)) {
-      WriteParser bySite = new WriteParser(new Partitioner(regions, List.of("site", "zone")));
-      assertThat(
-              bySite
-                  .lineProtocol(body, false, Precision.SECONDS, RequestLabels.NONE, NOW)
-                  .unpartitioned())
-          .isEqualTo(new Unpartitioned(2, Set.of("Site")));
-    }
-    assertThat(parse("m f=1").unpartitioned().rows()).isZero();
+  void rowsWithNoPartitionLabelGoByAllTheirLabels() {
+    Slice body = Slice.of("m,a=1,z=1 f=1\nm,a=2,z=1 f=1\nm,z=2,a=2 f=1\nm f=1".getBytes(UTF_8));
+    WriteParser bySite = new WriteParser(new Partitioner(100, List.of("site", "zone")));
+    WriteParser byAll = new WriteParser(new Partitioner(100, List.of()));
+    assertThat(
+            bySite
+                .lineProtocol(body, false, Precision.SECONDS, RequestLabels.NONE, NOW)
+                .rows()
+                .partitions())
+        .doesNotHaveDuplicates()
+        .isEqualTo(
+            byAll
+                .lineProtocol(body, false, Precision.SECONDS, RequestLabels.NONE, NOW)
+                .rows()
+                .partitions());
   }
 
   @Test

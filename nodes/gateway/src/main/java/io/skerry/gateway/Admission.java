@@ -159,13 +159,13 @@ final class Admission {
     boolean fits = true;
     RoutedRows rows = write.rows;
     for (int row = 0; row < rows.count(); row++) {
-      int region = tree.regionOf(rows.partitions()[row]);
+      int region = tree.regionOf(rows.partition(row));
       if (!isOpen(region, write, small)) {
         fits = block(write, region, false);
       } else if (limitOf(region) != null) {
         shares
             .computeIfAbsent(region, _ -> new RegionLimit.Share(write))
-            .add(rows.partitions()[row], rows.weight(row));
+            .add(rows.partition(row), rows.weight(row));
       }
     }
     for (Map.Entry<Integer, RegionLimit.Share> share : shares.entrySet()) {
@@ -240,7 +240,7 @@ final class Admission {
     rowsInTick += write.rows.count();
     RoutedRows rows = write.rows;
     for (int row = 0; row < rows.count(); row++) {
-      destinations.hold(tree.regionOf(rows.partitions()[row]), rows.weight(row));
+      destinations.hold(tree.regionOf(rows.partition(row)), rows.weight(row));
     }
     shares.forEach(
         (region, share) -> Objects.requireNonNull(limitOf(region)).charge(share, nowNanos));

@@ -248,7 +248,7 @@ final class Cut {
       for (int row = firstRow(part); isOpen(part) && row < endRow(part); row++) {
         int region =
             part == parent
-                ? tree.regionOf(write(row).rows.partitions()[indexInWrite(row)])
+                ? tree.regionOf(write(row).rows.partition(indexInWrite(row)))
                 : region(part);
         rowsByRegion.computeIfAbsent(region, _ -> new ArrayList<>()).add(row);
       }

@@ -50,7 +50,7 @@ final class Cutter {
   private int count(RoutedRows rows) {
     int largest = 0;
     for (int row = 0; row < rows.count(); row++) {
-      int region = tree.regionOf(rows.partitions()[row]);
+      int region = tree.regionOf(rows.partition(row));
       if (rowsOfRegion[region]++ == 0) {
         touched.set(region);
       }
@@ -95,7 +95,7 @@ final class Cutter {
           schemaPlaces.computeIfAbsent(rows.schemas()[index], _ -> schemaPlaces.size());
     }
     for (int row = 0; row < rows.count(); row++) {
-      int at = Cut.ROW_INTS * rowsOfRegion[tree.regionOf(rows.partitions()[row])]++;
+      int at = Cut.ROW_INTS * rowsOfRegion[tree.regionOf(rows.partition(row))]++;
       sorted[at + Cut.WRITE] = write;
       sorted[at + Cut.INDEX] = row;
       sorted[at + Cut.SCHEMA] = schemas[rows.schemaIndexes()[row]];

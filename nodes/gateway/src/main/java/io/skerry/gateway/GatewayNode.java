@@ -84,6 +84,7 @@ public final class GatewayNode implements Node {
     loop = context.loop();
     partitioner = new Partitioner(context.cluster(), new Digests(loop.random().nextLong()));
     link = new GatewayLink(context, this::identified);
+    link.onSpread(partitioner::spreadOver);
     destinations = new Destinations();
     cutter = new Cutter(routes().tree());
     numbers = new KeyNumbers(loop, partitioner.digests(), settings.memoryBytes());
@@ -440,7 +441,10 @@ public final class GatewayNode implements Node {
         }
       }
       case WriteMessage.Renumber _ -> numbers.renumber(region);
-      case WriteMessage.Split split -> routes().split(region, split.firstChild());
+      case WriteMessage.Split split -> {
+        partitioner.spreadOver(split.spread());
+        routes().split(region, split.firstChild());
+      }
       case WriteMessage.Superseded _ -> {
         if (!superseded) {
           LOG.error("refusing all writes: {}", SUPERSEDED);

@@ -3,6 +3,7 @@ package io.skerry.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.rows.Keys;
 import io.skerry.storage.intake.HotKey;
 import io.skerry.storage.services.Lineage;
@@ -13,12 +14,25 @@ import org.junit.jupiter.api.Test;
 
 class HotKeyTest {
   private final HotKey finder =
-      new HotKey(new Lineage(new ClusterSpec("", 1, List.of("site"), List.of(List.of()))));
+      new HotKey(
+          new Lineage(new ClusterSpec("", 1, List.of("site"), List.of(List.of()))),
+          new FormatLevel(4));
 
   private void write(int rows, IntFunction<String> site) {
     for (int row = 0; row < rows; row++) {
       finder.sample(Keys.encode(Map.of("site", site.apply(row), "device", "d" + row)));
     }
+  }
+
+  @Test
+  void rowsWithoutPartitionLabelsAreNotOneKey() {
+    write(200, _ -> "");
+    assertThat(finder.name()).isEmpty();
+
+    for (int row = 0; row < 200; row++) {
+      finder.sample(Keys.encode(Map.of("device", "d1")));
+    }
+    assertThat(finder.name()).isEqualTo("{device=\"d1\"}");
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.control.wire.NodeStatus;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's link: its identity and routes come in, and operators' requests go out. */
@@ -29,6 +30,7 @@ public final class GatewayLink extends ControlLink {
   private final AdminCalls calls;
   private final RollCaller rollCaller;
   private final Examiner examiner;
+  private LongConsumer onSpread = _ -> {};
   private boolean identified;
   private boolean complaining;
   private volatile ControlMessage.@Nullable Outage outage;
@@ -47,7 +49,19 @@ public final class GatewayLink extends ControlLink {
     rollCaller = new RollCaller(context);
     calls = new AdminCalls(context.loop(), context.incarnation(), this);
     examiner = new Examiner(context, this::active);
-    watchSettings(settings -> routes.apply(RegionLayout.of(context.cluster(), settings)));
+    watchSettings(
+        settings -> {
+          RegionLayout layout = RegionLayout.of(context.cluster(), settings);
+          onSpread.accept(layout.splits().spread());
+          routes.apply(layout);
+        });
+  }
+
+  /**
+   * Tells of the layout's spread of rows without partition labels, before the splits that need it.
+   */
+  public void onSpread(LongConsumer listener) {
+    onSpread = listener;
   }
 
   public RouteTable routes() {

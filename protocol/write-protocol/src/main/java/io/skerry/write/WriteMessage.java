@@ -119,9 +119,11 @@ public sealed interface WriteMessage {
   /**
    * The region is sealed, and two others own its halves. The gateway divides the parts that it
    * holds between them, under the same numbers, and sends those at once.
+   *
+   * @param spread {@link io.skerry.base.cluster.Splits#spread}, which it needs for that
    */
   @Tag(4)
-  record Split(int region, int firstChild) implements Notice {}
+  record Split(int region, int firstChild, long spread) implements Notice {}
 
   /**
    * The leader is about to flush the region, and will then have forgotten the gateway's numbers. So

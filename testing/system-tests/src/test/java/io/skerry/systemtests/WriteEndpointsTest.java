@@ -410,13 +410,15 @@ class WriteEndpointsTest {
   }
 
   @Test
-  void rowsWithNoPartitionLabelAreReported() throws Exception {
-    NodeProcess gateway = cluster.nodes("gateway").getFirst();
-    String counter = "skerry_gateway_unpartitioned_rows_total";
-    double before = gateway.metric(counter);
-    assertThat(cluster.write("misspelt,Site=a f=1\nmisspelt,site=a f=1").statusCode())
-        .isEqualTo(204);
-    assertThat(gateway.metric(counter)).isEqualTo(before + 1);
+  void rowsWithNoPartitionLabelSpreadAndAreStillFound() throws Exception {
+    for (int host = 0; host < 40; host++) {
+      assertThat(cluster.write("siteless,host=h%d f=1".formatted(host)).statusCode())
+          .isEqualTo(204);
+    }
+    assertThat(get("/admin/locate", "series", "siteless_f{site=''}").body())
+        .contains("several regions");
+    assertThat(get("/api/v1/query", "query", "count(siteless_f{site=''})").body())
+        .contains("\"40\"");
   }
 
   /** Parameters alternate name and value. */

@@ -17,6 +17,11 @@ public record HashRange(int formatted, long start, long width) {
     return position >= start && position < start + width;
   }
 
+  /** The first partition after it, unsigned. */
+  public long partitionsEnd() {
+    return Math.ceilDiv(start + width, formatted);
+  }
+
   /** Whether each half would still own a partition. */
   public boolean divisible() {
     return width / 2 >= formatted;

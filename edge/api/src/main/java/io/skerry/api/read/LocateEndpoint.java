@@ -51,6 +51,7 @@ final class LocateEndpoint {
       throw Parameters.invalid(SERIES, "a label is longer than any that can be stored");
     }
     RegionLayout layout = layouts.get();
+    partitioner.spreadOver(layout.splits().spread());
     int region = layout.regionOf(partitioner.partitionOf(Keys.encode(labels)));
     String doubt = null;
     if (partitioner.regionMatching(labels).isEmpty()) {
@@ -63,7 +64,7 @@ final class LocateEndpoint {
         found.clear();
         doubt = "the stored series could not be read (" + unreadable.getMessage() + ")";
       }
-      if (doubt != null && !partitionBy.isEmpty()) {
+      if (doubt != null && !labels.keySet().containsAll(partitionBy)) {
         throw Parameters.invalid(
             SERIES, doubt + ", so give each of " + partitionBy + ", as \"\" if it is absent");
       } else if (found.size() > 1) {

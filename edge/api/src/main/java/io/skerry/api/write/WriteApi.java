@@ -65,7 +65,6 @@ public final class WriteApi {
   private final IntSupplier formatLevel;
   private final GatewayLink link;
   private final ClusterExpiry expiry;
-  private final PartitionWatch partitionWatch;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
   private volatile String replicaLabel = "";
@@ -87,7 +86,6 @@ public final class WriteApi {
             gateway.settings().memoryBytes() / 4,
             handover,
             new LeaseWait(link.lease())::until);
-    partitionWatch = new PartitionWatch(context);
     Metrics metrics = context.metrics();
     rejectedLines =
         metrics.counter("skerry_gateway_bad_lines_total", "Lines and series left out as bad data");
@@ -255,7 +253,6 @@ public final class WriteApi {
         // Rows that differed only in a replica's label now go to one region.
         RegionShares.check(rows, partitioner);
       }
-      partitionWatch.note(parsed.unpartitioned());
       mailbox.post(new Mailbox.Letter(rows, arrivedNanos, answer));
     }
 

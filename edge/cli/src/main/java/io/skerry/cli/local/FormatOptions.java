@@ -5,6 +5,7 @@ import io.skerry.api.read.Lookback;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.cluster.Splits;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
@@ -85,7 +86,7 @@ final class FormatOptions {
       ClusterSpec planned = plan(logZones);
       StoreCheck.run(store);
       Claims.forCluster(store);
-      RetentionFlag.found(store, retention);
+      found(store);
       new LevelStore(store).format(Levels.OF_THIS_RELEASE);
       if (planned.format(store)) {
         RetentionFlag.keepAtLeast(store, retention);
@@ -114,6 +115,22 @@ final class FormatOptions {
       SettingsStore.update(store, old -> ReplicaLabelRules.withLabel(old, label.get()));
     }
     return cluster;
+  }
+
+  /** Writes a new cluster's settings, in place of what a command that failed has left. */
+  private void found(ObjectStore store) throws IOException {
+    ClusterSettings seen = SettingsStore.load(store);
+    // Another command may have formatted the store first, and then its settings stand.
+    if (ClusterSpec.load(store).isEmpty()) {
+      SettingsStore.update(
+          store,
+          old ->
+              old.version() == seen.version()
+                  ? RetentionFlag.foundedWith(old, retention)
+                      .with(
+                          Splits.SETTING, old.get(Splits.SETTING).withSpread(Splits.ALL_PARTITIONS))
+                  : old);
+    }
   }
 
   /** Only a controller can see to it that every running node has a change. */

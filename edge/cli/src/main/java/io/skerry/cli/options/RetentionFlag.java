@@ -1,7 +1,6 @@
 package io.skerry.cli.options;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.FormatLevel;
@@ -20,19 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record RetentionFlag(TimeSpan period) {
   /**
-   * For a store that is about to be formatted. With no flag, it records that all is to be kept. It
-   * replaces what a command that failed has left.
-   */
-  public static void found(ObjectStore store, @Nullable TimeSpan period) throws IOException {
-    ClusterSettings seen = SettingsStore.load(store);
-    // Another command may have formatted the store first, and then its retention stands.
-    if (ClusterSpec.load(store).isEmpty()) {
-      SettingsStore.update(
-          store, old -> old.version() == seen.version() ? foundedWith(old, period) : old);
-    }
-  }
-
-  /**
    * For the command that has formatted the store, since one that raced it may have asked for less.
    */
   public static void keepAtLeast(ObjectStore store, @Nullable TimeSpan period) throws IOException {
@@ -40,7 +26,8 @@ public record RetentionFlag(TimeSpan period) {
         store, old -> periodOf(old) < millisOf(period) ? foundedWith(old, period) : old);
   }
 
-  private static ClusterSettings foundedWith(ClusterSettings settings, @Nullable TimeSpan period) {
+  /** For a new cluster. With no flag, it records that all is to be kept. */
+  public static ClusterSettings foundedWith(ClusterSettings settings, @Nullable TimeSpan period) {
     Retention none = ClusterSettings.NONE.get(Retention.SETTING);
     return settings.with(
         Retention.SETTING, none.withPolicy(none.policy().withPeriod(millisOf(period))));

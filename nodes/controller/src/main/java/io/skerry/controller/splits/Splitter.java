@@ -267,8 +267,7 @@ public final class Splitter {
   }
 
   /** Adds splits to the stored layout. A retry may find some there already, and skips those. */
-  private static Splits beginning(
-      RegionLayout layout, List<Integer> wanted, List<String> founders) {
+  private Splits beginning(RegionLayout layout, List<Integer> wanted, List<String> founders) {
     List<Integer> ids =
         wanted.stream().filter(id -> layout.firstChild(id) == RegionLayout.UNSPLIT).toList();
     boolean needsTopic =
@@ -281,7 +280,15 @@ public final class Splitter {
           Failed.Kind.CONFLICT,
           "the new regions need a new topic, and so three log nodes that are up");
     }
-    return layout.splits().beginning(ids, needsTopic ? List.of(founders) : List.of());
+    Splits begun = layout.splits().beginning(ids, needsTopic ? List.of(founders) : List.of());
+    return around.context().formats().level() < Splits.SPREAD_LEVEL
+        ? begun
+        : ids.stream()
+            .map(layout::range)
+            .filter(range -> range.contains(0))
+            .map(range -> begun.withSpread(range.partitionsEnd()))
+            .findAny()
+            .orElse(begun);
   }
 
   /** Log nodes for the next topic: with room, in the most zones, and with the fewest replicas. */

@@ -127,7 +127,7 @@ final class GrowthSampler {
       values.next();
     }
     return new Point(
-        rows.partitions()[row],
+        rows.partition(row),
         names.get(field),
         Slice.of(Growth.keyOf(rows, row).toArray()),
         Rows.timestamp(rows.bodies(), body),

@@ -114,7 +114,7 @@ final class SeriesChecks {
       long oldestNanos = Long.MAX_VALUE;
       for (int row = 0; row < rows.count(); row++) {
         oldestNanos = Math.min(oldestNanos, Rows.timestamp(rows.bodies(), rows.offsets()[row]));
-        int region = routes.tree().regionOf(rows.partitions()[row]);
+        int region = routes.tree().regionOf(rows.partition(row));
         Address leader = routes.leader(region);
         if (leader == null) {
           unchecked++;

@@ -268,7 +268,9 @@ public final class Restore {
             .mapToObj(topic -> cluster.founders().get(topic % cluster.topics()))
             .toList();
     return new RegionLayout(
-        cluster, new Splits(layout.splits().parents(), List.of(), founders, List.of()));
+        cluster,
+        new Splits(
+            layout.splits().parents(), List.of(), founders, List.of(), layout.splits().spread()));
   }
 
   /** A child that had no manifest yet takes that of its nearest ancestor with one. */

@@ -1,7 +1,10 @@
 package io.skerry.storage.intake;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.Splits;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.rows.Keys;
+import io.skerry.rows.Partitioner;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Matcher;
 import io.skerry.storage.services.Lineage;
@@ -19,6 +22,8 @@ public final class HotKey {
   private static final int HOT_SAMPLES = SAMPLES * 3 / 4;
 
   private final Lineage lineage;
+  private final FormatLevel formats;
+  private final Partitioner spreading;
   private final int[] latest = new int[SAMPLES];
   private long samples;
 
@@ -27,12 +32,17 @@ public final class HotKey {
   private int candidatePartition;
   private int votes;
 
-  public HotKey(Lineage lineage) {
+  public HotKey(Lineage lineage, FormatLevel formats) {
+    this.formats = formats;
     this.lineage = lineage;
+    spreading = new Partitioner(1, lineage.partitioner().partitionBy());
   }
 
   public void sample(Slice key) {
-    int partition = lineage.partitioner().partitionOf(key);
+    // A split divides rows without partition labels, even while they all have one partition.
+    int partition =
+        (formats.level() >= Splits.SPREAD_LEVEL ? spreading : lineage.partitioner())
+            .partitionOf(key);
     latest[(int) (samples++ % SAMPLES)] = partition;
     if (votes == 0) {
       candidate = Slice.of(key.toArray());
@@ -49,7 +59,9 @@ public final class HotKey {
     }
     Map<String, String> labels = Keys.decode(ReplicaMarks.seriesOf(candidate));
     List<String> partitionBy = lineage.layout().cluster().partitionBy();
-    return (partitionBy.isEmpty() ? labels.keySet() : partitionBy)
+    return (partitionBy.stream().noneMatch(labels::containsKey) && candidatePartition != 0
+            ? labels.keySet()
+            : partitionBy)
         .stream()
             .map(
                 name ->

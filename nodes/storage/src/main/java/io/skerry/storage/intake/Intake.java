@@ -9,7 +9,6 @@ import io.skerry.logclient.Log;
 import io.skerry.logclient.Origin;
 import io.skerry.logclient.Owner;
 import io.skerry.storage.data.RegionData;
-import io.skerry.storage.services.Lineage;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
@@ -20,6 +19,7 @@ import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +49,7 @@ public final class Intake {
   private final StorageMetrics metrics;
   private final PartEntry scratchEntry;
   private final long inherited;
-  private final Lineage lineage;
+  private final Supplier<HotKey> hotKeys;
   private long[] streams = {};
 
   private final Numbers numbers;
@@ -89,7 +89,7 @@ public final class Intake {
     this.inherited = inherited;
     this.gateways = gateways;
     memory = services.memory();
-    lineage = services.lineage();
+    hotKeys = () -> new HotKey(services.lineage(), services.context().formats());
     loop = services.loop();
     claim = Owner.of(services.context()).claimOf(writer.epoch());
     numbers = new Numbers(memory);
@@ -305,7 +305,7 @@ public final class Intake {
 
   private void sample(Slice key) {
     if (hotKey == null) {
-      hotKey = new HotKey(lineage);
+      hotKey = hotKeys.get();
     }
     hotKey.sample(key);
   }

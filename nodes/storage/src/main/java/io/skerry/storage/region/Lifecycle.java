@@ -150,7 +150,7 @@ public final class Lifecycle implements Milestones {
     }
     return leader.data().marks().superseded(gateway.slot(), gateway.generation())
         ? new WriteMessage.Superseded(region)
-        : new WriteMessage.Split(region, child);
+        : new WriteMessage.Split(region, child, services.lineage().layout().splits().spread());
   }
 
   /** {@link RegionLayout#UNSPLIT} until the seal is committed, and this node knows the children. */

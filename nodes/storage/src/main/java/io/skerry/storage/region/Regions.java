@@ -73,7 +73,7 @@ public final class Regions {
   WriteMessage.Notice redirection(int id, Gateways.Session gateway) {
     Leader leader = openLeader(id);
     if (lineage.layout().isRetired(id)) {
-      return new WriteMessage.Split(id, firstChild(id));
+      return new WriteMessage.Split(id, firstChild(id), lineage.layout().splits().spread());
     }
     return leader == null ? redirection(id) : leader.lifecycle().redirection(gateway);
   }

@@ -23,6 +23,7 @@ public final class Lineage {
 
   public void update(ClusterSettings settings) {
     layout = RegionLayout.of(layout.cluster(), settings);
+    partitioner.spreadOver(layout.splits().spread());
   }
 
   public RegionLayout layout() {

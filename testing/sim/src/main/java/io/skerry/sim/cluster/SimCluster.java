@@ -2,6 +2,7 @@ package io.skerry.sim.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
@@ -49,9 +50,13 @@ public final class SimCluster {
   }
 
   public SimCluster(long seed, Shape shape, LogSettings logSettings) {
+    this(seed, shape, logSettings, SimWorld.spec(shape.regions(), shape.topics(), shape.log()));
+  }
+
+  SimCluster(long seed, Shape shape, LogSettings logSettings, ClusterSpec spec) {
     this.logSettings = logSettings;
     this.shape = shape;
-    world = new SimWorld(seed, SimWorld.spec(shape.regions(), shape.topics(), shape.log()));
+    world = new SimWorld(seed, spec);
     history = new History(shape.ranges());
     storageSettings =
         StorageSettings.tiny()

@@ -10,7 +10,6 @@ import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.log.LogSettings;
-import io.skerry.query.node.RegionSource;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
@@ -23,7 +22,6 @@ import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
-import io.skerry.storage.StorageNode;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
@@ -359,18 +357,7 @@ final class PairsTest {
   /** At the leaders of the unsplit region and the two new ones. */
   private void forEachRegion(Consumer<SeriesSnapshot> action) {
     int child = world.cluster().firstAddedRegion();
-    for (SimHost host : world.hosts(Role.STORAGE)) {
-      RegionSource regions = ((StorageNode) cluster.node(host)).regionSource();
-      List<RegionSource.Answer> answers = new ArrayList<>();
-      host.post(() -> regions.pin(new int[] {1, child, child + 1}, false, answers::addAll));
-      world.await("snapshots", PATIENCE, () -> !answers.isEmpty());
-      for (RegionSource.Answer answer : answers) {
-        if (answer instanceof RegionSource.Pinned pinned) {
-          try (SeriesSnapshot snapshot = pinned.snapshot()) {
-            action.accept(snapshot);
-          }
-        }
-      }
-    }
+    Leaders.forEachRegion(
+        cluster, new int[] {1, child, child + 1}, (_, snapshot) -> action.accept(snapshot));
   }
 }
