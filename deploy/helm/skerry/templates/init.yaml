@@ -1,0 +1,31 @@
+{{- if .Release.IsInstall }}
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: {{ .Release.Name }}-init
+  labels: {{- include "skerry.labels" . | nindent 4 }}
+spec:
+  template:
+    spec:
+      {{- include "skerry.pod" . | nindent 6 }}
+      restartPolicy: OnFailure
+      nodeSelector: {{ .Values.controller.nodeSelector | default dict | toJson }}
+      tolerations: {{ .Values.controller.tolerations | default list | toJson }}
+      containers:
+        - name: init
+          {{- include "skerry.container" . | nindent 10 }}
+          args:
+            - init
+            - {{ printf "--store=%s" .Values.store | quote }}
+            - --log-nodes={{ range $n := until (int .Values.log.replicas) }}{{ if $n }},{{ end }}{{ $.Release.Name }}-log-{{ $n }}{{ end }}
+            {{- range .Values.initArgs }}
+            - {{ quote . }}
+            {{- end }}
+          resources:
+            requests: {cpu: 100m, memory: 768Mi}
+            limits: {memory: 768Mi}
+          volumeMounts:
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - {name: tmp, emptyDir: {}}
+{{- end }}
