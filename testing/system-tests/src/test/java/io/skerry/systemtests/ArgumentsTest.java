@@ -54,6 +54,15 @@ class ArgumentsTest {
   }
 
   @Test
+  void theEnvironmentMayChooseTheCollectorAndAJvmsErrorIsShown() throws Exception {
+    String node = " skerry gateway --small --id g9 --dir g9 --store .";
+    assertThat(shell("JAVA_TOOL_OPTIONS=-XX:+UseParallelGC" + node).output())
+        .contains("holds no cluster");
+    assertThat(shell("JAVA_TOOL_OPTIONS='-XX:+UseG1GC -XX:+UseZGC'" + node).output())
+        .contains("Multiple garbage collectors");
+  }
+
+  @Test
   void settingsAreTakenAsTheyStand() throws Exception {
     write("plain,site=a$$b v=1\nplain,site=a$b v=1\nplain,site=${HOME} v=1");
     Files.writeString(dir.resolve("template.conf"), "start = ${FROM}\n");

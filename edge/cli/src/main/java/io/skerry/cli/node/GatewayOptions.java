@@ -87,6 +87,15 @@ public final class GatewayOptions implements RoleOptions {
   }
 
   @Override
+  public boolean shrinkDefaults(double share) {
+    boolean isDefault = heapBytes(false) == new GatewayOptions().heapBytes(false);
+    if (isDefault) {
+      buffer = new ByteSize((long) (share * buffer.bytes()));
+    }
+    return isDefault;
+  }
+
+  @Override
   public void validate() {
     if (httpThreads != null && httpThreads < 1) {
       throw new StartupException("--http-threads must be at least 1");

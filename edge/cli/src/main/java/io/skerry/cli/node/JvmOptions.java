@@ -2,9 +2,13 @@ package io.skerry.cli.node;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.ByteSize;
+import io.skerry.runtime.StartupException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -24,6 +28,7 @@ public final class JvmOptions {
   }
 
   private static final long MIB = 1 << 20;
+  private static final long OUTSIDE_HEAP_BYTES = 768 * MIB;
   private static final String PRE_TOUCH = "-XX:+AlwaysPreTouch";
 
   private static final List<String> SMALL =
@@ -84,9 +89,44 @@ public final class JvmOptions {
       description = "Favour a small footprint over speed, to fit many nodes on one machine.")
   boolean small;
 
+  /**
+   * Shrinks a default heap and buffer to the memory of the container or machine, which would
+   * otherwise kill the node as it takes its heap. Returns what to tell the operator, if anything.
+   */
+  Optional<String> fitTo(long memoryBytes, RoleOptions role) {
+    long wanted = heapBytes(role);
+    long room = (memoryBytes - Math.min(OUTSIDE_HEAP_BYTES, memoryBytes / 3)) / MIB * MIB;
+    if (small || wanted <= room) {
+      return Optional.empty();
+    }
+    String limit =
+        "this container or machine has only %d MiB of memory".formatted(memoryBytes / MIB);
+    if (heap == null && room >= wanted / 4 && role.shrinkDefaults((double) room / wanted)) {
+      heap = new ByteSize(room);
+      return Optional.of(
+          "%s, so the heap is %d MiB and not %d, and buffers shrink with it"
+              .formatted(limit, room / MIB, wanted / MIB));
+    } else if (wanted < memoryBytes) {
+      return Optional.of(limit + ", which leaves too little beside the heap for a busy node");
+    }
+    throw new StartupException(
+        "%s, and the heap needs %d MiB: give it more, or lower --heap and the buffers"
+            .formatted(limit, wanted / MIB));
+  }
+
+  private long heapBytes(RoleOptions role) {
+    return heap != null ? heap.bytes() : role.heapBytes(small);
+  }
+
+  private static boolean isCollectorChosen() {
+    return Stream.of("SKERRY_JAVA_OPTS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
+        .map(name -> System.getenv().getOrDefault(name, ""))
+        .anyMatch(Pattern.compile("-XX:\\+Use\\w+GC").asPredicate());
+  }
+
   /** The options, with those in {@code SKERRY_JAVA_OPTS} last so that they win. */
   public List<String> forNode(RoleOptions role, Machine machine) {
-    long heapMib = Math.ceilDiv(heap != null ? heap.bytes() : role.heapBytes(small), MIB);
+    long heapMib = Math.ceilDiv(heapBytes(role), MIB);
     List<String> extra =
         List.of(System.getenv().getOrDefault("SKERRY_JAVA_OPTS", "").split("\\s+"));
     List<String> options = new ArrayList<>();
@@ -108,7 +148,7 @@ public final class JvmOptions {
     // in advance must not grow, since each step would be touched within a pause.
     boolean crowded = machine == Machine.CROWDED && role.role() != Role.GATEWAY;
     boolean lean = crowded && !extra.contains(PRE_TOUCH);
-    if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+    if (!isCollectorChosen()) {
       options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
       options.addAll(lean && !small ? G1_LEAN : List.of());
       if (role.role() == Role.STORAGE && !small) {

@@ -1,5 +1,6 @@
 package io.skerry.cli.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.IdentityCheck;
 import io.skerry.base.cluster.Incarnation;
@@ -24,12 +25,14 @@ import io.skerry.runtime.http.HttpServer;
 import io.skerry.runtime.net.TcpNetwork;
 import io.skerry.runtime.store.MeteredStore;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -103,10 +106,14 @@ public abstract class NodeCommand implements Callable<Integer> {
     TcpNetwork.shortenNameCache();
     checkId(id);
     roleOptions().validate();
+    long memoryBytes =
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+    Optional<String> shortage = common.jvm.fitTo(memoryBytes, roleOptions());
     if (printJvmOptions) {
       printJvmOptions();
       return 0;
     }
+    shortage.ifPresent(text -> LoggerFactory.getLogger(NodeCommand.class).warn("{}", text));
     if (peerListen == null && listen.port() == HostPort.MAX_PORT) {
       throw new StartupException("no port follows that of --listen, so give --peer-listen");
     }

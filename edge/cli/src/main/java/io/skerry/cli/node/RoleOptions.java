@@ -19,6 +19,11 @@ public interface RoleOptions {
   /** The heap that these settings call for. */
   long heapBytes(boolean small);
 
+  /** Makes do with a share of its heap. Returns false if its memory has been set otherwise. */
+  default boolean shrinkDefaults(double share) {
+    return true;
+  }
+
   /** Throws {@link io.skerry.runtime.StartupException} if a value cannot work. */
   default void validate() {}
 

@@ -96,6 +96,15 @@ public final class StorageOptions implements RoleOptions {
   }
 
   @Override
+  public boolean shrinkDefaults(double share) {
+    boolean isDefault = heapBytes(false) == new StorageOptions().heapBytes(false);
+    if (isDefault) {
+      writeBuffer = new ByteSize((long) (share * writeBuffer.bytes()));
+    }
+    return isDefault;
+  }
+
+  @Override
   public void validate() {
     if (queryParallelism != null && queryParallelism < 1) {
       throw new StartupException("--query-parallelism must be at least 1");

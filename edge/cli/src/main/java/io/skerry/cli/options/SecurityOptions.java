@@ -29,7 +29,10 @@ public final class SecurityOptions {
       description = "This node's certificate chain (PEM). Turns TLS on, for clients and nodes.")
   @Nullable Path certificate;
 
-  @Option(names = "--tls-key", paramLabel = "FILE", description = "Its private key (PKCS #8 PEM).")
+  @Option(
+      names = "--tls-key",
+      paramLabel = "FILE",
+      description = "Its private key (PEM, with no passphrase).")
   @Nullable Path key;
 
   @Option(

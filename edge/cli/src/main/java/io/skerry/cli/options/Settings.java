@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -60,7 +61,11 @@ public record Settings(
       throw new StartupException(
           name + " can be read only once: a node's --config must be a regular file");
     }
-    return new Settings(environment, file, arguments);
+    Map<String, String> own = new HashMap<>(environment);
+    // Kubernetes and Docker's links set this for a service that is named skerry.
+    own.computeIfPresent(
+        variable("--port"), (_, value) -> value.startsWith("tcp://") ? null : value);
+    return new Settings(own, file, arguments);
   }
 
   /** The flags that would give another process the values that these groups of options hold. */

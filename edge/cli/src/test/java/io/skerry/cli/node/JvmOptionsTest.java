@@ -2,6 +2,7 @@ package io.skerry.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.cli.node.JvmOptions.Machine;
 import io.skerry.cli.options.ByteSize;
@@ -27,6 +28,21 @@ class JvmOptionsTest {
         .doesNotContain("-XX:+AlwaysPreTouch");
     assertThat(flags(new GatewayOptions(), Machine.CROWDED))
         .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:ParallelGCThreads=2");
+  }
+
+  @Test
+  void defaultsShrinkToAContainerAndSettingsThatCannotFitAreRefused() {
+    var jvm = new JvmOptions();
+    var gateway = new GatewayOptions();
+    assertThat(jvm.fitTo(2816L << 20, gateway)).isEmpty();
+    assertThat(jvm.fitTo(1536L << 20, gateway)).isPresent();
+    assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xmx1024m");
+    assertThat(gateway.buffer.bytes()).isEqualTo(256 << 20);
+
+    var storage = new StorageOptions();
+    storage.writeBuffer = new ByteSize(1L << 30);
+    assertThatThrownBy(() -> new JvmOptions().fitTo(2L << 30, storage))
+        .hasMessageContainingAll("2048 MiB", "3072 MiB");
   }
 
   private static List<String> flags(RoleOptions role, Machine machine)

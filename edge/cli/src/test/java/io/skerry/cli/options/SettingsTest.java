@@ -72,6 +72,17 @@ class SettingsTest {
   }
 
   @Test
+  void theAddressOfAServiceNamedSkerryIsNoPort() throws Exception {
+    var root = new CommandLine(CommandLine.Model.CommandSpec.create());
+    assertThat(
+            Settings.load(root, Map.of("SKERRY_PORT", "tcp://10.0.0.1:9400"), List.of())
+                .environment())
+        .isEmpty();
+    assertThat(Settings.load(root, Map.of("SKERRY_PORT", "9400"), List.of()).environment())
+        .hasSize(1);
+  }
+
+  @Test
   void aMistypedKeyIsNamed() {
     assertThatThrownBy(() -> resolve("write-bufer = 1MiB", Map.of(), ""))
         .hasMessageContaining("'write-bufer'");

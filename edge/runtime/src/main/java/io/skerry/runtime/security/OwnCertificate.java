@@ -42,7 +42,7 @@ public final class OwnCertificate {
       return firstExpiry(dialler.engine().getSession().getPeerCertificates());
     } catch (DecoderException | SSLPeerUnverifiedException refusal) {
       throw new StartupException(
-          "other nodes would refuse this node's certificate: %s. It must name the host %s, be in date, match --tls-key, and be signed by an authority in --tls-ca"
+          "other nodes would refuse this node's certificate: %s. It must name the host %s, be in date, match an RSA or ECDSA --tls-key, and be signed by an authority in --tls-ca"
               .formatted(Tls.reason(refusal), advertised.host()),
           refusal);
     } finally {

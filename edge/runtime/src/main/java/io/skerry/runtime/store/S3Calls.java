@@ -5,7 +5,9 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.net.URI;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -22,6 +24,7 @@ import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlDomParser;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 import software.amazon.awssdk.retries.api.AcquireInitialTokenRequest;
@@ -85,16 +88,45 @@ final class S3Calls {
       BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(50), Duration.ofSeconds(1));
 
   private final S3Bucket bucket;
-  private final SdkHttpClient forFirstAttempts = client(FIRST_SILENCE_MAX);
-  private final SdkHttpClient forRetries = client(SILENCE_MAX);
+  private final SdkHttpClient forFirstAttempts;
+  private final SdkHttpClient forRetries;
+  private final Optional<URI> proxy;
 
   S3Calls(S3Bucket bucket) {
     this.bucket = bucket;
+    SdkHttpRequest any = bucket.request(SdkHttpMethod.GET).build();
+    proxy = new ProxyVariables(System.getenv()).proxyFor(any.protocol(), any.host(), any.port());
+    forFirstAttempts = client(FIRST_SILENCE_MAX, proxy);
+    forRetries = client(SILENCE_MAX, proxy);
   }
 
-  private static SdkHttpClient client(Duration silenceMax) {
+  /** To follow the text of a failure, since a proxy's refusal looks like the service's own. */
+  String noteOfProxy() {
+    return proxy
+        .map(uri -> " (through the proxy " + uri.getHost() + ":" + uri.getPort() + ")")
+        .orElse("");
+  }
+
+  private static ProxyConfiguration configurationOf(Optional<URI> proxy) {
+    ProxyConfiguration.Builder settings =
+        ProxyConfiguration.builder().useEnvironmentVariableValues(false);
+    proxy.ifPresent(
+        uri -> {
+          settings
+              .useSystemPropertyValues(false)
+              .endpoint(URI.create(uri.getScheme() + "://" + uri.getHost() + ":" + uri.getPort()));
+          if (uri.getUserInfo() != null) {
+            String[] login = uri.getUserInfo().split(":", 2);
+            settings.username(login[0]).password(login.length == 2 ? login[1] : "");
+          }
+        });
+    return settings.build();
+  }
+
+  private static SdkHttpClient client(Duration silenceMax, Optional<URI> proxy) {
     Apache5HttpClient.Builder client =
         Apache5HttpClient.builder()
+            .proxyConfiguration(configurationOf(proxy))
             .maxConnections(MAX_CONNECTIONS)
             .expectContinueEnabled(false)
             .connectionTimeout(Duration.ofSeconds(2))

@@ -85,7 +85,7 @@ public final class S3Store implements ObjectStore {
     bucketName = parts[0];
     root = parts.length == 1 ? "" : parts[1] + "/";
     this.baseDeadline = baseDeadline;
-    bucket = call("", () -> new S3Bucket(parts[0], service, credentials));
+    bucket = call("", "", () -> new S3Bucket(parts[0], service, credentials));
     calls = new S3Calls(bucket);
     versions = new S3Versions(bucket, (expected, request) -> expect(expected, send(request)));
   }
@@ -356,12 +356,16 @@ public final class S3Store implements ObjectStore {
     return "s3://" + bucketName + "/" + root + key;
   }
 
-  /** Names the object in any failure. */
   private <T> T call(String key, Call<T> request) throws IOException {
+    return call(key, calls.noteOfProxy(), request);
+  }
+
+  /** Names the object in any failure, and adds a note. */
+  private <T> T call(String key, String note, Call<T> request) throws IOException {
     try {
       return request.run();
     } catch (IOException | SdkException | UncheckedIOException | CompletionException failure) {
-      String message = name(key) + ": " + failure.getMessage();
+      String message = name(key) + ": " + failure.getMessage() + note;
       IOException thrown =
           failure instanceof InterruptedIOException
               ? new InterruptedIOException(message)

@@ -11,6 +11,8 @@ import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnCertificateTest {
   @TempDir private Path dir;
@@ -39,6 +41,29 @@ class OwnCertificateTest {
       assertThat(Duration.between(Instant.now(), check("node.pem", "node.key", "ca.pem", host)))
           .isBetween(Duration.ofDays(1), Duration.ofDays(2));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "genrsa -traditional 2048",
+        "ecparam -name prime256v1 -genkey -noout",
+        "ecparam -name secp384r1 -genkey"
+      })
+  void aKeyMayHaveAnyUsualForm(String making) throws Exception {
+    String script =
+        "openssl "
+            + making
+            + " > k; openssl req -x509 -key k -subj /CN=n -addext subjectAltName=DNS:n -out c";
+    assertThat(new ProcessBuilder("sh", "-ec", script).directory(dir.toFile()).start().waitFor())
+        .isZero();
+    assertThat(check("c", "k", "c", "n")).isAfter(Instant.now());
+  }
+
+  @Test
+  void aKeyOfAnotherAlgorithmIsToldWhichWork() {
+    assertThatThrownBy(() -> aKeyMayHaveAnyUsualForm("genpkey -algorithm ed25519"))
+        .hasMessageContaining("RSA or ECDSA");
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -200,6 +201,19 @@ class S3ProcessTest {
     assertThat(aws.requests.getLast().headers().getFirst("Authorization")).contains("/eu-north-1/");
     runJava(upload, Map.of("AWS_PROFILE", "grid"));
     assertThat(aws.requests.getLast().headers().getFirst("Authorization")).contains("/eu-west-1/");
+  }
+
+  @Test
+  void aProxyIsUsedUnlessTheStoreIsExempt() throws Exception {
+    Map<String, String> variables =
+        new HashMap<>(Map.of("AWS_ACCESS_KEY_ID", "K", "AWS_SECRET_ACCESS_KEY", "s"));
+    variables.put("HTTP_PROXY", aws.url().toString());
+    runJava(List.of(Upload.class.getName(), "http://unresolved.test"), variables);
+    assertThat(aws.requests.getLast().headers().getFirst("Host"))
+        .isEqualTo("bucket.unresolved.test");
+    variables.putAll(
+        Map.of("HTTP_PROXY", "unresolved.test", "NO_PROXY", ".test", "AWS_SESSION_TOKEN", "token"));
+    assertSignedBy("K", variables);
   }
 
   @Test
