@@ -1,5 +1,6 @@
 package io.skerry.sim.faults;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.Role;
 import io.skerry.sim.cluster.Clients;
@@ -121,6 +122,23 @@ public final class Chaos {
     after(Duration.ofMillis(25), this::supervise);
   }
 
+  private void damageVolume() {
+    List<String> volumes =
+        world.store().list("regions/").stream().filter(key -> key.endsWith(".volume")).toList();
+    if (volumes.isEmpty()) {
+      return;
+    }
+    String key = world.pick(volumes);
+    LOG.info("DAMAGE {}", key);
+    if (world.chance(0.5)) {
+      world.store().delete(key);
+    } else {
+      byte[] content = world.store().get(key).orElseThrow();
+      content[random.nextInt(content.length)] ^= 1;
+      world.store().put(key, Slice.of(content));
+    }
+  }
+
   private void strike(SimHost host) {
     if (!active) {
       return;
@@ -161,6 +179,7 @@ public final class Chaos {
         afterOutage(() -> world.network().setFaults(SimNetwork.Faults.NONE));
       }
       case EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> disks.apply(fault, host);
+      case DAMAGED_VOLUME -> damageVolume();
       case TWIN -> {
         if (disks.mayLose(host)) {
           SimHost old = Doubles.startTwin(cluster, host);
