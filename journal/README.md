@@ -153,6 +153,9 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Old releases: their data opens, and their nodes do not run](old-releases.md)
 - [Security: what is proved, and what it costs](security.md)
 - [Starting and stopping a local cluster](local-cluster.md)
+- [Alerts through other people's evaluators](evaluators.md)
+- [Moving in: large batches, deltas, and what is left out](moving-in.md)
+- [Reloads, containers and the chart](containers.md)
 - [The console: say the cause, and keep still](console.md)
 
 ## Testing
