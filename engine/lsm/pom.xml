@@ -20,6 +20,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.skerry</groupId>
       <artifactId>skerry-rows</artifactId>
     </dependency>

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
 
 /**
  * Makes a row's <i>digest</i>: four words with all that {@link Numbering} needs of a row whose key
@@ -61,6 +62,14 @@ public final class Digests {
     } else {
       out[at + HIGH] |= 0xFF << Byte.SIZE;
     }
+  }
+
+  /** The low 32 bits of the first word. */
+  int shortHash(Slice text) {
+    return (int)
+        hasher
+            .hashBytesTo128Bits(text.array(), text.offset(), text.length())
+            .getLeastSignificantBits();
   }
 
   /** Writes the first two words alone. */

@@ -26,9 +26,8 @@ public final class ForeignRows {
   int[] rows = new int[16 * ROW_INTS];
   private int count;
 
-  /** The seed is that of the texts' hashes. */
-  public ForeignRows(long seed) {
-    texts = new HashedRows(new Digests(seed));
+  public ForeignRows(Digests hasher) {
+    texts = new HashedRows(hasher);
   }
 
   /** Forgets everything, and lets go of the array. */
@@ -49,7 +48,7 @@ public final class ForeignRows {
     return texts.schemaCount;
   }
 
-  /** Reads {@link Definitions} that take so many bytes. */
+  /** Reads texts, each after its length, that take so many bytes. */
   public void readTexts(ByteReader in, int bytes) {
     for (int end = in.position() + bytes; in.position() < end; ) {
       int length = in.readVarInt();

@@ -4,13 +4,21 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writer's side of {@link NumberedRows}: gives each key and schema of a region the next number
  * when it first appears. It knows a text by 104 bits of its hash, and keeps none of its bytes.
+ *
+ * <p>If its numbers are those of a {@link TextTable}, it looks there first, and holds only the
+ * texts that are on their way through the log.
  */
 public final class Numbering {
 
+  /** See {@link #warm}. */
+  public static final int WARMING_STEPS = 2 + TextTable.WARMING_STEPS;
+
+  private static final int SLOTS_MIN = 8;
   private static final long NUMBER_MASK = ~Digests.HASH_MASK;
 
   /** Leaves room for the texts of the largest part, which has under 2^22 rows. */
@@ -22,10 +30,36 @@ public final class Numbering {
    * Open addressing, with two words a slot: the low half of a hash, and the top of its high half
    * above the number plus one. The second is zero in a free slot.
    */
-  private long[] slots = new long[2 * 8];
+  private long[] slots = new long[2 * SLOTS_MIN];
 
   private int count;
+  private int held;
   private long definedBytes;
+  private @Nullable TextTable table;
+
+  /** Goes on from a table's numbers. */
+  public static Numbering continuing(TextTable table) {
+    Numbering numbering = new Numbering();
+    numbering.table = table;
+    numbering.count = table.count();
+    numbering.definedBytes = table.spelledBytes();
+    return numbering;
+  }
+
+  /** Leaves to a table the texts that it has. Those must be the first of this numbering. */
+  public void leaveTo(TextTable applied) {
+    Invariant.check(applied.count() <= count, "a table has only the texts that were logged");
+    table = applied;
+    if (applied.count() == count) {
+      slots = new long[2 * SLOTS_MIN];
+      held = 0;
+    }
+  }
+
+  /** Whether {@link #leaveTo} could free anything. */
+  public boolean holdsTexts() {
+    return held > 0;
+  }
 
   /** Whether it must be replaced before more rows are written. */
   public boolean isFull(long maxDefinedBytes) {
@@ -41,17 +75,33 @@ public final class Numbering {
     return (long) Long.BYTES * slots.length;
   }
 
-  /** Pulls the start of the table into the processor's cache. See {@link #warm}. */
-  public int touch() {
-    return slots.length;
-  }
-
   /**
-   * Pulls into the processor's cache what writing some rows will look up.
+   * Pulls into the processor's cache what writing some rows will look up, one pointer further at
+   * each step. Without a table the first two steps are all.
    *
    * @return a sum of what was read, which the caller must keep so that the reads are not dropped
    */
-  public long warm(HashedRows rows, int from, int to) {
+  public long warm(int step, HashedRows rows, int from, int to) {
+    TextTable applied = table;
+    if (step == 0) {
+      return applied == null ? slots.length : applied.count();
+    } else if (step == 1) {
+      return applied == null ? warmSlots(rows, from, to) : applied.touch();
+    } else if (applied == null) {
+      return 0;
+    }
+    long sum = 0;
+    for (int text = rows.schemaCount + from, schema = -1; text < rows.schemaCount + to; text++) {
+      sum += applied.warm(step - 2, (int) rows.digests[Digests.WORDS * text]);
+      if (rows.schemaOf(text) != schema) {
+        schema = rows.schemaOf(text);
+        sum += applied.warm(step - 2, (int) rows.digests[Digests.WORDS * schema]);
+      }
+    }
+    return sum;
+  }
+
+  private long warmSlots(HashedRows rows, int from, int to) {
     long sum = 0;
     int mask = slots.length - 2;
     for (int text = rows.schemaCount + from; text < rows.schemaCount + to; text++) {
@@ -65,15 +115,21 @@ public final class Numbering {
   public void write(HashedRows rows, int from, int to, ByteWriter definitions, ByteWriter out) {
 
     long lastNanos = 0;
+    int schema = -1;
+    int schemaNumber = 0;
     for (int row = from; row < to; row++) {
       int key = rows.schemaCount + row;
+      if (rows.schemaOf(key) != schema) {
+        schema = rows.schemaOf(key);
+        schemaNumber = number(rows, schema, definitions);
+      }
       int digest = Digests.WORDS * key;
       long high = rows.digests[digest + Digests.HIGH];
       boolean inline = Digests.valueBytes(high) <= Digests.INLINE_VALUE_BYTES;
       int valuesLength =
           inline ? Digests.valueBytes(high) : Rows.valuesLength(rows.array(row), rows.body(row));
       byte[] array = out.reserve(MAX_HEAD_BYTES + valuesLength + Digests.INLINE_VALUE_BYTES);
-      int at = Bytes.putVarLong(array, out.size(), number(rows, rows.schemaOf(key), definitions));
+      int at = Bytes.putVarLong(array, out.size(), schemaNumber);
       at = Bytes.putVarLong(array, at, number(rows, key, definitions));
       long nanos = rows.digests[digest + Digests.NANOS];
       long step = Bytes.zigzag(nanos - lastNanos);
@@ -94,8 +150,15 @@ public final class Numbering {
     }
   }
 
-  int number(HashedRows rows, int text, ByteWriter definitions) {
+  /** The number of one of the rows' texts. A new one is also written to {@code definitions}. */
+  public int number(HashedRows rows, int text, ByteWriter definitions) {
     long low = rows.digests[Digests.WORDS * text + Digests.LOW];
+    if (table != null) {
+      int found = rows.findIn(table, text);
+      if (found != TextTable.ABSENT) {
+        return found;
+      }
+    }
     long high = rows.digests[Digests.WORDS * text + Digests.HIGH] & Digests.HASH_MASK;
     int mask = slots.length - 2;
     int at = (int) low & mask;
@@ -114,17 +177,20 @@ public final class Numbering {
     Invariant.check(count < NUMBER_MASK, "a full numbering takes no more rows");
     definitions.writeSized(text);
     definedBytes += text.length();
-    if (3L * count > slots.length) {
+    if (3L * ++held > slots.length) {
       grow();
     }
   }
 
+  /** Makes room for as many again as the table has yet to get. */
   private void grow() {
     long[] old = slots;
-    slots = new long[2 * old.length];
+    int applied = table == null ? 0 : table.count();
+    held = count - applied;
+    slots = new long[2 * Math.max(SLOTS_MIN, Integer.highestOneBit(5 * held))];
     int mask = slots.length - 2;
     for (int from = 0; from < old.length; from += 2) {
-      if (old[from + 1] != 0) {
+      if ((old[from + 1] & NUMBER_MASK) > applied) {
         int at = (int) old[from] & mask;
         while (slots[at + 1] != 0) {
           at = (at + 2) & mask;

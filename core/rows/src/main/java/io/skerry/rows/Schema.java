@@ -48,6 +48,29 @@ public final class Schema {
     return new Schema(Slice.of(out.toArray()));
   }
 
+  /** Whether a text has the form of a schema, as a few keys do too. */
+  static boolean isFormOf(Slice text) {
+    byte[] array = text.array();
+    // The count comes first, and then the length of the prefix and of each suffix.
+    long at = text.offset();
+    boolean unprefixed = false;
+    for (long index = 0, last = 1; index <= last; index++) {
+      long number = 0;
+      int next = -1;
+      for (int shift = 0; next < 0; shift += 7) {
+        if (at >= text.end() || shift > Integer.SIZE) {
+          return false;
+        }
+        next = array[(int) at++];
+        number |= (next & 0x7FL) << shift;
+      }
+      last += index == 0 ? number : 0;
+      at += index == 0 ? 0 : number;
+      unprefixed |= index == 1 && number == 0;
+    }
+    return at == text.end() || (!unprefixed && at == text.end() - 1 && array[(int) at] == OF_LINE);
+  }
+
   /** Null unless it was made by {@link #ofLine}. */
   @Nullable String measurement() {
     ByteReader in = new ByteReader(bytes);

@@ -34,6 +34,27 @@ public final class Spellings {
     this.onKeptApart = onKeptApart;
   }
 
+  /** All names that rows may be stored under if a text is their schema; none if it cannot be. */
+  public static List<String> possibleNames(Slice text) {
+    if (!Schema.isFormOf(text)) {
+      return List.of();
+    }
+    Schema schema = new Schema(text);
+    String measurement = schema.measurement();
+    List<String> names = new ArrayList<>();
+    for (String name : schema.names()) {
+      names.add(name);
+      if (measurement != null && mayClash(name)) {
+        names.add(NameKeptApart.of(name, measurement));
+      }
+    }
+    return List.copyOf(names);
+  }
+
+  private static boolean mayClash(String name) {
+    return name.indexOf('_') != name.lastIndexOf('_');
+  }
+
   public synchronized Slice save() {
     return entries;
   }
@@ -48,7 +69,7 @@ public final class Spellings {
     List<String> names = new ArrayList<>();
     boolean renamed = false;
     for (String name : schema.names()) {
-      if (name.indexOf('_') == name.lastIndexOf('_') || isFirst(name, measurement.length())) {
+      if (!mayClash(name) || isFirst(name, measurement.length())) {
         names.add(name);
       } else {
         names.add(NameKeptApart.of(name, measurement));

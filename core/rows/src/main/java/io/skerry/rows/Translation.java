@@ -9,6 +9,7 @@ import static io.skerry.rows.ForeignRows.SCHEMA;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * What another process's {@link Numbering} of a region means in this one's. A row then costs two
@@ -66,6 +67,13 @@ public final class Translation {
     }
     for (int text = from; text < to; text++) {
       numbers[count++] = own.number(rows.texts, text, definitions);
+    }
+  }
+
+  /** This process's numbers have changed. */
+  public void renumber(IntUnaryOperator change) {
+    for (int text = 0; text < count; text++) {
+      numbers[text] = change.applyAsInt(numbers[text]);
     }
   }
 

@@ -2,9 +2,10 @@ package io.skerry.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,9 @@ import org.junit.jupiter.api.Test;
 class NumberingTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Numbering numbering = new Numbering();
-  private final Definitions definitions = new Definitions();
+  private final TextTable table = new TextTable(new Digests(0));
+
+  private final List<Slice> defined = new ArrayList<>();
 
   @Test
   void rowsReadBackAndEachTextIsDefinedOnce() {
@@ -24,31 +27,38 @@ class NumberingTest {
       BatchBuilder batch = new BatchBuilder();
       for (int row = random.nextInt(1, 50); row > 0; row--) {
         long nanos = random.nextLong() >> random.nextInt(64);
-        Map<String, String> labels = Map.of("id", "d".repeat(random.nextInt(400)));
+        Map<String, String> labels = Map.of("id", "d".repeat(random.nextInt(400 + 4 * round)));
         Object value = random.nextBoolean() ? "x".repeat(random.nextInt(300)) : random.nextDouble();
         batch.point("m" + random.nextInt(300), labels, nanos, value);
       }
       assertReadsBack(batch.build(), texts);
+      // From halfway on, a table follows at a distance.
+      if (round > 100) {
+        defined
+            .subList(table.count(), Math.max(table.count(), defined.size() - random.nextInt(3)))
+            .forEach(table::intern);
+        numbering.leaveTo(table);
+      }
     }
-    assertThat(definitions.all().length())
-        .isEqualTo(texts.stream().mapToInt(t -> Bytes.varLongSize(t.length()) + t.length()).sum());
+    assertThat(defined).hasSameSizeAs(texts);
   }
 
   private void assertReadsBack(Slice batch, Set<Slice> texts) {
     HashedRows hashed = HashedRows.of(batch);
     BatchReader plain = new BatchReader();
-    ByteWriter defined = new ByteWriter();
+    ByteWriter definitions = new ByteWriter();
     ByteWriter out = new ByteWriter();
-    numbering.write(hashed, 0, hashed.count(), defined, out);
-    definitions.add(defined.slice());
-
+    numbering.write(hashed, 0, hashed.count(), definitions, out);
+    for (ByteReader in = new ByteReader(definitions.slice()); in.hasRemaining(); ) {
+      defined.add(in.readSized());
+    }
     byte[] exact = out.toArray();
     NumberedRows rows = new NumberedRows();
     rows.reset(exact, 0, exact.length);
     for (plain.reset(batch); plain.next(); ) {
       assertThat(rows.next()).isTrue();
-      assertThat(definitions.text(rows.key())).isEqualTo(plain.key());
-      assertThat(definitions.text(rows.schema())).isEqualTo(plain.schema().bytes());
+      assertThat(defined.get(rows.key())).isEqualTo(plain.key());
+      assertThat(defined.get(rows.schema())).isEqualTo(plain.schema().bytes());
       assertThat(rows.nanos()).isEqualTo(plain.timestamp());
       int valuesLength = Rows.valuesLength(plain.array(), plain.bodyOffset());
       assertThat(new Slice(exact, rows.valuesOffset(), rows.valuesLength()))

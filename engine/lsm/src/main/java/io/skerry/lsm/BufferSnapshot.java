@@ -3,18 +3,26 @@ package io.skerry.lsm;
 import io.skerry.lsm.buffer.BufferContents;
 import io.skerry.lsm.buffer.Inbox;
 import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.rows.Digests;
 import io.skerry.series.ChangedTimes;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * The whole batches that a {@link WriteBuffer} had at one moment. Immutable, safe for any thread,
  * and freed by the collector once nothing refers to it.
  */
 public final class BufferSnapshot {
-  static final BufferSnapshot EMPTY = new BufferSnapshot(new Inbox().mark(), 0);
+  static final BufferSnapshot EMPTY =
+      new BufferSnapshot(
+          new Inbox(
+                  new SeriesTable(SeriesTable.UNSTORED, new Digests(0)).keys(),
+                  UnaryOperator.identity())
+              .mark(),
+          0);
 
   private final Inbox.Mark mark;
   private final long memoryBytes;
@@ -36,6 +44,11 @@ public final class BufferSnapshot {
   /** Adds a range that covers the times of its rows. */
   public void addTimesTo(ChangedTimes times) {
     contents().addTimesTo(times);
+  }
+
+  /** How many of its table's keys and schemas it has. */
+  public int textCount() {
+    return contents().textCount();
   }
 
   /** For a reader outside a region. */

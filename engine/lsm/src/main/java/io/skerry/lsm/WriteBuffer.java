@@ -3,54 +3,82 @@ package io.skerry.lsm;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.Inbox;
-import io.skerry.rows.Definitions;
+import io.skerry.rows.Aliases;
+import io.skerry.rows.Digests;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A region's committed rows that are not yet in a file. It belongs to one thread, and other threads
- * read it through {@link #snapshot}s. An empty buffer holds no memory.
+ * read it through {@link #snapshot}s. An empty buffer holds no memory, and keys are only numbers in
+ * a {@link SeriesTable}.
  */
 public final class WriteBuffer {
   private static final long FULL_BYTES = 256L << 20;
 
+  private final SeriesTable table;
+  private final long paidBytes;
   private final UnaryOperator<Slice> storedSchema;
   private @Nullable Inbox inbox;
   private @Nullable BufferSnapshot snapshot;
   private long memoryBytes;
+  private long keyBytes;
   private boolean frozen;
 
+  /** Makes a buffer with a table of its own. */
   public WriteBuffer() {
-    this(UnaryOperator.identity());
+    this(new SeriesTable(SeriesTable.UNSTORED, new Digests(0)), 0, UnaryOperator.identity());
   }
 
   /**
-   * Makes a buffer that stores numbered rows under the schemas that a function gives. It is called
-   * in the order of the rows, on any thread, and for the last time by {@link #freeze}.
+   * Makes a buffer that shares a table.
+   *
+   * @param paidBytes what the table takes beyond this counts as the buffer's, so that new keys fill
+   *     it as rows do
+   * @param storedSchema gives the schemas to store rows under. It is called in the order of the
+   *     rows, on any thread, and for the last time by {@link #freeze}
    */
-  public WriteBuffer(UnaryOperator<Slice> storedSchema) {
+  public WriteBuffer(SeriesTable table, long paidBytes, UnaryOperator<Slice> storedSchema) {
+    this.table = table;
+    this.paidBytes = paidBytes;
     this.storedSchema = storedSchema;
   }
 
-  /** Copies in {@link io.skerry.rows.NumberedRows}. Later rows win over earlier ones. */
-  public void append(Definitions definitions, Slice rows) {
+  public SeriesTable table() {
+    return table;
+  }
+
+  /**
+   * Copies in {@link io.skerry.rows.NumberedRows}. Later rows win over earlier ones.
+   *
+   * @param tableNumbers the table's number for each of the rows'. Any thread may call it, later
+   */
+  public void append(IntUnaryOperator tableNumbers, Slice rows) {
     Inbox open = openInbox();
-    open.add(definitions, storedSchema, rows);
-    memoryBytes = open.heapBytes();
+    open.add(tableNumbers, rows);
+    memoryBytes = open.heapBytes() + keyBytes;
   }
 
   /** Copies in a batch that spells out its keys and schemas, which is slower. */
   public void append(Slice batch) {
-    Inbox open = openInbox();
-    open.addBatch(batch);
-    memoryBytes = open.heapBytes();
+    Aliases aliases = new Aliases();
+    Slice rows = aliases.number(batch, table.texts());
+    onTableGrown();
+    append(aliases, rows);
+  }
+
+  /** Counts the table's new keys, from the next call of another method. */
+  public void onTableGrown() {
+    keyBytes = table.heapBytes() - paidBytes;
   }
 
   private Inbox openInbox() {
     Invariant.check(!frozen, "a frozen buffer takes no rows");
     snapshot = null;
     if (inbox == null) {
-      inbox = new Inbox();
+      inbox = new Inbox(table.keys(), storedSchema);
+      onTableGrown();
     }
     return inbox;
   }
@@ -80,7 +108,7 @@ public final class WriteBuffer {
     if (inbox == null) {
       return BufferSnapshot.EMPTY;
     }
-    memoryBytes = inbox.heapBytes();
+    memoryBytes = inbox.heapBytes() + keyBytes;
     if (snapshot == null) {
       snapshot = new BufferSnapshot(inbox.mark(), memoryBytes);
     }

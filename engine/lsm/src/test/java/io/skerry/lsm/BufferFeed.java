@@ -2,7 +2,7 @@ package io.skerry.lsm;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
-import io.skerry.rows.Definitions;
+import io.skerry.rows.Aliases;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Numbering;
 
@@ -12,7 +12,7 @@ final class BufferFeed {
 
   private final WriteBuffer buffer;
   private Numbering numbering;
-  private Definitions definitions;
+  private Aliases aliases;
   private int batches;
 
   BufferFeed(WriteBuffer buffer) {
@@ -22,13 +22,14 @@ final class BufferFeed {
   void append(Slice batch) {
     if (batches++ % BATCHES_PER_NUMBERING == 0) {
       numbering = new Numbering();
-      definitions = new Definitions();
+      aliases = new Aliases();
     }
     HashedRows hashed = HashedRows.of(batch);
     ByteWriter defined = new ByteWriter();
     ByteWriter rows = new ByteWriter();
     numbering.write(hashed, 0, hashed.count(), defined, rows);
-    definitions.add(defined.slice());
-    buffer.append(definitions, rows.slice());
+    aliases.define(defined.slice(), buffer.table().texts());
+    buffer.onTableGrown();
+    buffer.append(aliases, rows.slice());
   }
 }

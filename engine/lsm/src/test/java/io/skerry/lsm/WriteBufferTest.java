@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Aliases;
 import io.skerry.rows.BatchBuilder;
-import io.skerry.rows.Definitions;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Numbering;
@@ -113,18 +113,18 @@ final class WriteBufferTest {
     Numbering numbering = new Numbering();
     HashedRows batch = HashedRows.of(rows(0, 5, 0));
     numbering.write(batch, 0, 5, defined, rows);
-    Definitions definitions = new Definitions();
-    definitions.add(defined.slice());
+    Aliases aliases = new Aliases();
     Slice part = rows.slice();
     WriteBuffer buffer = new WriteBuffer();
-    buffer.append(definitions, part);
+    aliases.define(defined.slice(), buffer.table().texts());
+    buffer.append(aliases, part);
     buffer.snapshot().contents();
     long before = threads.getCurrentThreadAllocatedBytes();
     for (int round = 0; round < 100_000; round++) {
       // The look-up of each key counts too. It writes the same bytes each time.
       rows.reset();
       numbering.write(batch, 0, 5, defined, rows);
-      buffer.append(definitions, part);
+      buffer.append(aliases, part);
     }
     long garbage = threads.getCurrentThreadAllocatedBytes() - before - buffer.memoryBytes();
     assertThat(garbage / 500_000).as("bytes a row").isLessThan(8);

@@ -6,6 +6,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.logclient.ReceiptRecords;
+import io.skerry.rows.Digests;
 import io.skerry.rows.Rows;
 import io.skerry.write.FrameReader;
 import io.skerry.write.Room;
@@ -105,7 +106,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   private void answerFrame(Address from, WriteMessage.Frame frame) {
     ByteWriter done = new ByteWriter();
     List<WriteMessage.Notice> notices = new ArrayList<>();
-    FrameReader parts = new FrameReader(1);
+    FrameReader parts = new FrameReader(new Digests(1));
     parts.read(frame);
     for (int part = 0; part < parts.parts(); part++) {
       int id = parts.region(part);

@@ -90,8 +90,7 @@ final class Deleter {
       workers.files().compactor().offerForPurge(leader.checkpointer());
       return "the rewrite of its files"
           + workers.files().compactor().hindrance(leader.checkpointer());
-    } else if (!sweeps.containsKey(leader.region()) && manifest.definitions().length() > 0) {
-      leader.dropDefinitions();
+    } else if (!sweeps.containsKey(leader.region()) && !leader.forgetKeys(deletes.purgeThrough())) {
       return "a flush";
     }
     return sweeps

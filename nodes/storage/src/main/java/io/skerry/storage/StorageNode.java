@@ -12,6 +12,7 @@ import io.skerry.logclient.LogClient;
 import io.skerry.lsm.FileStore;
 import io.skerry.query.node.ReadService;
 import io.skerry.query.node.RegionSource;
+import io.skerry.rows.Digests;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.files.Compactor;
 import io.skerry.storage.files.FileWorkers;
@@ -86,6 +87,7 @@ public final class StorageNode implements Node {
             new MemoryBudget(settings.writeBufferBytes(), this::reviewSoon),
             new StorageMetrics(context.metrics()),
             new PartEntry(),
+            new Digests(loop.random().nextLong()),
             new Removals(),
             lineage,
             new NamesKeptApart(loop));

@@ -6,9 +6,11 @@ import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Waiver;
+import io.skerry.rows.BatchBuilder;
 import io.skerry.series.SeriesSnapshot;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Every replica of the log lacks an unflushed entry of region 0, which s2 is to take over. */
@@ -38,7 +40,30 @@ class LostEntryTest {
   }
 
   @Test
+  void theTablesOlderKeysOutlastTheFirstEntryOfALeader() throws IOException {
+    rig.write(0, 2, 0);
+    rig.lead("s1", 0);
+    loseTheNextEntry();
+    Sender other = anotherSender();
+    write(other, 4);
+    rig.lead("s1", 0);
+    var batch =
+        new BatchBuilder()
+            .point("left", Map.of("by", rig.sender.name()), 3, 3L)
+            .point("left", Map.of("by", other.name()), 5, 5L);
+    rig.host(other.name()).post(() -> other.write(0, batch.build()));
+    rig.await("an acknowledgement", () -> other.acknowledged(0) == 5);
+    waiveThrough(7);
+    takeOver();
+
+    assertThat(values("left", rig.sender)).containsExactly(1, 2, 3);
+    assertThat(values("last", rig.sender)).containsExactly(2);
+    assertThat(values("left", other)).isEmpty();
+  }
+
+  @Test
   void noRowShowsUnderAnotherSeriesIfItStartedTheNumbersAgain() throws IOException {
+    rig.restartAt(3);
     rig.write(0, 2, 0);
     rig.lead("s1", 0);
     loseTheNextEntry();

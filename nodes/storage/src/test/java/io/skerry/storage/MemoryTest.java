@@ -271,13 +271,14 @@ class MemoryTest {
     for (int i = 0; rig.memory("s1").used() < BUDGET * 3 / 4; i++) {
       rig.write(1 + i % 39, 1, 1_000);
     }
-    long before = rig.node("s1").regions().get(0).data().bytes();
+    var hot = rig.node("s1").regions().get(0).data();
+    long before = hot.bytes() - hot.spareBytes();
     List<Boolean> admitted = new ArrayList<>();
     rig.keepWriting(200, () -> admitted.add(rig.sender.offer(0, 1_000)));
     rig.runMillis(20_000);
     rig.stopWriting();
     assertThat(admitted).startsWith(true, true, true).endsWith(false);
-    assertThat(rig.node("s1").regions().get(0).data().bytes()).isLessThan(before + BUDGET / 16);
+    assertThat(hot.bytes() - hot.spareBytes()).isLessThan(before + BUDGET / 16);
     rig.assertWhole(0);
   }
 

@@ -3,7 +3,6 @@ package io.skerry.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.wire.RegionOrder;
@@ -20,6 +19,7 @@ import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.Selector;
 import io.skerry.storage.data.Snapshots;
+import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.manifest.SharedFiles;
@@ -35,6 +35,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Removed points leave the files that they share with others. The simulator covers deletes. */
 class PurgeTest {
@@ -81,18 +83,8 @@ class PurgeTest {
     ObjectStore store = rig.world.store();
     Checkpoint checkpoint = rig.log.state(0).checkpoint();
     String key = checkpoint.key();
-    new Manifest(
-            0,
-            checkpoint.sequence(),
-            files,
-            List.of(),
-            Slice.EMPTY,
-            both,
-            RulePurge.Progress.NONE,
-            Slice.EMPTY,
-            0,
-            List.of(),
-            Optional.empty())
+    new Manifest(0, checkpoint.sequence(), files, List.of())
+        .with(new FileSet(files, both, RulePurge.Progress.NONE, 0))
         .save(store, key);
     StoredManifest.load(store, ManifestKey.parse(key).orElseThrow())
         .forNewCluster(Set.of(files.getFirst()))
@@ -119,12 +111,19 @@ class PurgeTest {
     assertThat(rig.host("s2").disk().filesThatHold("padding")).isEmpty();
   }
 
-  @Test
-  void noManifestKeepsTheKeysOfABufferThatFilledUp() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void noManifestKeepsTheKeysOfABufferThatFilledUp(int formatLevel) throws IOException {
+    rig.restartAt(formatLevel);
     rig.write(0, 5, 100);
     rig.host("s1").post(() -> rig.node("s1").regions().get(0).data().freeze());
     rig.host("s1").post(() -> rig.node("s1").regions().get(0).openLeader().flushThrough(0));
-    rig.await("a flush in mid-numbering", () -> rig.manifest(0).definitions().length() > 0);
+    rig.await(
+        "a flush in mid-numbering",
+        () ->
+            formatLevel == 3
+                ? rig.manifest(0).definitions().length() > 0
+                : rig.manifest(0).table().isPresent());
     purgePadding();
     for (String key : rig.storedObjects(0)) {
       assertThat(new String(rig.world.store().get(key).orElseThrow(), ISO_8859_1))

@@ -76,6 +76,17 @@ final class Rig {
     nodes.put(id, host(id).start(context -> new StorageNode(context, settings)));
   }
 
+  /** Starts all nodes again at a format level, and has s1 lead region 0. */
+  void restartAt(int formatLevel) {
+    for (String id : List.of("s1", "s2", "s3")) {
+      host(id).setFormatLevel(formatLevel);
+      host(id).kill();
+      start(id);
+    }
+    lead("s1", 0);
+    runMillis(2);
+  }
+
   SimHost host(String id) {
     return world.host(id);
   }

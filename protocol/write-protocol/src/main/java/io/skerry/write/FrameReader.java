@@ -9,9 +9,8 @@ import io.skerry.rows.Rows;
 public final class FrameReader extends FrameParts {
   private final HashedRows rows;
 
-  /** The seed is that of the rows' hashes. */
-  public FrameReader(long seed) {
-    rows = new HashedRows(new Digests(seed));
+  public FrameReader(Digests hasher) {
+    rows = new HashedRows(hasher);
   }
 
   /** Throws {@link MalformedException} if the framing is broken. */

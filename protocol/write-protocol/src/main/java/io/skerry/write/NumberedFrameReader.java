@@ -2,6 +2,7 @@ package io.skerry.write;
 
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Digests;
 import io.skerry.rows.ForeignRows;
 import java.util.Arrays;
 
@@ -19,9 +20,8 @@ public final class NumberedFrameReader extends FrameParts {
   private int[] heads = new int[16 * PART_INTS];
   private long cut;
 
-  /** The seed is that of the texts' hashes. */
-  public NumberedFrameReader(long seed) {
-    rows = new ForeignRows(seed);
+  public NumberedFrameReader(Digests hasher) {
+    rows = new ForeignRows(hasher);
   }
 
   /** Throws {@link MalformedException} if the framing is broken, or a number is not defined. */

@@ -9,6 +9,7 @@ import io.skerry.base.env.Address;
 import io.skerry.logclient.CommitPoint;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Digests;
 import io.skerry.rows.Numbering;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
@@ -41,7 +42,7 @@ class WriteMessageTest {
                     true,
                     3));
 
-    FrameReader reader = new FrameReader(1);
+    FrameReader reader = new FrameReader(new Digests(1));
     reader.read(frame);
     assertThat(reader.parts()).isEqualTo(2);
     assertThat(List.of(reader.region(0), reader.previousCut(0), reader.endRow(0)))

@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteResult;
 import io.skerry.logclient.LogMessage;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.series.Matcher;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Selector;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.Shape;
@@ -68,20 +74,31 @@ class TickTest {
   @Test
   void aFlushMakesNoGatewayResend() {
     long before = cluster.count("skerry_gateway_resends_total");
-    flushWhileWriting();
+    long bytes = cluster.count("skerry_gateway_sent_bytes_total");
+    flushWhileWriting(() -> new Operator(cluster).flush(PATIENCE));
+
+    assertThat(cluster.count("skerry_gateway_resends_total")).isEqualTo(before);
+    assertThat(cluster.count("skerry_gateway_sent_bytes_total") - bytes)
+        .isLessThan(100 * KEYS * KEY_BYTES / 10);
+  }
+
+  @Test
+  void aNewTableMakesNoGatewayResend() {
+    long before = cluster.count("skerry_gateway_resends_total");
+    flushWhileWriting(this::purge);
 
     assertThat(cluster.count("skerry_gateway_resends_total")).isEqualTo(before);
   }
 
   @Test
-  void aGatewayThatMissesTheNoticeOfAFlushSpellsItsKeysOut() {
+  void aGatewayThatMissesTheNoticeOfANewTableSpellsItsKeysOut() {
     world
         .network()
         .addFilter(
             (_, _, message) ->
                 !(message instanceof WriteMessage.Reply reply
                     && reply.notices().stream().anyMatch(WriteMessage.Renumber.class::isInstance)));
-    flushWhileWriting();
+    flushWhileWriting(this::purge);
 
     assertThat(count(WriteMessage.Frame.class)).isPositive();
   }
@@ -96,12 +113,27 @@ class TickTest {
     assertThat(count(LogMessage.Appends.class) + count(LogMessage.Append.class)).isZero();
   }
 
-  private void flushWhileWriting() {
+  private void purge() {
+    Operator operator = new Operator(cluster);
+    var first = new Deletion(List.of(Selector.of(List.of(Matcher.metric("load")))), 1, 1);
+    List<AdminReply> replies = new ArrayList<>();
+    operator.call(new AdminRequest.Delete(first, Deletes.Reach.EVERYWHERE), replies::add);
+    world.await("the delete", PATIENCE, () -> !replies.isEmpty());
+    operator.call(new AdminRequest.Purge(), _ -> {});
+    for (int tries = 0;
+        tries < 500 && cluster.count("skerry_storage_tables_restarted_total") < 24;
+        tries++) {
+      write(1);
+    }
+    assertThat(cluster.count("skerry_storage_tables_restarted_total")).isEqualTo(24);
+  }
+
+  private void flushWhileWriting(Runnable flush) {
     long flushes = cluster.count("skerry_storage_flushes_total");
     for (int write = 0; write < 100; write++) {
       world.after(Duration.ofMillis(15L * write), this::sendOne);
     }
-    new Operator(cluster).flush(PATIENCE);
+    flush.run();
     world.runFor(Duration.ofSeconds(2));
     assertThat(cluster.count("skerry_storage_flushes_total")).isGreaterThan(flushes);
     assertAllStored();

@@ -4,10 +4,10 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileMerge;
-import io.skerry.lsm.file.PackedKeys;
 import io.skerry.lsm.scan.Overwritten;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
+import io.skerry.rows.TextTable;
 import io.skerry.series.ChangedTimes;
 import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
@@ -27,11 +27,15 @@ public final class BufferContents implements Source {
   final RowLog rows;
   final int rowLimit;
   final int rowCount;
-  final byte[] keyBytes;
+  final TextTable texts;
+  final KeyOrder order;
   final int keyCount;
-  final int[] firstStreamOfKey;
 
-  private final int[] nextStreamOfKey;
+  /** Above the table's number of each of its keys. */
+  final int keyLimit;
+
+  private final int[] firstOfKey;
+  private final int[] nextOfStream;
   final long[] records;
   final int streamCount;
   final Schemas schemas;
@@ -46,21 +50,23 @@ public final class BufferContents implements Source {
       int rowCount,
       StreamIndex streams,
       Schemas schemas,
-      LabelIndex labels,
+      TableKeys keys,
       Object identity,
       long minNanos,
       long maxNanos) {
     this.rows = rows;
     this.rowLimit = rowLimit;
     this.rowCount = rowCount;
-    keyBytes = streams.keyBytes();
-    keyCount = streams.firstStreamOfKey().size();
-    firstStreamOfKey = streams.firstStreamOfKey().array();
-    nextStreamOfKey = streams.nextStreamOfKey();
+    texts = keys.texts();
+    order = keys.order;
+    keyCount = streams.keyCount();
+    keyLimit = streams.keyLimit();
+    firstOfKey = streams.firstOfKey();
+    nextOfStream = streams.nextOfStream();
     records = streams.records();
     streamCount = streams.streamCount();
     this.schemas = schemas;
-    this.labels = labels;
+    labels = keys.labels;
     this.identity = identity;
     this.minNanos = minNanos;
     this.maxNanos = maxNanos;
@@ -95,16 +101,26 @@ public final class BufferContents implements Source {
 
   @Override
   public void labelNames(ScanGuard guard, LabelSink names) {
-    for (int key = 0; key < keyCount; key++) {
-      names.acceptNames(keyBytes, keyStart(key), keyLength(key));
-    }
+    forEachKey(key -> names.acceptNames(key.array(), key.offset(), key.length()));
   }
 
   @Override
   public void labelValues(byte[] name, ScanGuard guard, LabelSink values) {
-    for (int key = 0; key < keyCount; key++) {
-      values.acceptValue(keyBytes, keyStart(key), keyLength(key), name);
+    forEachKey(key -> values.acceptValue(key.array(), key.offset(), key.length(), name));
+  }
+
+  private void forEachKey(Consumer<Slice> visitor) {
+    ByteWriter scratch = new ByteWriter();
+    for (int key = 0; key < keyLimit; key++) {
+      if (firstStream(key) >= 0) {
+        visitor.accept(texts.text(key, scratch));
+      }
     }
+  }
+
+  /** How many keys and schemas it has. */
+  public int textCount() {
+    return keyCount + schemas.count();
   }
 
   /** The same for every moment of one table. It refers to none of the table's memory. */
@@ -115,18 +131,18 @@ public final class BufferContents implements Source {
   /** Reports the series of the streams from {@code first} on, and returns the count of streams. */
   public int seriesFromStream(int first, Consumer<SeriesKey> found) {
     ByteWriter scratch = new ByteWriter();
+    ByteWriter keyScratch = new ByteWriter();
     SeriesKey key = new SeriesKey();
     for (int stream = first; stream < streamCount; stream++) {
       int schema = Streams.schema(records, stream);
-      int start = Streams.keyStart(records, stream);
-      int length = Streams.keyLength(records, stream);
+      Slice text = texts.text(Streams.key(records, stream), keyScratch);
       schemas.forEachField(
           schema,
           (_, suffixAt) -> {
             Slice name = schemas.name(schema, suffixAt, scratch);
             String metric =
                 new String(name.array(), name.offset(), name.length(), StandardCharsets.UTF_8);
-            found.accept(key.set(metric, keyBytes, start, length));
+            found.accept(key.set(metric, text.array(), text.offset(), text.length()));
           });
     }
     return streamCount;
@@ -134,34 +150,31 @@ public final class BufferContents implements Source {
 
   /** Sorts and codes the rows. */
   public FileImage toFile() {
-    FileImage image = new BufferFlush(this).write();
+    BufferFlush flush = new BufferFlush(this);
+    FileImage image = flush.write();
+    if (!flush.hasCopies()) {
+      return image;
+    }
     Overwritten overwritten = Overwritten.in(List.of(() -> this)).getFirst();
     return overwritten.isEmpty() ? image : FileMerge.without(image, overwritten);
   }
 
+  /** The first stream of a number below {@link #keyLimit}, or -1 if it had none at this moment. */
+  int firstStream(int key) {
+    int stream = StreamIndex.streamIn(firstOfKey[key]);
+    return stream < streamCount ? stream : -1;
+  }
+
   /** The key's stream after this one, or -1. Streams newer than this moment are passed over. */
   int nextStream(int stream) {
+    if (stream >= nextOfStream.length) {
+      return -1;
+    }
     int next = stream;
     do {
-      next = nextStreamOfKey[next];
+      next = nextOfStream[next];
       VarHandle.acquireFence();
     } while (next >= streamCount);
     return next == StreamIndex.NO_NEXT ? -1 : next;
-  }
-
-  int keyStart(int key) {
-    return Streams.keyStart(records, firstStreamOfKey[key]);
-  }
-
-  int keyLength(int key) {
-    return Streams.keyLength(records, firstStreamOfKey[key]);
-  }
-
-  PackedKeys keys() {
-    int[] starts = new int[keyCount + 1];
-    for (int key = 0; key < keyCount; key++) {
-      starts[key + 1] = starts[key] + keyLength(key);
-    }
-    return new PackedKeys(keyBytes, starts);
   }
 }

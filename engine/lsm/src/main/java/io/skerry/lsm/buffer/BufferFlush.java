@@ -1,12 +1,16 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.LastWrites;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileWriter;
-import io.skerry.lsm.file.PackedKeys;
+import io.skerry.rows.ReplicaMarks;
+import io.skerry.series.ScanGuard;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Turns a buffer's rows into a file's columns. Streams are first put in the file's order of keys,
@@ -22,7 +26,7 @@ final class BufferFlush {
   static final int HEAP_PER_FIELD = SortedFields.HEAP_PER_FIELD + 64;
 
   private final byte[][] pages;
-  private final FileWriter file;
+  private final FileWriter file = new FileWriter();
 
   private final FlushMetrics metrics;
 
@@ -39,19 +43,29 @@ final class BufferFlush {
 
   private long[] times = new long[16];
   private int warmedEnd;
+  private boolean hasCopies;
 
   BufferFlush(BufferContents contents) {
     pages = contents.rows.pages();
-    PackedKeys keys = contents.keys();
-    int[] keyAtRank = keys.sortedOrder();
-    file = new FileWriter(keys.inOrder(keyAtRank));
+    int[] keyAtRank =
+        IntStream.range(0, contents.keyLimit)
+            .filter(key -> contents.firstStream(key) >= 0)
+            .toArray();
+    contents.order.extendTo(contents.keyLimit);
+    contents.order.sort(keyAtRank, ScanGuard.NONE);
+    ByteWriter scratch = new ByteWriter();
+    for (int number : keyAtRank) {
+      Slice key = contents.texts.text(number, scratch);
+      file.addKey(key);
+      hasCopies |= ReplicaMarks.seriesOf(key).length() < key.length();
+    }
     metrics = new FlushMetrics(contents.schemas);
 
     firstPlaceOfRank = new int[contents.keyCount + 1];
     int[] streams = new int[contents.streamCount];
     int place = 0;
     for (int rank = 0; rank < contents.keyCount; rank++) {
-      int stream = contents.firstStreamOfKey[keyAtRank[rank]];
+      int stream = contents.firstStream(keyAtRank[rank]);
       for (; stream >= 0; stream = contents.nextStream(stream)) {
         streams[place++] = stream;
       }
@@ -62,6 +76,11 @@ final class BufferFlush {
     RowsByStream rows = RowsByStream.of(contents, streams);
     addresses = rows.addresses();
     starts = rows.starts();
+  }
+
+  /** Whether a key is that of {@linkplain ReplicaMarks a replica's copy}. */
+  boolean hasCopies() {
+    return hasCopies;
   }
 
   FileImage write() {

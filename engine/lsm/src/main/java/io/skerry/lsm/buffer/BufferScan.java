@@ -4,7 +4,6 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
-import io.skerry.lsm.file.PackedKeys;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
 import io.skerry.series.Reservation;
@@ -49,6 +48,8 @@ final class BufferScan implements SourceScan {
   private final Reservation batchMemory;
   private final ByteWriter name = new ByteWriter();
 
+  private final ByteWriter spelled = new ByteWriter();
+  private int spelledKey = -1;
   private final IntList selected = new IntList();
   private final IntList schemasOfBatch = new IntList();
 
@@ -80,7 +81,7 @@ final class BufferScan implements SourceScan {
   }
 
   private static boolean hasField(BufferContents contents, int key, SelectedFields fields) {
-    int stream = contents.firstStreamOfKey[key];
+    int stream = contents.firstStream(key);
     while (stream >= 0 && fields.count(Streams.schema(contents.records, stream)) == 0) {
       stream = contents.nextStream(stream);
     }
@@ -111,12 +112,7 @@ final class BufferScan implements SourceScan {
   @Override
   public void sortKeys() {
     if (keys.length > 1) {
-      long bytes =
-          (long) Integer.BYTES * contents.keyCount
-              + (long) PackedKeys.SORT_HEAP_PER_STRING * keys.length;
-      guard.reserve(bytes);
-      contents.keys().sort(keys);
-      guard.release(bytes);
+      contents.order.sort(keys, guard);
     }
   }
 
@@ -129,7 +125,7 @@ final class BufferScan implements SourceScan {
     selected.clear();
     int fieldCount = 0;
     for (int number = from; number < to; number++) {
-      int stream = contents.firstStreamOfKey[keys[number]];
+      int stream = contents.firstStream(keys[number]);
       for (; stream >= 0; stream = contents.nextStream(stream)) {
         int schema = Streams.schema(contents.records, stream);
         if (selectedFields.count(schema) > 0 && mayOverlap(stream)) {
@@ -198,8 +194,12 @@ final class BufferScan implements SourceScan {
 
   @Override
   public void key(int number, String metric, SeriesKey into) {
-    int key = keys[number];
-    into.set(metric, contents.keyBytes, contents.keyStart(key), contents.keyLength(key));
+    if (spelledKey != keys[number]) {
+      spelledKey = keys[number];
+      spelled.reset();
+      contents.texts.appendText(spelledKey, spelled);
+    }
+    into.set(metric, spelled.array(), 0, spelled.size());
   }
 
   @Override
@@ -253,7 +253,7 @@ final class BufferScan implements SourceScan {
     if (keys.length > 1 || fields.size() < 2) {
       return null;
     }
-    int stream = contents.firstStreamOfKey[keys[0]];
+    int stream = contents.firstStream(keys[0]);
     int width = contents.schemas.fieldCount(Streams.schema(contents.records, stream));
     if (contents.nextStream(stream) >= 0 || 2 * fields.size() < width) {
       return null;

@@ -2,13 +2,11 @@ package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
-import io.skerry.rows.BatchReader;
-import io.skerry.rows.Definitions;
-import io.skerry.rows.Rows;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,16 +30,19 @@ public final class Inbox {
 
   private static final int LENGTH_BYTES_MAX = 5;
 
-  private final LabelIndex labels = new LabelIndex();
-  private final RowTable table = new RowTable(labels);
+  private final RowTable table;
   private final Queue<Mark> marks = new ConcurrentLinkedQueue<>();
   private byte[] array = Slice.EMPTY.array();
-  private @Nullable NumberedStreams numbers;
-  private @Nullable Definitions definitions;
+  private IntUnaryOperator numbers = IntUnaryOperator.identity();
   private int size;
   private int loaded;
-  private volatile long tableBytes = table.heapBytes();
+  private volatile long tableBytes;
   private volatile int spareBytes;
+
+  public Inbox(TableKeys keys, UnaryOperator<Slice> storedSchema) {
+    table = new RowTable(keys, storedSchema);
+    tableBytes = table.heapBytes();
+  }
 
   /** A point between two parts, and the table as it is there. */
   public final class Mark {
@@ -60,9 +61,9 @@ public final class Inbox {
   }
 
   /** For the writer, like all that follow. */
-  public void add(Definitions meanings, UnaryOperator<Slice> storedSchema, Slice rows) {
-    if (!meanings.equals(definitions)) {
-      renumber(meanings, new NumberedStreams(meanings, storedSchema));
+  public void add(IntUnaryOperator tableNumbers, Slice rows) {
+    if (!tableNumbers.equals(numbers)) {
+      renumber(tableNumbers);
     }
     int needed = LENGTH_BYTES_MAX + rows.length();
     if (array.length - size >= needed || makeRoom(needed)) {
@@ -74,18 +75,6 @@ public final class Inbox {
     }
   }
 
-  /** Loads a batch that spells out its keys and schemas. */
-  public synchronized void addBatch(Slice batch) {
-    empty();
-    BatchReader rows = new BatchReader();
-    for (rows.reset(batch); rows.next(); ) {
-      int stream = table.stream(rows.key(), rows.schema().bytes());
-      int valuesLength = Rows.valuesLength(rows.array(), rows.bodyOffset());
-      table.add(stream, rows.timestamp(), rows.array(), rows.valuesOffset(), valuesLength);
-    }
-    measure();
-  }
-
   public Mark mark() {
     Mark mark = new Mark();
     marks.add(mark);
@@ -93,7 +82,7 @@ public final class Inbox {
   }
 
   public long heapBytes() {
-    return tableBytes + labels.heapBytes() + array.length;
+    return tableBytes + array.length;
   }
 
   public int spareBytes() {
@@ -102,20 +91,17 @@ public final class Inbox {
 
   /** Loads what is left and frees the array. */
   public synchronized void close() {
-    renumber(null, null);
+    renumber(IntUnaryOperator.identity());
     array = Slice.EMPTY.array();
   }
 
-  private synchronized void renumber(
-      @Nullable Definitions meanings, @Nullable NumberedStreams streams) {
+  private synchronized void renumber(IntUnaryOperator tableNumbers) {
     empty();
-    definitions = meanings;
-    numbers = streams;
-    measure();
+    numbers = tableNumbers;
   }
 
   private synchronized void measure() {
-    tableBytes = table.heapBytes() + (numbers == null ? 0 : numbers.heapBytes());
+    tableBytes = table.heapBytes();
     spareBytes = table.spareBytes();
   }
 
@@ -135,7 +121,7 @@ public final class Inbox {
   }
 
   private synchronized void loadDirectly(Slice rows) {
-    RowLoader.loadPart(table, Objects.requireNonNull(numbers), rows);
+    RowLoader.loadPart(table, numbers, rows);
     measure();
   }
 
@@ -159,8 +145,7 @@ public final class Inbox {
 
   private synchronized void loadUpTo(int position) {
     if (position > loaded) {
-      RowLoader.loadParts(
-          table, Objects.requireNonNull(numbers), new Slice(array, loaded, position - loaded));
+      RowLoader.loadParts(table, numbers, new Slice(array, loaded, position - loaded));
       loaded = position;
       measure();
     }

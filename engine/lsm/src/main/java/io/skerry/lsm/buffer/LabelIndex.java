@@ -2,6 +2,8 @@ package io.skerry.lsm.buffer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelKeys;
@@ -17,8 +19,8 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a buffer's keys by label value. Readers build it, for the names they ask about and up to
- * the keys they can see, so writing pays nothing for it and never waits for its lock.
+ * Finds a table's keys by label value. Readers build it, for the names they ask about and up to the
+ * keys they can see, so writing pays nothing for it and never waits for its lock.
  */
 final class LabelIndex {
   /** Further names are tested key by key. */
@@ -46,21 +48,29 @@ final class LabelIndex {
         contents.keyCount <= UNINDEXED_KEYS_MAX || !guard.indexesLabels()
             ? null
             : candidates(contents, selection, guard);
-    int count = candidates == null ? contents.keyCount : candidates.size();
+    int count = candidates == null ? contents.keyLimit : candidates.size();
+    boolean anyKey = selection.matchers().stream().allMatch(Matcher::onMetricName);
+    ByteWriter scratch = new ByteWriter();
+    int tested = 0;
     IntList selected = new IntList();
     for (int index = 0; index < count; index++) {
       int key = candidates == null ? index : candidates.get(index);
-      if (wanted.test(key)
-          && selection.matchesKey(
-              contents.keyBytes, contents.keyStart(key), contents.keyLength(key))) {
+      if (contents.firstStream(key) < 0) {
+        continue;
+      }
+      if (wanted.test(key) && (anyKey || matches(selection, contents.texts.text(key, scratch)))) {
         memory.growTo(IntList.heapBytesToHold(selected.size() + 1));
         selected.add(key);
       }
-      if ((index + 1) % KEYS_PER_REPORT == 0) {
+      if (++tested % KEYS_PER_REPORT == 0) {
         guard.admitKeys(KEYS_PER_REPORT);
       }
     }
     return selected.toArray();
+  }
+
+  private static boolean matches(Selection selection, Slice key) {
+    return selection.matchesKey(key.array(), key.offset(), key.length());
   }
 
   /** A superset from the narrowest matcher that lists its values, or null if there is none. */
@@ -68,7 +78,7 @@ final class LabelIndex {
       BufferContents contents, Selection selection, ScanGuard guard) {
     Postings narrowest = null;
     int[] narrowestHashes = new int[0];
-    long fewest = contents.keyCount;
+    long fewest = contents.keyLimit;
     for (Matcher matcher : selection.matchers()) {
       List<String> values = matcher.onMetricName() ? null : matcher.requiredValues();
       Postings postings = values == null ? null : postings(matcher.nameBytes(), contents);
@@ -86,7 +96,7 @@ final class LabelIndex {
       return null;
     }
     guard.reserve(IntList.heapBytesToHold(fewest));
-    return narrowest.keys(narrowestHashes, contents.keyCount);
+    return narrowest.keys(narrowestHashes, contents.keyLimit);
   }
 
   private static int[] hashes(List<String> values) {
@@ -106,11 +116,11 @@ final class LabelIndex {
     }
     if (found == null
         && indexed.size() < NAMES_MAX
-        && heapBytes < (long) BYTES_PER_KEY_MAX * contents.keyCount) {
+        && heapBytes < (long) BYTES_PER_KEY_MAX * contents.keyLimit) {
       found = new Postings(name);
       indexed.add(found);
     }
-    if (found != null && found.earlierKey.size() < contents.keyCount) {
+    if (found != null && found.earlierKey.size() < contents.keyLimit) {
       long before = found.heapBytes();
       found.catchUp(contents);
       long total = heapBytes + found.heapBytes() - before;
@@ -142,9 +152,14 @@ final class LabelIndex {
     }
 
     void catchUp(BufferContents contents) {
-      byte[] bytes = contents.keyBytes;
-      for (int key = earlierKey.size(); key < contents.keyCount; key++) {
-        long span = LabelKeys.find(bytes, contents.keyStart(key), contents.keyLength(key), name);
+      ByteWriter scratch = new ByteWriter();
+      for (int key = earlierKey.size(); key < contents.keyLimit; key++) {
+        if (!contents.texts.mayBeKey(key)) {
+          earlierKey.add(-1);
+          continue;
+        }
+        byte[] bytes = contents.texts.text(key, scratch).array();
+        long span = LabelKeys.find(bytes, 0, scratch.size(), name);
         int hash = ByteKeyTable.hash(bytes, LabelKeys.start(span), LabelKeys.end(span));
         int at = find(table, hash);
         boolean first = table[at + 1]++ == 0;

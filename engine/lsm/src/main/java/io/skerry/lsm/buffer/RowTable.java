@@ -1,9 +1,12 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.Schema;
 import io.skerry.series.ByteKeyTable;
+import java.util.function.UnaryOperator;
+import org.agrona.collections.Int2IntHashMap;
 
 /**
  * The writer's side of a buffer: finds each row's {@link Streams stream} and appends it to the
@@ -13,13 +16,18 @@ import io.skerry.series.ByteKeyTable;
 final class RowTable {
 
   /** The objects and array headers of an empty table. */
-  private static final int FIXED_BYTES = 512;
+  private static final int FIXED_BYTES = 640;
 
   private final RowLog rows = new RowLog();
   private final StreamIndex streams = new StreamIndex();
   private final ByteKeyTable schemas = new ByteKeyTable();
 
-  private final LabelIndex labels;
+  private final TableKeys keys;
+  private final UnaryOperator<Slice> storedSchema;
+
+  /** By a schema's number in the region's table. */
+  private final Int2IntHashMap ownSchemas = new Int2IntHashMap(-1);
+
   private final Object identity = new Object();
   private final IntList schemaStarts = new IntList();
   private long fieldCount;
@@ -28,13 +36,14 @@ final class RowTable {
   private long minNanos = Long.MAX_VALUE;
   private long maxNanos = Long.MIN_VALUE;
 
-  RowTable(LabelIndex labels) {
-    this.labels = labels;
+  RowTable(TableKeys keys, UnaryOperator<Slice> storedSchema) {
+    this.keys = keys;
+    this.storedSchema = storedSchema;
   }
 
   /**
-   * Without the label index, which readers grow. With what a flush takes for each field of a
-   * schema, since a field can be just five bytes of a row and its schema.
+   * Without the keys. With what a flush takes for each field of a schema, since a field can be just
+   * five bytes of a row and its schema.
    */
   long heapBytes() {
     return FIXED_BYTES
@@ -57,7 +66,7 @@ final class RowTable {
         rowCount,
         streams,
         new Schemas(schemas.arena(), schemaStarts.array(), schemas.size()),
-        labels,
+        keys,
         identity,
         minNanos,
         maxNanos);
@@ -67,8 +76,17 @@ final class RowTable {
     return streams;
   }
 
-  /** Finds or makes the table's own number for a schema. */
-  int schemaNumber(Slice text) {
+  /** Finds or makes this buffer's own number for a schema of the region's table. */
+  int ownSchema(int number) {
+    int own = ownSchemas.get(number);
+    if (own < 0) {
+      own = intern(storedSchema.apply(keys.texts().text(number, new ByteWriter())));
+      ownSchemas.put(number, own);
+    }
+    return own;
+  }
+
+  private int intern(Slice text) {
     int known = schemas.size();
     int schema = schemas.intern(text.array(), text.offset(), text.end());
     if (schema == known) {
@@ -76,12 +94,6 @@ final class RowTable {
       fieldCount += new Schema(text).size();
     }
     return schema;
-  }
-
-  /** Finds or makes the stream of a key and a schema. */
-  int stream(Slice key, Slice schema) {
-    int number = schemaNumber(schema);
-    return streams.stream(streams.firstStream(key, StreamIndex.hash(key), number), number);
   }
 
   /** Brings a stream's record into the cache. The caller must keep the result. */

@@ -12,70 +12,63 @@ import java.lang.invoke.VarHandle;
  * value newer than a reader's snapshot does no harm.
  */
 final class Streams {
-  static final int STRIDE = 5;
+  static final int STRIDE = 4;
   static final int CHAINS = 4;
 
   private static final VarHandle SHARED = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int KEY_AND_SCHEMA = 0;
 
-  /** The hash in the high half, then the next row's chain, and the key's length in 16 bits. */
-  private static final int HASH_TURN_LENGTH = 1;
+  private static final int MAX_NANOS = 1;
 
-  private static final int MAX_NANOS = 2;
-
-  /** Two words, each with the addresses of two chains' newest rows. */
-  private static final int HEADS = 3;
-
-  private static final int TURN_SHIFT = 16;
-  private static final long TURN_MASK = (CHAINS - 1L) << TURN_SHIFT;
+  /**
+   * Two words, each with the addresses of two chains' newest rows. Addresses leave the top bit of
+   * each word free, and those two bits say which chain the next row joins.
+   */
+  private static final int HEADS = 2;
 
   private Streams() {}
 
-  static void initialize(
-      long[] records, int stream, int keyStart, int keyLength, int schema, int hash) {
+  /** The key is a number of the table, and the schema one of the buffer's own. */
+  static void initialize(long[] records, int stream, int key, int schema) {
     int at = stream * STRIDE;
-    records[at + KEY_AND_SCHEMA] = (long) keyStart << Integer.SIZE | schema;
-    records[at + HASH_TURN_LENGTH] = (long) hash << Integer.SIZE | keyLength;
+    records[at + KEY_AND_SCHEMA] = (long) key << Integer.SIZE | schema;
     records[at + MAX_NANOS] = Long.MIN_VALUE;
   }
 
-  /** The chain that the next row joins. */
+  /** The chain that the next row joins. Each row flips the top bit of its word, in turn. */
   static int turn(long[] records, int stream) {
-    return (int) (records[stream * STRIDE + HASH_TURN_LENGTH] & TURN_MASK) >>> TURN_SHIFT;
+    long first = records[stream * STRIDE + HEADS];
+    long second = records[stream * STRIDE + HEADS + 1];
+    return (int) ((first ^ second) >>> 63 << 1 | second >>> 63);
   }
 
   /** Publishes a row that is already in the log. */
   static void addRow(long[] records, int stream, int address, long nanos) {
     int at = stream * STRIDE;
     int turn = turn(records, stream);
-    records[at + HASH_TURN_LENGTH] ^= (long) (turn ^ ((turn + 1) % CHAINS)) << TURN_SHIFT;
     SHARED.setOpaque(records, at + MAX_NANOS, Math.max(nanos, records[at + MAX_NANOS]));
     int word = at + HEADS + (turn >> 1);
     int shift = (turn & 1) * Integer.SIZE;
-    long others = records[word] & ~(0xFFFF_FFFFL << shift);
+    long others = (records[word] ^ Long.MIN_VALUE) & ~((long) Integer.MAX_VALUE << shift);
     SHARED.setRelease(records, word, others | (long) address << shift);
   }
 
-  static int keyStart(long[] records, int stream) {
-    return (int) (records[stream * STRIDE + KEY_AND_SCHEMA] >>> Integer.SIZE);
+  static boolean isOf(long[] records, int stream, int key, int schema) {
+    return records[stream * STRIDE + KEY_AND_SCHEMA] == ((long) key << Integer.SIZE | schema);
   }
 
-  static int keyLength(long[] records, int stream) {
-    return (char) records[stream * STRIDE + HASH_TURN_LENGTH];
+  static int key(long[] records, int stream) {
+    return (int) (records[stream * STRIDE + KEY_AND_SCHEMA] >>> Integer.SIZE);
   }
 
   static int schema(long[] records, int stream) {
     return (int) records[stream * STRIDE + KEY_AND_SCHEMA];
   }
 
-  static int hash(long[] records, int stream) {
-    return (int) (records[stream * STRIDE + HASH_TURN_LENGTH] >>> Integer.SIZE);
-  }
-
   /** The address of a chain's newest row, or {@link RowLog#NO_ROW}. */
   static int head(long[] records, int stream, int chain) {
     long word = (long) SHARED.getAcquire(records, stream * STRIDE + HEADS + (chain >> 1));
-    return (int) (word >>> ((chain & 1) * Integer.SIZE));
+    return (int) (word >>> ((chain & 1) * Integer.SIZE)) & Integer.MAX_VALUE;
   }
 
   static long maxNanos(long[] records, int stream) {

@@ -40,9 +40,14 @@ public final class FileWriter {
   private long waitingHeapBytes;
   private long series;
 
-  /** Starts a flush's file with these distinct keys, in ascending order. */
-  public FileWriter(PackedKeys sorted) {
+  /** Starts a flush's file. */
+  public FileWriter() {
     this(new KeyIndexWriter(), ChunkEncoder.quick());
+  }
+
+  /** The same, with all its keys. */
+  public FileWriter(PackedKeys sorted) {
+    this();
     for (int rank = 0; rank < sorted.size(); rank++) {
       keys.add(sorted.bytes(), sorted.starts()[rank], sorted.starts()[rank + 1]);
     }
@@ -53,6 +58,11 @@ public final class FileWriter {
     this.encoder = encoder;
     out.writeInt(0);
     pages = new PageWriter(out);
+  }
+
+  /** Gives a key the next rank. Keys must be distinct and ascending. */
+  public void addKey(Slice key) {
+    keys.add(key.array(), key.offset(), key.end());
   }
 
   boolean usesEveryKey() {

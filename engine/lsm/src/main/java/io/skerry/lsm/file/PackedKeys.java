@@ -68,24 +68,6 @@ public record PackedKeys(byte[] bytes, int[] starts) {
     }
   }
 
-  /** A copy with the strings in the given order. */
-  public PackedKeys inOrder(int[] order) {
-    int[] newStarts = new int[starts.length];
-    for (int rank = 0; rank < order.length; rank++) {
-      newStarts[rank + 1] = newStarts[rank] + starts[order[rank] + 1] - starts[order[rank]];
-    }
-    byte[] newBytes = new byte[newStarts[order.length]];
-    for (int rank = 0; rank < order.length; rank++) {
-      System.arraycopy(
-          bytes,
-          starts[order[rank]],
-          newBytes,
-          newStarts[rank],
-          newStarts[rank + 1] - newStarts[rank]);
-    }
-    return new PackedKeys(newBytes, newStarts);
-  }
-
   private static void addTie(Deque<Tie> ties, int from, int to, int depth) {
     if (to - from > 1) {
       ties.push(new Tie(from, to, depth));

@@ -7,12 +7,16 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.Inbox;
+import io.skerry.lsm.buffer.TableKeys;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.migration.OldFileIndexes;
 import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.rows.Aliases;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Digests;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
+import io.skerry.rows.TextTable;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -23,6 +27,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -65,8 +70,10 @@ final class FileFuzzTest {
           row / 15,
           List.of("on", Double.NaN, 7).get(random.nextInt(3)));
     }
-    Inbox inbox = new Inbox();
-    inbox.addBatch(batch.build());
+    TextTable texts = new TextTable(new Digests(0));
+    Inbox inbox = new Inbox(new TableKeys(texts), UnaryOperator.identity());
+    Aliases aliases = new Aliases();
+    inbox.add(aliases, aliases.number(batch.build(), texts));
     return inbox.mark().contents().toFile().content().toArray();
   }
 

@@ -3,25 +3,39 @@ package io.skerry.storage.data;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.BufferSnapshot;
+import io.skerry.lsm.SeriesTable;
 import io.skerry.lsm.WriteBuffer;
-import io.skerry.rows.Definitions;
 import io.skerry.rows.Spellings;
 import io.skerry.storage.services.MemoryBudget;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A write buffer that keeps the budget told of its size, until it and its readers are gone. */
 public final class Buffer {
   private final MemoryBudget memory;
+  private final SeriesTable table;
   private @Nullable WriteBuffer writable;
   private @Nullable BufferSnapshot frozen;
   private long bytes;
+  private long pinnedBytes;
   private int readers;
   private boolean dropped;
 
-  Buffer(MemoryBudget memory, Spellings spellings) {
+  /** See {@link WriteBuffer#WriteBuffer(SeriesTable, long, java.util.function.UnaryOperator)}. */
+  Buffer(MemoryBudget memory, SeriesTable table, long paidBytes, Spellings spellings) {
     this.memory = memory;
-    writable = new WriteBuffer(spellings::stored);
+    this.table = table;
+    writable = new WriteBuffer(table, paidBytes, spellings::stored);
+  }
+
+  /** The one that has all of its keys. */
+  public SeriesTable table() {
+    return table;
+  }
+
+  void onTableGrown() {
+    Objects.requireNonNull(writable).onTableGrown();
   }
 
   long bytes() {
@@ -33,9 +47,9 @@ public final class Buffer {
   }
 
   /** Returns whether there is room for more. */
-  boolean append(Definitions definitions, Slice rows) {
+  boolean append(IntUnaryOperator tableNumbers, Slice rows) {
     WriteBuffer buffer = Objects.requireNonNull(writable);
-    buffer.append(definitions, rows);
+    buffer.append(tableNumbers, rows);
     return hasRoom(buffer);
   }
 
@@ -74,16 +88,19 @@ public final class Buffer {
   public void unpin() {
     Invariant.check(readers > 0, "a buffer is unpinned once for each pin");
     if (--readers == 0 && dropped) {
-      memory.addPinned(-bytes);
+      memory.addPinned(-pinnedBytes);
     }
   }
 
-  void drop() {
+  /** Readers also answer for its table, unless the region keeps that. */
+  void drop(@Nullable SeriesTable kept) {
     Invariant.check(!dropped, "a buffer is dropped once");
     dropped = true;
+    pinnedBytes =
+        bytes + (table.equals(kept) || table.id() == SeriesTable.UNSTORED ? 0 : table.heapBytes());
     memory.addBuffered(-bytes);
     if (readers > 0) {
-      memory.addPinned(bytes);
+      memory.addPinned(pinnedBytes);
     }
   }
 

@@ -1,36 +1,61 @@
 package io.skerry.storage.data;
 
+import io.skerry.base.Invariant;
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
-import io.skerry.rows.Definitions;
+import io.skerry.lsm.SeriesTable;
+import io.skerry.rows.Aliases;
+import io.skerry.rows.Digests;
 import io.skerry.rows.NumberedRows;
+import io.skerry.rows.TextTable;
+import io.skerry.storage.manifest.StoredTable;
 import io.skerry.write.PartEntry;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the numbers of a region's next entry stand for. All are known, unless a forced recovery has
- * given up an entry that may have defined some, or started them again. A row is read only if its
- * numbers are certain.
+ * A region's table, and what the numbers of its next entry stand for there. They are the table's
+ * own, or <i>provisional</i> ones of a leader that does not know those. Only a table that the log
+ * has started is stored. Any other ends with its buffers.
+ *
+ * <p>All numbers are known, unless a forced recovery has given up an entry that may have defined
+ * some, or started them again. A row is read only if its numbers are certain.
  */
 final class KnownNumbers {
   /** No key or schema of under 128 bytes begins with this byte. */
   private static final byte NO_TEXT = (byte) 0xFF;
 
-  /** Stands in for a definition that is lost. */
-  private static final Slice UNKNOWN = Slice.of(new byte[] {NO_TEXT});
-
   /** In a manifest, an id and whether there are holes come first, in the guise of a text. */
   private static final int HEAD_BYTES = 3 + Integer.BYTES;
 
-  private @Nullable Definitions definitions;
+  private final Digests hasher;
+  private @Nullable SeriesTable table;
+
+  /** Those of the provisional numbers, if any are defined. */
+  private @Nullable Aliases aliases;
+
+  /** Whether the numbers are the table's own. */
+  private boolean ofTable;
 
   /** That of the entries' {@link PartEntry.Place}; 0 if they have none. */
   private int id;
 
   private boolean holes;
   private boolean adrift;
+
+  /** Whether the stored table may lack texts, so that it cannot tell the next one's number. */
+  private boolean tableHoles;
+
+  /** A table with holes, while entries cannot use it. A later one may say that it does. */
+  private @Nullable SeriesTable setAside;
+
+  KnownNumbers(Digests hasher) {
+    this.hasher = hasher;
+  }
 
   /** Whether it cannot tell what any number of the next entry means, unless that entry says. */
   boolean adrift() {
@@ -41,108 +66,233 @@ final class KnownNumbers {
     return !holes && !adrift;
   }
 
-  Definitions definitions() {
-    return Objects.requireNonNull(definitions, "numbers are defined");
+  @Nullable SeriesTable table() {
+    return table;
   }
 
+  /** The table, if it is a stored one and its next number is certain. */
+  @Nullable SeriesTable wholeTable() {
+    return isStored() && !tableHoles ? table : null;
+  }
+
+  /** What entries call the table's numbers; 0 if they do not use them. */
+  int tableNumbering() {
+    return ofTable ? id : 0;
+  }
+
+  /** The table's number for each of those of the entry just learned. */
+  IntUnaryOperator tableNumbers() {
+    return aliases == null ? IntUnaryOperator.identity() : aliases;
+  }
+
+  /** Without the table. */
   long heapBytes() {
-    return definitions == null ? 0 : definitions.heapBytes();
+    return aliases == null ? 0 : aliases.heapBytes();
   }
 
-  void forget() {
-    definitions = null;
-    id = 0;
-    holes = false;
+  /** Whether none of the numbers so far mean anything in an entry. */
+  boolean endBefore(PartEntry part) {
+    return part.restartsNumbers()
+        || !part.numbered()
+        || (part.numbering() != 0 && (part.numbering() != id || part.usesTable() != ofTable));
+  }
+
+  /** Whether an entry before which the numbers {@linkplain #endBefore end} needs another table. */
+  boolean tableEndsBefore(PartEntry part) {
+    if (!part.usesTable()) {
+      return tableHoles;
+    }
+    return table == null || !isStored() || !part.continues(table.count(), table.texts().checksum());
+  }
+
+  /** No later entry uses the provisional numbers so far. */
+  void endProvisional() {
     adrift = false;
+    if (!ofTable) {
+      forget();
+    }
+  }
+
+  /** To be called when no buffer is being written. */
+  void releaseUnstoredTable() {
+    if (aliases == null && !isStored()) {
+      table = null;
+    }
+  }
+
+  void clear() {
+    endTable();
+    setAside = null;
+  }
+
+  void endTable() {
+    forget();
+    setAside = tableHoles ? table : setAside;
+    table = null;
+    tableHoles = false;
   }
 
   void onEntryLost() {
     holes = true;
     adrift = true;
+    tableHoles = isStored();
   }
 
   /** Takes in the next entry's definitions. It is {@link #adrift} if it cannot place them. */
-  void learn(PartEntry part) {
-    if (part.restartsNumbers() || !part.numbered()) {
-      forget();
-      id = part.numbering();
-    } else if (part.numbering() != 0) {
-      if (part.numbering() != id) {
-        forget();
-        id = part.numbering();
-        holes = true;
+  void learn(PartEntry part, long sequence) {
+    if (endBefore(part)) {
+      begin(part, sequence);
+      if (adrift) {
+        return;
       }
-      adrift = false;
-      if (part.defines() && part.firstNumber() > count()) {
-        addUnknown(part.firstNumber() - count());
-      }
-    } else if (adrift || id != 0) {
+    } else if (part.numbering() == 0 && (adrift || id != 0)) {
       adrift = true;
       return;
     }
+    if (table == null) {
+      table = new SeriesTable(SeriesTable.UNSTORED, hasher);
+    }
     // Such an entry continues numbers that had no text yet, or ones that the manifest lacks.
-    boolean doubtful = definitions == null && id == 0 && part.numbered() && !part.restartsNumbers();
+    boolean doubtful = aliases == null && id == 0 && part.numbered() && !part.restartsNumbers();
     if (part.defines()) {
-      add(part.definitions());
+      addUnknown(part.firstNumber() - count());
+      add(part.firstNumber(), part.definitions());
     }
     adrift = doubtful && !NumberedRows.areBelow(part.rows(), count());
+  }
+
+  private void begin(PartEntry part, long sequence) {
+    if (tableEndsBefore(part)) {
+      endTable();
+    }
+    forget();
+    if (part.usesTable() && part.table() == 0) {
+      adrift = true;
+      return;
+    }
+    id = part.numbering();
+    ofTable = part.usesTable();
+    holes = part.numbered() && !part.restartsNumbers() && !(ofTable && table != null);
+    tableHoles = ofTable && holes;
+    if (ofTable && table == null) {
+      boolean resumes =
+          holes
+              && setAside != null
+              && setAside.startedBy() == part.table()
+              && setAside.count() <= part.firstNumber();
+      table =
+          resumes ? setAside : new SeriesTable(SeriesTable.idOf(part.table(), sequence), hasher);
+      setAside = null;
+    }
   }
 
   /** Those rows of the entry just learned whose numbers are known. */
   Slice readable(Slice rows) {
     return holes
         ? NumberedRows.filter(
-            rows, number -> number < count() && !definitions().text(number).equals(UNKNOWN))
+            rows, number -> number < count() && texts().isKnown(tableNumbers().applyAsInt(number)))
         : rows;
   }
 
-  /** What a manifest needs for the entries after it. It must not be {@link #adrift}. */
-  Slice save() {
-    if (definitions == null) {
-      return Slice.EMPTY;
-    } else if (id == 0) {
-      return definitions.all();
-    }
-    ByteWriter out = new ByteWriter(HEAD_BYTES + definitions.all().length());
-    out.writeByte(HEAD_BYTES - 1);
-    out.writeByte(NO_TEXT);
-    out.writeByte(holes ? 1 : 0);
-    out.writeInt(id);
-    out.write(definitions.all());
-    return out.slice();
+  /** What a manifest is to say of the table. */
+  Optional<StoredTable.State> tableState() {
+    return table == null || !isStored()
+        ? Optional.empty()
+        : Optional.of(
+            new StoredTable.State(
+                table.id(), table.count(), texts().checksum(), tableNumbering(), tableHoles));
   }
 
-  /** Goes back to what was {@linkplain #save saved}. */
+  /** The provisional numbers, for a manifest. It must not be {@link #adrift}. */
+  Slice save() {
+    if (aliases == null) {
+      return Slice.EMPTY;
+    }
+    ByteWriter out = new ByteWriter();
+    if (id != 0) {
+      out.writeByte(HEAD_BYTES - 1);
+      out.writeByte(NO_TEXT);
+      out.writeByte(holes ? 1 : 0);
+      out.writeInt(id);
+    }
+    ByteWriter scratch = new ByteWriter();
+    for (int number = 0; number < aliases.count(); number++) {
+      out.writeSized(texts().text(aliases.applyAsInt(number), scratch));
+    }
+    return Slice.of(out.toArray());
+  }
+
+  /** Begins with a manifest's table. */
+  void loadTable(SeriesTable loaded, StoredTable.State state) {
+    clear();
+    table = loaded;
+    tableHoles = state.holes();
+    id = state.numbering();
+    ofTable = id != 0;
+    holes = ofTable && tableHoles;
+  }
+
+  /** Takes in what was {@linkplain #save saved}, after any table of the same manifest. */
   void load(Slice saved) {
-    forget();
+    if (saved.length() == 0) {
+      return;
+    } else if (table == null) {
+      table = new SeriesTable(SeriesTable.UNSTORED, hasher);
+    }
     byte[] bytes = saved.array();
     int at = saved.offset();
     if (saved.length() > HEAD_BYTES && bytes[at] == HEAD_BYTES - 1 && bytes[at + 1] == NO_TEXT) {
       holes = bytes[at + 2] != 0;
       id = Bytes.getInt(bytes, at + 3);
-      add(saved.slice(HEAD_BYTES, saved.length() - HEAD_BYTES));
-    } else if (saved.length() > 0) {
-      add(saved);
+      add(0, saved.slice(HEAD_BYTES, saved.length() - HEAD_BYTES));
+    } else {
+      add(0, saved);
     }
+  }
+
+  private boolean isStored() {
+    return table != null && table.id() != SeriesTable.UNSTORED;
+  }
+
+  private void forget() {
+    aliases = null;
+    ofTable = false;
+    id = 0;
+    holes = false;
+    adrift = false;
+  }
+
+  private TextTable texts() {
+    return Objects.requireNonNull(table).texts();
   }
 
   private int count() {
-    return definitions == null ? 0 : definitions.count();
+    return ofTable ? texts().count() : aliases == null ? 0 : aliases.count();
   }
 
   private void addUnknown(int count) {
-    ByteWriter texts = new ByteWriter();
-    for (int text = 0; text < count; text++) {
-      texts.writeSized(UNKNOWN);
+    if (count > 0) {
+      ByteWriter texts = new ByteWriter();
+      for (int text = 0; text < count; text++) {
+        texts.writeSized(TextTable.UNKNOWN);
+      }
+      add(count(), texts.slice());
+      holes = true;
+      tableHoles |= ofTable;
     }
-    add(texts.slice());
-    holes = true;
   }
 
-  private void add(Slice texts) {
-    if (definitions == null) {
-      definitions = new Definitions();
+  private void add(int first, Slice texts) {
+    if (ofTable) {
+      ByteReader in = new ByteReader(texts);
+      for (int number = first; in.hasRemaining(); number++) {
+        Invariant.check(
+            texts().intern(in.readSized()) == number, "every copy numbers a text as the log does");
+      }
+    } else {
+      aliases = aliases == null ? new Aliases() : aliases;
+      aliases.define(texts, texts());
     }
-    definitions.add(texts);
+    Objects.requireNonNull(table).summarize();
   }
 }

@@ -4,6 +4,7 @@ import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.SeriesTable;
 import io.skerry.lsm.TombstoneIndex;
 import io.skerry.lsm.Tombstones;
 import io.skerry.lsm.Volumes;
@@ -12,10 +13,14 @@ import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.Mark;
 import io.skerry.storage.manifest.SharedFiles;
+import io.skerry.storage.manifest.StoredTable;
 import io.skerry.storage.services.Services;
 import io.skerry.write.PartEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +37,9 @@ public final class RegionData {
    *
    * @param buffer null if all were repeats
    * @param marks as of the last of them
-   * @param definitions those that later entries may still use
+   * @param definitions the provisional numbers that later entries may still use
+   * @param tableState empty if they need no table
+   * @param table the one of that state
    * @param spellings as of the last of them
    */
   public record Frozen(
@@ -40,6 +47,8 @@ public final class RegionData {
       long lastSequence,
       List<Mark> marks,
       Slice definitions,
+      Optional<StoredTable.State> tableState,
+      @Nullable SeriesTable table,
       Slice spellings) {
     public long bytes() {
       return buffer == null ? 0 : buffer.bytes();
@@ -52,7 +61,7 @@ public final class RegionData {
   private final boolean child;
   private final RegionChanges changes;
   private final List<Frozen> frozen = new ArrayList<>();
-  private final KnownNumbers numbers = new KnownNumbers();
+  private final KnownNumbers numbers;
   private Checkpoint checkpoint = Checkpoint.NONE;
   private Manifest manifest;
   private TombstoneIndex tombstones;
@@ -72,11 +81,22 @@ public final class RegionData {
   private long liveSinceNanos;
   private long definitionBytes;
 
-  /** The entry after which the numbers start again and the buffer is frozen; -1 if none is set. */
+  private long tableBytes;
+
+  /** What the table took at the last freeze. Its growth since then fills the live buffer. */
+  private long paidBytes;
+
+  private boolean lacksTable;
+
+  /** While it lacks the manifest's table: the copy that it had before. */
+  private StoredTable.@Nullable Prefix formerTable;
+
+  /** The entry after which the buffer is frozen and provisional numbers end; -1 if none is set. */
   private long boundary = -1;
 
   public RegionData(int region, Services services) {
     this.services = services;
+    numbers = new KnownNumbers(services.hasher());
     manifest = Manifest.empty(region);
     spellings = new Spellings(manifest.spellings(), services.namesKeptApart());
     tombstones = new TombstoneIndex(Tombstones.NONE, services.removals().selectors());
@@ -115,6 +135,99 @@ public final class RegionData {
 
   public Marks marks() {
     return marks;
+  }
+
+  /** The one that has the live buffer's keys; null if there is none, or it is not loaded. */
+  public @Nullable SeriesTable table() {
+    return numbers.table();
+  }
+
+  /** Whether the {@link #table} is the stored one of this id. */
+  public boolean hasTable(long id) {
+    SeriesTable table = table();
+    return id != SeriesTable.UNSTORED && table != null && table.id() == id;
+  }
+
+  /** Whether the {@link #table} has all of a file's keys. */
+  public boolean describes(FileInfo file) {
+    return hasTable(file.table());
+  }
+
+  /** The table, if a leader can go on with its numbers. */
+  public @Nullable SeriesTable wholeTable() {
+    return numbers.wholeTable();
+  }
+
+  /** What the last entry calls the table's numbers; 0 if it does not use them. */
+  public int tableNumbering() {
+    return numbers.tableNumbering();
+  }
+
+  /** Whether the manifest's table is yet to be loaded. Until then nothing can be applied. */
+  public boolean lacksTable() {
+    return lacksTable;
+  }
+
+  /** A job for any thread, whose result is for {@link #onTableLoaded}. */
+  public Callable<SeriesTable> loadingTable() {
+    StoredTable stored = manifest.table().orElseThrow();
+    StoredTable.Prefix known = formerTable;
+    chargeTable(stored.heapBytes());
+    return () -> stored.load(services.context().store(), services.hasher(), known);
+  }
+
+  /** Does nothing if it has gone on to another manifest's meanwhile. */
+  public void onTableLoaded(SeriesTable table) {
+    if (lacksTable && manifest.table().orElseThrow().isCopy(table)) {
+      lacksTable = false;
+      formerTable = null;
+      numbers.loadTable(table, manifest.table().orElseThrow().state());
+      numbers.load(manifest.definitions());
+      paidBytes = table.heapBytes();
+      chargeNumbers();
+    }
+  }
+
+  /** Goes on without the manifest's table, and so without the rows that only it could name. */
+  public void giveUpTable() {
+    forgetTable();
+    numbers.load(manifest.definitions());
+    chargeNumbers();
+  }
+
+  /** Frees a table that can be loaded again, and the buffers with it. */
+  public void unloadTable() {
+    if (!lacksTable && manifest.table().filter(table -> !table.segments().isEmpty()).isPresent()) {
+      forgetTable();
+      dropBuffers();
+    }
+  }
+
+  /** What a new table would free, as of the last {@link #measureTable}. */
+  public long tableBytes() {
+    return tableBytes;
+  }
+
+  /** Tells the budget of the table's size, which readers' indexes add to. */
+  public void measureTable() {
+    if (!lacksTable) {
+      SeriesTable table = table();
+      chargeTable(
+          table != null && hasTable(table.id()) && table.count() > 0 ? table.heapBytes() : 0);
+    }
+  }
+
+  private void chargeTable(long bytes) {
+    services.memory().addTables(bytes - tableBytes);
+    tableBytes = bytes;
+  }
+
+  private void forgetTable() {
+    numbers.clear();
+    paidBytes = 0;
+    lacksTable = false;
+    formerTable = null;
+    chargeNumbers();
   }
 
   /** Whether a page of its replay has been asked for, so that it lacks no memory but the log. */
@@ -185,13 +298,9 @@ public final class RegionData {
   }
 
   public void applyNext(PartEntry part) {
-    if (part.restartsNumbers()) {
-      forgetDefinitions();
-      // The leader froze here. Whoever takes a hot region over must flush it in the same pieces,
-      // or no memory would come back until all of it was stored.
-      if (liveBytes() >= services.memory().chunkBytes() / 2) {
-        freeze();
-      }
+    Invariant.check(!lacksTable, "entries follow their manifest's table");
+    if (table() != null && (numbers.endBefore(part) || part.followsFlush())) {
+      endBufferBefore(part);
     }
     step();
     // A repeat's numbers count all the same, since its leader did not know it for one.
@@ -199,15 +308,31 @@ public final class RegionData {
     boolean hasRoom = true;
     if (numbers.adrift()) {
       LOG.debug("region {}: entry {} needs one that is lost", manifest.region(), applied);
-    } else if (marks.advance(part.slot(), part.generation(), part.cut())) {
+    } else if (part.isPart() && marks.advance(part.slot(), part.generation(), part.cut())) {
       hasRoom = append(part);
-    } else {
+    } else if (part.isPart()) {
       services.metrics().repeatsSkipped.increment();
     }
     if (applied == boundary) {
       freezeAtBoundary();
     } else if (!hasRoom) {
       freeze();
+    }
+  }
+
+  private void endBufferBefore(PartEntry part) {
+    if (numbers.endBefore(part) && numbers.tableEndsBefore(part)) {
+      if (wholeTable() != null) {
+        services.metrics().tablesRestarted.increment();
+      }
+      numbers.endTable();
+      paidBytes = 0;
+      chargeNumbers();
+      freeze();
+    } else {
+      // The leader may have frozen here. Whoever takes a hot region over must flush it in pieces,
+      // or no memory would come back until all of it was stored.
+      endProvisionalNumbers(liveBytes() >= services.memory().chunkBytes() / 2);
     }
   }
 
@@ -237,24 +362,29 @@ public final class RegionData {
     if (rows.length() == 0) {
       return true;
     } else if (live == null) {
-      live = new Buffer(services.memory(), spellings);
+      live = new Buffer(services.memory(), Objects.requireNonNull(table()), paidBytes, spellings);
     }
     if (part.numbered()) {
       changes.onRows(rows);
     } else {
       changes.onUnknownChange();
     }
-    return part.numbered() ? live.append(numbers.definitions(), rows) : live.append(rows);
+    return part.numbered() ? live.append(numbers.tableNumbers(), rows) : live.append(rows);
   }
 
   private void learnNumbers(PartEntry part) {
     boolean whole = numbers.whole();
-    numbers.learn(part);
-    chargeNumbers();
+    numbers.learn(part, applied);
+    if (part.defines()) {
+      chargeNumbers();
+      if (live != null) {
+        live.onTableGrown();
+      }
+    }
     if (whole && !numbers.whole()) {
       LOG.warn(
-          "region {}: entry {} builds on entries that a forced recovery gave up. Rows whose series"
-              + " only those named are left out",
+          "region {}: entry {} builds on what a forced recovery gave up. Rows whose series"
+              + " only that named are left out",
           manifest.region(),
           applied);
     }
@@ -265,16 +395,24 @@ public final class RegionData {
       services.memory().addNumbers(numbers.heapBytes() - definitionBytes);
       definitionBytes = numbers.heapBytes();
     }
+    measureTable();
   }
 
-  private void forgetDefinitions() {
-    numbers.forget();
+  private void endProvisionalNumbers(boolean freezes) {
+    numbers.endProvisional();
+    if (freezes) {
+      freeze();
+    }
+    if (live == null) {
+      numbers.releaseUnstoredTable();
+      paidBytes = table() == null ? 0 : paidBytes;
+    }
     chargeNumbers();
   }
 
   /**
-   * Freezes once an entry is applied, of which the leader knows that no later one uses its numbers.
-   * The checkpoint then needs no definitions.
+   * Freezes once an entry is applied, of which the leader knows that no later one uses its
+   * provisional numbers. The checkpoint then needs no definitions.
    */
   public void freezeAfter(long sequence) {
     boundary = sequence;
@@ -294,8 +432,7 @@ public final class RegionData {
 
   private void freezeAtBoundary() {
     boundary = -1;
-    forgetDefinitions();
-    freeze();
+    endProvisionalNumbers(true);
   }
 
   public void freeze() {
@@ -307,7 +444,17 @@ public final class RegionData {
       live.freeze();
       frozenBytes += live.bytes();
     }
-    frozen.add(new Frozen(live, applied, marks.toList(), numbers.save(), spellings.save()));
+    SeriesTable table = table();
+    frozen.add(
+        new Frozen(
+            live,
+            applied,
+            marks.toList(),
+            numbers.save(),
+            numbers.tableState(),
+            table,
+            spellings.save()));
+    paidBytes = table == null ? 0 : table.heapBytes();
     frozenThrough = applied;
     live = null;
   }
@@ -364,12 +511,15 @@ public final class RegionData {
         next.version() == checkpoint.version() + 1);
     boolean inherits = awaitsParent();
     long covered = checkpoint.sequence();
+    boolean sameTable = true;
     while (!frozen.isEmpty() && frozen.getFirst().lastSequence <= next.sequence()) {
       Frozen flushed = frozen.removeFirst();
       covered = flushed.lastSequence;
+      // Only what a forced recovery gave up can make two copies differ.
+      sameTable = flushed.tableState.equals(nextManifest.table().map(StoredTable::state));
       frozenBytes -= flushed.bytes();
       if (flushed.buffer != null) {
-        flushed.buffer.drop();
+        flushed.buffer.drop(table());
       }
     }
     checkpoint = next;
@@ -382,7 +532,7 @@ public final class RegionData {
             .filter(file -> !SharedFiles.isShared(file, manifest.region()))
             .mapToLong(FileInfo::bytes)
             .sum();
-    if (inherits || covered != next.sequence()) {
+    if (inherits || covered != next.sequence() || !sameTable) {
       dropBuffers();
     }
   }
@@ -396,7 +546,8 @@ public final class RegionData {
   /** Goes back to the checkpoint. */
   public void dropBuffers() {
     changes.onDropped(buffers());
-    buffers().forEach(Buffer::drop);
+    rewindTable();
+    buffers().forEach(buffer -> buffer.drop(table()));
     frozen.clear();
     live = null;
     frozenBytes = 0;
@@ -404,15 +555,30 @@ public final class RegionData {
     frozenThrough = applied;
     marks = new Marks(manifest.marks());
     spellings = new Spellings(manifest.spellings(), services.namesKeptApart());
-    numbers.load(manifest.definitions());
-    chargeNumbers();
+  }
+
+  private void rewindTable() {
+    SeriesTable table = table();
+    StoredTable.Prefix former =
+        table == null ? formerTable : new StoredTable.Prefix(table, table.count());
+    if (manifest.table().isEmpty() || closed) {
+      giveUpTable();
+      return;
+    }
+    forgetTable();
+    lacksTable = true;
+    formerTable = former;
+    if (former != null) {
+      chargeTable(former.table().heapBytes());
+      onTableLoaded(former.table());
+    }
   }
 
   /** Frees all memory, for good. */
   public void close() {
-    dropBuffers();
-    forgetDefinitions();
     closed = true;
+    dropBuffers();
+    forgetTable();
     hold(Tombstones.NONE);
   }
 }

@@ -46,6 +46,7 @@ public final class Checkpointer {
   private final Services services;
   private final FileWorkers workers;
   private final EpochObjects objects;
+  private final TableStorer tables;
   private final PendingChanges changes;
   private final FileGauges gauges;
   private final Backoff backoff = new Backoff();
@@ -77,7 +78,8 @@ public final class Checkpointer {
     this.workers = workers;
     ObjectKeys keys = new ObjectKeys(services.context().cluster(), region, epoch());
     objects = new EpochObjects(keys, epoch(), data, workers.janitor());
-    changes = new PendingChanges(data);
+    tables = new TableStorer(data, services);
+    changes = new PendingChanges(data, tables);
     gauges = new FileGauges(services.metrics());
   }
 
@@ -292,6 +294,11 @@ public final class Checkpointer {
 
   /** The manifest is a sealed one if it reaches the entry {@code sealedFrom}. */
   private void publishChanges(long sealedFrom) {
+    List<RegionData.Frozen> ready = changes.ready();
+    if (!ready.isEmpty() && tables.needsSegment(ready.getLast())) {
+      storeTable(ready.getLast());
+      return;
+    }
     PendingChanges.Draft draft = changes.draft(services.context().formats());
     Manifest next = draft.manifest();
     boolean sealed = next.sequence() >= sealedFrom;
@@ -302,6 +309,20 @@ public final class Checkpointer {
           draft.withRewrite(),
           sealed);
     }
+  }
+
+  private void storeTable(RegionData.Frozen entries) {
+    publishing = true;
+    String key = objects.reserve(ObjectKeys.Kind.TABLE);
+    upload(
+        Loop.Pool.IO,
+        tables.storing(entries, key),
+        segments -> {
+          tables.onStored(entries, segments);
+          stopPublishing();
+          workers.flusher().fillSlots();
+        },
+        failure -> onFailure(key, failure));
   }
 
   /** A sealed region keeps them all, since its children log parts before they have the marks. */

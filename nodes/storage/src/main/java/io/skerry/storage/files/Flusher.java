@@ -233,7 +233,7 @@ public final class Flusher {
           if (flag.isPresent()) {
             services.context().store().put(flag.get(), Slice.EMPTY);
           }
-          return services.files().flush(content, key);
+          return services.files().flush(content, key).withTable(buffer.table().id());
         },
         file -> {
           buffer.unpin();

@@ -40,6 +40,7 @@ final class PendingChanges {
   }
 
   private final RegionData data;
+  private final TableStorer tables;
   private final RegionDeletes deletes = new RegionDeletes();
 
   /** By the last sequence of the frozen entries; they may finish in any order. */
@@ -50,8 +51,9 @@ final class PendingChanges {
   /** No later entry uses the numbers of this one, or of those before it. */
   private long numberingEndedAt = -1;
 
-  PendingChanges(RegionData data) {
+  PendingChanges(RegionData data, TableStorer tables) {
     this.data = data;
+    this.tables = tables;
   }
 
   RegionDeletes deletes() {
@@ -94,6 +96,13 @@ final class PendingChanges {
     endRewrite(new Rewrite.Indexed(volumes, list));
   }
 
+  /** The frozen entries that the next manifest takes in. */
+  List<RegionData.Frozen> ready() {
+    return data.frozen().stream()
+        .takeWhile(frozen -> isFlushed(frozen) && frozen.lastSequence() <= tables.limit())
+        .toList();
+  }
+
   Draft draft(FormatLevel formats) {
     Manifest current = data.manifest();
     boolean withRewrite = rewrite instanceof Rewrite.Finished || rewrite instanceof Rewrite.Indexed;
@@ -111,10 +120,8 @@ final class PendingChanges {
     List<Mark> marks = current.marks();
     Slice definitions = current.definitions();
     Slice spellings = current.spellings();
-    for (RegionData.Frozen frozen : data.frozen()) {
-      if (!isFlushed(frozen)) {
-        break;
-      }
+    List<RegionData.Frozen> ready = ready();
+    for (RegionData.Frozen frozen : ready) {
       sequence = frozen.lastSequence();
       marks = frozen.marks();
       definitions = frozen.definitions();
@@ -143,7 +150,8 @@ final class PendingChanges {
             spellings,
             set.nextSerial(),
             index.volumes,
-            index.list),
+            index.list,
+            tables.after(ready)),
         withRewrite,
         withRewrite || withDelete || dropsDefinitions || sequence > current.sequence());
   }

@@ -3,10 +3,10 @@ package io.skerry.storage.intake;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.Recipient;
+import io.skerry.rows.Digests;
 import io.skerry.write.FrameParts;
 import io.skerry.write.FrameReader;
 import io.skerry.write.NumberedFrameReader;
-import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +26,9 @@ public final class Arrival {
   private @Nullable Recipient recipient;
   private boolean late;
 
-  public Arrival(long hashSeed) {
-    spelled = new FrameReader(hashSeed);
-    numbered = new NumberedFrameReader(hashSeed);
+  public Arrival(Digests hasher) {
+    spelled = new FrameReader(hasher);
+    numbered = new NumberedFrameReader(hasher);
     parts = spelled;
   }
 
@@ -78,8 +78,12 @@ public final class Arrival {
     return recipient;
   }
 
+  WriteMessage.Frame frame() {
+    return Objects.requireNonNull(frame);
+  }
+
   long cut() {
-    return Objects.requireNonNull(frame).cut();
+    return frame().cut();
   }
 
   /** Whether its gateway may have given it up, so that nothing more of it may be logged. */
@@ -87,16 +91,17 @@ public final class Arrival {
     return late;
   }
 
-  /** A part's log entry, valid until the next call. See {@link Numbers#placeOfNext}. */
+  /** A part's log entry, valid until the next call. See {@link Numbers#write}. */
   Slice encode(int part, Numbers numbers, int nextNumbering) {
-    boolean restartsNumbers = numbers.ended();
-    PartEntry.Place place = numbers.placeOfNext(nextNumbering);
     definitions.reset();
     rows.reset();
     entry.reset();
-    numbers.write(parts, part, session().slot(), definitions, rows);
-    PartEntry.write(
-        entry, Objects.requireNonNull(frame), restartsNumbers, place, definitions, rows);
+    numbers.write(this, part, nextNumbering, definitions, rows, entry);
     return entry.slice();
+  }
+
+  /** Whether the last entry that it {@linkplain #encode encoded} has definitions. */
+  boolean defined() {
+    return definitions.size() > 0;
   }
 }

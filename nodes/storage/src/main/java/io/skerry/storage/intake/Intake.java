@@ -8,6 +8,7 @@ import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.Origin;
 import io.skerry.logclient.Owner;
+import io.skerry.logclient.Recipient;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
@@ -68,6 +69,7 @@ public final class Intake {
   private long logged;
   private long committed;
   private long uncheckedThrough;
+  private long lastDefining;
   private long writtenBytes;
   private long inFlightBytes;
 
@@ -92,12 +94,13 @@ public final class Intake {
     hotKeys = () -> new HotKey(services.lineage(), services.context().formats());
     loop = services.loop();
     claim = Owner.of(services.context()).claimOf(writer.epoch());
-    numbers = new Numbers(memory);
+    numbers = new Numbers(services, inherited > 0);
     metrics = services.metrics();
     scratchEntry = services.scratchEntry();
     logged = inherited;
     committed = inherited;
     uncheckedThrough = inherited;
+    lastDefining = inherited;
   }
 
   /** Before the manifest is loaded, takes these gateways' parts and no others. */
@@ -120,6 +123,11 @@ public final class Intake {
    */
   public long committed() {
     return committed;
+  }
+
+  /** No entry after this one adds to the table, or replaces it. */
+  public long lastDefining() {
+    return lastDefining;
   }
 
   public boolean behind() {
@@ -148,8 +156,24 @@ public final class Intake {
     }
   }
 
+  /** The memory of numbers that a flush would end. */
   public long numberingBytes() {
-    return numbers.heapBytes();
+    return numbers.provisionalBytes();
+  }
+
+  /** That of numbers which last as long as the table. */
+  public long tableNumberingBytes() {
+    return numbers.tableBytes();
+  }
+
+  /** Whether it has yet to learn the table that the earlier epochs left. */
+  public boolean awaitsTable() {
+    return numbers.awaitTable();
+  }
+
+  /** Whether a flush can leave the numbers as they are. */
+  public boolean numbersOutliveFlush() {
+    return numbers.ofTable();
   }
 
   /**
@@ -246,9 +270,12 @@ public final class Intake {
     return data.applied() >= inherited && hasBase();
   }
 
-  /** Whether the region has the files that its entries follow, so that they can be applied. */
+  /**
+   * Whether the region has the files and table that its entries follow, so that they can be
+   * applied.
+   */
   private boolean hasBase() {
-    return vouched == null && !data.awaitsParent();
+    return vouched == null && !data.awaitsParent() && !data.lacksTable();
   }
 
   /** The log's receipts may not be reaching the gateway, so this node answers for a while. */
@@ -262,10 +289,9 @@ public final class Intake {
   }
 
   private void log(Arrival arrival, int part) {
-    Slice entry = arrival.encode(part, numbers, numbers.ended() ? nextNumbering() : 0);
-    logged = writer.append(entry, arrival.recipient(), arrival.cut());
-    inFlightBytes += entry.length();
-    memory.addInFlight(entry.length());
+    Slice entry = arrival.encode(part, numbers, numbers.begin() ? nextNumbering() : 0);
+    append(entry, arrival.recipient(), arrival.cut());
+    lastDefining = arrival.defined() ? logged : lastDefining;
     writtenBytes += arrival.parts().bytes(part);
     switch (arrival.parts()) {
       case FrameReader spelled -> sampleKeys(spelled, part);
@@ -273,9 +299,16 @@ public final class Intake {
     }
   }
 
-  /** Differs within an epoch, and between epochs but for one chance in 2^32. */
+  private void append(Slice entry, @Nullable Recipient recipient, long cut) {
+    logged = writer.append(entry, recipient, cut);
+    inFlightBytes += entry.length();
+    memory.addInFlight(entry.length());
+  }
+
+  /** Differs within an epoch, and between epochs and regions but for one chance in 2^32. */
   private int nextNumbering() {
-    return (int) (1 + (claim + logged) % 0xFFFF_FFFFL);
+    return (int)
+        (1 + Math.floorMod(claim + region * 0x9E37_79B9_7F4A_7C15L + logged, 0xFFFF_FFFFL));
   }
 
   /** What this epoch's manifests are to say of themselves. */
@@ -368,24 +401,43 @@ public final class Intake {
     return logged;
   }
 
+  /** Ends a buffer and not the numbers, and returns its last entry. */
+  public long endBuffer() {
+    numbers.onFlush();
+    writer.hurry();
+    return logged;
+  }
+
+  /** Follows {@link #endNumbering}. Logs the start of a new table, and returns that entry. */
+  public long startTable() {
+    append(numbers.startTable(nextNumbering()), null, 0);
+    lastDefining = logged;
+    return logged;
+  }
+
   public void onCommitted(long sequence, Slice entry, boolean receiptSent) {
     Invariant.check(
         sequence == committed + 1 && sequence <= logged, "logged entries commit in order");
     committed = sequence;
     inFlightBytes -= entry.length();
     memory.addInFlight(-entry.length());
-    metrics.countPart(entry.length());
 
     PartEntry part = scratchEntry;
     part.reset(entry);
-    int stream = part.slot() * LONGS_PER_SLOT;
-    if (streams[stream + GENERATION] == part.generation()) {
-      streams[stream + COMMITTED_CUT] = Math.max(streams[stream + COMMITTED_CUT], part.cut());
+    if (part.isPart()) {
+      metrics.countPart(entry.length());
+      int stream = part.slot() * LONGS_PER_SLOT;
+      if (streams[stream + GENERATION] == part.generation()) {
+        streams[stream + COMMITTED_CUT] = Math.max(streams[stream + COMMITTED_CUT], part.cut());
+      }
+      gateways.onCommitted(region, part, receiptSent);
     }
-    gateways.onCommitted(region, part, receiptSent);
 
     if (sequence == data.applied() + 1 && memory.mayApply() && hasBase()) {
       data.applyNext(part);
+      if (part.defines()) {
+        followTable();
+      }
     } else if (sequence > data.applied()) {
       if (backlog == null) {
         backlog = new Backlog(memory);
@@ -407,6 +459,15 @@ public final class Intake {
     if (backlog != null && !behind()) {
       backlog.clear();
       backlog = null;
+    }
+    followTable();
+  }
+
+  private void followTable() {
+    if (numbers.awaitTable() && hasEarlierMarks()) {
+      numbers.continueFrom(data.wholeTable());
+    } else if (numbers.awaitApply()) {
+      numbers.onApplied(data.wholeTable(), data.tableNumbering());
     }
   }
 

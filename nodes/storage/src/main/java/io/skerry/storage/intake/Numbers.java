@@ -1,14 +1,22 @@
 package io.skerry.storage.intake;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.SeriesTable;
+import io.skerry.rows.HashedRows;
 import io.skerry.rows.Numbering;
+import io.skerry.rows.TextTable;
 import io.skerry.rows.Translation;
 import io.skerry.storage.services.MemoryBudget;
+import io.skerry.storage.services.Services;
 import io.skerry.write.FrameParts;
 import io.skerry.write.FrameReader;
 import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.PartEntry;
+import io.skerry.write.PartEntry.Start;
+import io.skerry.write.WriteMessage;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -16,14 +24,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The numbers that a leader's log entries use for keys and schemas, and what each gateway's own
- * numbers mean in them. They end at each flush, so that a checkpoint needs none.
+ * numbers mean in them.
+ *
+ * <p>They are those of the region's table, which outlive flushes. But a new leader takes writes
+ * before it knows that table, and until then its numbers are <i>provisional</i>. Below format level
+ * 4 they always are, and end at each flush, so that a checkpoint needs none.
  */
 final class Numbers {
   /** How many pointers lie between this object and the memory that a row needs. */
-  static final int WARMING_STEPS = 4;
+  static final int WARMING_STEPS = 1 + Numbering.WARMING_STEPS;
 
   private static final Translation[] NONE = {};
 
+  private final Services services;
   private final MemoryBudget memory;
 
   /** Null if the next entry starts the numbers again. */
@@ -37,25 +50,111 @@ final class Numbers {
   /** What entries call these numbers. */
   private int id;
 
-  Numbers(MemoryBudget memory) {
-    this.memory = memory;
+  private boolean ofTable;
+
+  /** How the next entry begins them, if it does. */
+  private Start start = Start.AFRESH;
+
+  /** See {@link PartEntry.TablePlace}. */
+  private int tableStart;
+
+  private int checksum;
+
+  /** While the earlier epochs' table may yet be continued: every definition logged so far. */
+  private @Nullable ByteWriter provisionalTexts;
+
+  Numbers(Services services, boolean inherits) {
+    this.services = services;
+    memory = services.memory();
+    provisionalTexts = inherits && services.storesTables() ? new ByteWriter(0) : null;
   }
 
-  long heapBytes() {
-    return heapBytes;
+  /** What a flush would free. */
+  long provisionalBytes() {
+    return ofTable ? 0 : heapBytes;
   }
 
-  /** Whether the next entry starts the numbers again. */
-  boolean ended() {
-    return own == null;
+  /** What a new table would free. */
+  long tableBytes() {
+    return ofTable ? heapBytes : 0;
   }
 
-  /** The next entry's place. New numbers take the given id. */
-  PartEntry.Place placeOfNext(int nextId) {
-    if (own == null) {
-      id = nextId;
+  boolean ofTable() {
+    return ofTable;
+  }
+
+  boolean awaitTable() {
+    return provisionalTexts != null;
+  }
+
+  /** Whether the next entry begins a numbering, which needs an id. */
+  boolean begin() {
+    return start == Start.AFRESH || start == Start.FROM_TABLE;
+  }
+
+  /** Has the next entry say that a buffer ends here. */
+  void onFlush() {
+    start = begin() ? start : Start.BUFFER;
+  }
+
+  /**
+   * Goes on with the numbers of a table that has all entries of the earlier epochs, if there is
+   * one. Applying this epoch's entries adds their texts to it in the order that is followed here.
+   */
+  void continueFrom(@Nullable SeriesTable table) {
+    ByteReader texts = new ByteReader(Objects.requireNonNull(provisionalTexts).slice());
+    provisionalTexts = null;
+    if (table == null) {
+      return;
     }
-    return new PartEntry.Place(id, own == null ? 0 : own.count());
+    Numbering continued = Numbering.continuing(table.texts());
+    tableStart = table.startedBy();
+    checksum = table.texts().checksum();
+    int[] numbers = new int[own == null ? 0 : own.count()];
+    HashedRows hashed = new HashedRows(services.hasher());
+    ByteWriter added = new ByteWriter();
+    for (int number = 0; number < numbers.length; number++) {
+      Slice text = texts.readSized();
+      hashed.clear();
+      hashed.addSchema(text.array(), text.offset(), text.length());
+      added.reset();
+      numbers[number] = continued.number(hashed, 0, added);
+      checksum = added.size() > 0 ? TextTable.checksumWith(checksum, text) : checksum;
+    }
+    for (Translation each : translations) {
+      if (each != null) {
+        each.renumber(number -> numbers[number]);
+      }
+    }
+    memory.addNumbers(-heapBytes);
+    own = continued;
+    ofTable = true;
+    start = Start.FROM_TABLE;
+    measure();
+  }
+
+  /** Whether it holds texts that the table may have by now. */
+  boolean awaitApply() {
+    return ofTable && !begin() && own != null && own.holdsTexts();
+  }
+
+  /** Lets go of the texts that are applied, if the table has reached these numbers. */
+  void onApplied(@Nullable SeriesTable table, int numbering) {
+    if (own != null && table != null && numbering == id) {
+      own.leaveTo(table.texts());
+      measure();
+    }
+  }
+
+  /** The entry that starts the table again, with numbers of this id. */
+  Slice startTable(int nextId) {
+    end();
+    own = new Numbering();
+    ofTable = true;
+    start = Start.NOTHING;
+    id = nextId;
+    tableStart = id;
+    return PartEntry.startingTable(id);
   }
 
   /** Reads what a part will need, one pointer further at each step. See {@link Intake#warm}. */
@@ -66,9 +165,9 @@ final class Numbers {
     int from = frame.firstRow(part);
     int to = frame.endRow(part);
     if (frame instanceof FrameReader spelled) {
-      return step == 1 ? own.touch() : step == 2 ? own.warm(spelled.rows(), from, to) : 0;
+      return own.warm(step - 1, spelled.rows(), from, to);
     }
-    Translation known = translationOf(slot);
+    Translation known = step > 3 ? null : translationOf(slot);
     if (known == null || step == 1) {
       return known == null ? 0 : known.count();
     }
@@ -84,14 +183,60 @@ final class Numbers {
     return true;
   }
 
-  /** Writes a part's rows, and the texts that get a number, for an entry that will be logged. */
-  void write(FrameParts frame, int part, int slot, ByteWriter definitions, ByteWriter rows) {
+  /**
+   * Writes the entry of a part that will be logged, with the help of two empty writers. Numbers
+   * that {@link #begin} take the given id.
+   */
+  void write(
+      Arrival arrival,
+      int part,
+      int nextId,
+      ByteWriter definitions,
+      ByteWriter rows,
+      ByteWriter entry) {
     if (own == null) {
       Invariant.check(
           translations.length == 0, "no translation outlives the numbers that it gives");
       own = new Numbering();
+      ofTable = provisionalTexts == null && services.storesTables();
     }
     Numbering numbering = own;
+    id = begin() ? nextId : id;
+    tableStart = start == Start.AFRESH ? id : tableStart;
+    int first = numbering.count();
+    WriteMessage.Frame frame = arrival.frame();
+    boolean grew = writeRows(numbering, arrival.parts(), part, frame.slot(), definitions, rows);
+    if (ofTable) {
+      PartEntry.write(
+          entry,
+          frame,
+          new PartEntry.TablePlace(start, id, first, tableStart, checksum),
+          definitions,
+          rows);
+    } else {
+      PartEntry.write(entry, frame, begin(), new PartEntry.Place(id, first), definitions, rows);
+    }
+    start = Start.NOTHING;
+    if (provisionalTexts != null) {
+      provisionalTexts.write(definitions.slice());
+    }
+    if (definitions.size() > 0
+        && numbering.isFull(
+            ofTable ? memory.tableTextBytes() : memory.definitionsPerRegionBytes())) {
+      end();
+    } else if (grew || definitions.size() > 0) {
+      measure();
+    }
+  }
+
+  /** Returns whether a translation grew. */
+  private boolean writeRows(
+      Numbering numbering,
+      FrameParts frame,
+      int part,
+      int slot,
+      ByteWriter definitions,
+      ByteWriter rows) {
     int from = frame.firstRow(part);
     int to = frame.endRow(part);
     boolean grew = false;
@@ -111,11 +256,7 @@ final class Numbers {
         translation.write(numbered.rows(), from, to, rows);
       }
     }
-    if (definitions.size() > 0 && numbering.isFull(memory.definitionsPerRegionBytes())) {
-      end();
-    } else if (grew || definitions.size() > 0) {
-      measure();
-    }
+    return grew;
   }
 
   /** The slots of the gateways whose numbers are known. */
@@ -137,8 +278,11 @@ final class Numbers {
   }
 
   void end() {
+    provisionalTexts = null;
+    start = Start.AFRESH;
     own = null;
     forgetTranslations();
+    ofTable = false;
   }
 
   private @Nullable Translation translationOf(int slot) {
@@ -157,10 +301,11 @@ final class Numbers {
 
   private void measure() {
     long bytes = own == null ? 0 : own.heapBytes();
+    bytes += provisionalTexts == null ? 0 : provisionalTexts.array().length;
     for (Translation each : translations) {
       bytes += each == null ? 0 : each.heapBytes();
     }
-    memory.addNumbers(bytes - heapBytes);
+    memory.addNumbers(ofTable ? 0 : bytes - heapBytes);
     heapBytes = bytes;
   }
 }

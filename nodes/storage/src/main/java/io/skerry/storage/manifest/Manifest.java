@@ -27,12 +27,13 @@ import java.util.Set;
  * A region as of one entry of its log. It counts only once a committed checkpoint names it.
  *
  * @param files of two values for one point, that of the later file wins
- * @param definitions the numbers that later entries may use; none unless it was frozen in
- *     mid-replay
+ * @param definitions the provisional numbers that later entries may use; none unless it was frozen
+ *     in mid-replay
  * @param tombstones with {@code files}, {@code rules} and {@code nextSerial}, the region's {@link
  *     FileSet}
  * @param spellings see {@link io.skerry.rows.Spellings}
  * @param list where some of the {@code files} are stored. In memory that has them all
+ * @param table empty if later entries need none
  */
 public record Manifest(
     int region,
@@ -45,7 +46,8 @@ public record Manifest(
     @Since(4) Slice spellings,
     @Since(4) int nextSerial,
     @Since(4) List<Volume> volumes,
-    @Since(4) Optional<FileList> list) {
+    @Since(4) Optional<FileList> list,
+    @Since(4) Optional<StoredTable> table) {
   private static final StoredFormat<Manifest> FORMAT =
       StoredFormat.of("skerry-manifest", 3, Manifest.class);
 
@@ -71,6 +73,7 @@ public record Manifest(
         Slice.EMPTY,
         0,
         List.of(),
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -90,7 +93,8 @@ public record Manifest(
         spellings,
         set.nextSerial(),
         volumes,
-        list);
+        list,
+        table);
   }
 
   public Manifest with(
@@ -106,7 +110,24 @@ public record Manifest(
         spellings,
         nextSerial,
         newVolumes,
-        newList);
+        newList,
+        table);
+  }
+
+  Manifest withoutTable() {
+    return new Manifest(
+        region,
+        sequence,
+        files,
+        marks,
+        definitions,
+        tombstones,
+        rules,
+        spellings,
+        nextSerial,
+        volumes,
+        list,
+        Optional.empty());
   }
 
   /** The keys of all that it names. */
@@ -115,6 +136,7 @@ public record Manifest(
     files.forEach(file -> keys.add(file.name()));
     volumes.forEach(volume -> keys.add(volume.name()));
     list.ifPresent(stored -> keys.addAll(stored.copies()));
+    keys.addAll(tableObjects());
     return keys;
   }
 
@@ -132,6 +154,11 @@ public record Manifest(
 
   private Manifest asLoaded() {
     return nextSerial > 0 ? this : with(FileSet.byPosition(files, tombstones, rules));
+  }
+
+  /** The objects that hold its table. */
+  public List<String> tableObjects() {
+    return table.map(StoredTable::objects).orElse(List.of());
   }
 
   /** The folders of its files. They may be other regions', since regions can share files. */
@@ -163,7 +190,8 @@ public record Manifest(
         spellings,
         nextSerial,
         volumes,
-        list);
+        list,
+        table);
   }
 
   /** The first manifest of a child, given its parent's last. */
@@ -179,6 +207,7 @@ public record Manifest(
         spellings,
         nextSerial,
         volumes,
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -199,7 +228,8 @@ public record Manifest(
         spellings,
         nextSerial,
         volumes,
-        list);
+        list,
+        table);
   }
 
   /** Blocks. */
@@ -243,6 +273,7 @@ public record Manifest(
 
   /** The same as of a later entry, so that those up to there are never replayed. */
   Manifest skippingTo(long later) {
+    Optional<StoredTable> kept = later > sequence ? table.map(StoredTable::withHoles) : table;
     return new Manifest(
         region,
         later,
@@ -254,7 +285,8 @@ public record Manifest(
         spellings,
         nextSerial,
         volumes,
-        list);
+        list,
+        kept);
   }
 
   private static Slice fetch(ObjectStore store, Checkpoint checkpoint) throws IOException {

@@ -47,8 +47,8 @@ public final class StoredManifest {
   }
 
   /**
-   * Leaves out the given files, and the resend marks: a new cluster numbers its gateways afresh,
-   * and would take their writes for repeats.
+   * Leaves out the given files, the table, which only the log needs, and the resend marks: a new
+   * cluster numbers its gateways afresh, and would take their writes for repeats.
    */
   public StoredManifest forNewCluster(Set<FileInfo> lost) {
     FileSet kept = manifest.fileSet().without(files().stream().filter(lost::contains).toList());
@@ -64,6 +64,7 @@ public final class StoredManifest {
             manifest.spellings(),
             kept.nextSerial(),
             List.of(),
+            Optional.empty(),
             Optional.empty()));
   }
 
@@ -100,8 +101,9 @@ public final class StoredManifest {
     return new StoredManifest(manifest.inheritedBy(descendant));
   }
 
+  /** For a store without the log, and so with no use for the table. */
   public void save(ObjectStore store, String key) throws IOException {
-    manifest.save(store, key);
+    manifest.withoutTable().save(store, key);
   }
 
   public void save(ObjectStore store, String key, Origin origin) throws IOException {

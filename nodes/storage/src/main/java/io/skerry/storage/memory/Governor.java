@@ -35,6 +35,7 @@ public final class Governor {
   private final Set<Region> gaveWay = new HashSet<>();
 
   private final FlushPolicy flushes;
+  private final TablePolicy tables;
   private final HotRegions hotRegions;
   private long followerBytes;
   private long askedNanos;
@@ -46,6 +47,7 @@ public final class Governor {
     this.regions = regions;
     memory = services.memory();
     flushes = new FlushPolicy(services, workers.files().flusher());
+    tables = new TablePolicy(services);
     hotRegions = new HotRegions(services, workers.files().flusher());
     askedNanos = services.loop().nowNanos();
   }
@@ -74,9 +76,10 @@ public final class Governor {
         leaders.add(leader);
       } else {
         followed.add(region);
-        followerBytes += region.data().bytes();
       }
     }
+    tables.review(leaders, followed);
+    followed.forEach(region -> followerBytes += region.data().bytes());
     memory.setDeferredBytes(deferredBytes);
     lend();
     calm =
@@ -255,6 +258,7 @@ public final class Governor {
     metrics.frozenBytes.set((double) (memory.bufferBytes() - live - followerBytes));
     metrics.followerBytes.set((double) followerBytes);
     metrics.inFlightBytes.set((double) memory.inFlightBytes());
+    metrics.tableBytes.set((double) memory.tableBytes());
     metrics.pinnedBytes.set((double) memory.pinnedBytes());
   }
 }

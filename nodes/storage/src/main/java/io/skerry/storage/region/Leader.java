@@ -25,10 +25,20 @@ public final class Leader implements Role {
   private final Intake intake;
   private final Checkpointer checkpointer;
   private final Lifecycle lifecycle;
+  private final Services services;
   private final Workers workers;
   private long pauseNanos;
 
   private long flushWantedThrough;
+  private boolean restartWanted;
+
+  /** The last entry of this epoch that only started the table again; 0 if none did. */
+  private long restartedAt;
+
+  /** The latest purge that it has taken up, and the last entry that it had logged by then. */
+  private long purge;
+
+  private long loggedAtPurge;
 
   Leader(
       int region,
@@ -40,6 +50,7 @@ public final class Leader implements Role {
     this.region = region;
     this.data = data;
     this.claim = claim;
+    this.services = services;
     this.workers = workers;
     claimed = won.state();
     writer = won.writer();
@@ -74,6 +85,11 @@ public final class Leader implements Role {
   /** The memory that a flush begun now would free. */
   public long liveBytes() {
     return data.liveBytes() + intake.numberingBytes();
+  }
+
+  /** The memory that a new table would free. */
+  public long tableBytes() {
+    return data.tableBytes() + intake.tableNumberingBytes();
   }
 
   public long epoch() {
@@ -185,10 +201,14 @@ public final class Leader implements Role {
     if (!open()) {
       return;
     }
-    if (!data.awaitsFreeze() && intake.mayEndNumbering(this::flush)) {
-      long last = intake.endNumbering();
-      data.freezeAfter(last);
-      checkpointer.onNumberingEnded(last);
+    if (restartWanted || !(intake.numbersOutliveFlush() || intake.awaitsTable())) {
+      if ((restartWanted || !data.awaitsFreeze()) && intake.mayEndNumbering(this::flush)) {
+        endNumbering();
+      }
+    } else if (intake.awaitsTable()) {
+      flushWantedThrough = intake.logged();
+    } else if (!data.awaitsFreeze()) {
+      data.freezeAfter(intake.endBuffer());
     }
     if (intake.behind()) {
       data.freeze();
@@ -196,11 +216,52 @@ public final class Leader implements Role {
     workers.files().flusher().offer(checkpointer);
   }
 
-  /** Brings about a manifest with no definitions, which spell out keys. */
-  public void dropDefinitions() {
-    if (data.frozen().isEmpty() || data.frozen().getLast().definitions().length() > 0) {
+  private void endNumbering() {
+    long last = intake.endNumbering();
+    checkpointer.onNumberingEnded(last);
+    if (restartWanted && stage().holdsWholeRange()) {
+      restartedAt = intake.startTable();
+    }
+    restartWanted = false;
+    data.freezeAfter(intake.logged());
+  }
+
+  /** Flushes, and begins an empty table. The keys that are still written are then logged again. */
+  public void restartTable() {
+    restartWanted = services.storesTables();
+    flush();
+  }
+
+  /** Whether a table that it was told to {@linkplain #restartTable restart} is still in use. */
+  public boolean restartsTable() {
+    return restartWanted || data.applied() < restartedAt;
+  }
+
+  /** The last entry of this epoch that started the table again on request; 0 if none did. */
+  public long restartedAt() {
+    return restartedAt;
+  }
+
+  /**
+   * Brings about a manifest that spells out no key from before a purge, in its table or its
+   * definitions. Says whether there is one yet.
+   */
+  public boolean forgetKeys(long purgeId) {
+    if (purgeId != purge) {
+      purge = purgeId;
+      loggedAtPurge = intake.logged();
+    }
+    if (data.manifest().table().isPresent() || data.wholeTable() != null) {
+      if (restartedAt <= loggedAtPurge) {
+        restartTable();
+      }
+      return restartedAt > loggedAtPurge && data.manifest().sequence() >= restartedAt;
+    } else if (data.manifest().definitions().length() == 0) {
+      return true;
+    } else if (data.frozen().isEmpty() || data.frozen().getLast().definitions().length() > 0) {
       flush();
     }
+    return false;
   }
 
   /** Goes on with whatever waited for entries to be applied. */

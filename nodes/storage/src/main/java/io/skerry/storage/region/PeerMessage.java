@@ -27,4 +27,8 @@ public sealed interface PeerMessage {
   /** From a follower that is short of memory, to the leader. */
   @Tag(4)
   record PleaseFlush(int region, long sequence) implements PeerMessage {}
+
+  /** To the leader, from a node that finds the table of this checkpoint missing or damaged. */
+  @Tag(5)
+  record TableLost(int region, long version) implements PeerMessage {}
 }

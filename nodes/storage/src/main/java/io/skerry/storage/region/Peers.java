@@ -33,6 +33,15 @@ public final class Peers {
           send(from, new PeerMessage.Took(region.id(), leader.claimed()));
         }
       }
+      case PeerMessage.TableLost lost -> {
+        Leader leader = region.openLeader();
+        if (leader != null
+            && leader.data().checkpoint().version() == lost.version()
+            && !leader.data().lacksTable()
+            && leader.restartedAt() <= leader.data().checkpoint().sequence()) {
+          leader.restartTable();
+        }
+      }
       case PeerMessage.PleaseFlush please -> {
         if (region.role() instanceof Leader leader) {
           leader.flushThrough(please.sequence());

@@ -103,7 +103,7 @@ public final class Region {
     return standing instanceof Standing.Level(long shownThrough)
             && !role.equals(new Role.Following(false))
             && !known.checkpoint().sealed()
-            && (mayReplay || data.applied() >= shownThrough)
+            && (hasRoom() || data.applied() >= shownThrough)
         ? OptionalLong.of(shownThrough)
         : OptionalLong.empty();
   }
@@ -130,7 +130,7 @@ public final class Region {
   public boolean settled() {
     return switch (role) {
       case Leader leader -> leader.open() && (held() || !leader.replaying());
-      case Role.Following(boolean ordered) -> !ordered || hasBeenLevel() || !mayReplay;
+      case Role.Following(boolean ordered) -> !ordered || hasBeenLevel() || !hasRoom();
       case Role.CatchingUp _, Role.Loading _, Role.Claiming _, Role.Closed _ -> false;
     };
   }
@@ -236,7 +236,15 @@ public final class Region {
   }
 
   boolean mayReplay() {
-    return mayReplay && !held() && !data.awaitsParent() && services.memory().mayReplay();
+    return hasRoom() && !held() && !data.awaitsParent() && services.memory().mayReplay();
+  }
+
+  private boolean hasRoom() {
+    long toLoad =
+        data.lacksTable()
+            ? data.manifest().table().orElseThrow().heapBytes() - data.tableBytes()
+            : 0;
+    return mayReplay && services.memory().mayLoadTable(toLoad, role instanceof Role.Following);
   }
 
   boolean yieldsToFailovers() {
@@ -273,7 +281,10 @@ public final class Region {
       reporter.afterReplay(leader, held());
     } else if (role instanceof Role.Loading loading && described()) {
       takeOver(loading);
-    } else if (level && role instanceof Role.CatchingUp catchingUp && takesWrites()) {
+    } else if (level
+        && role instanceof Role.CatchingUp catchingUp
+        && !data.lacksTable()
+        && takesWrites()) {
       claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
     } else if (level && !hasBeenLevel() && role.equals(new Role.Following(true))) {
       reporter.report(Phase.FOLLOWING, 0);
@@ -303,6 +314,15 @@ public final class Region {
     }
   }
 
+  void reportLostTable() {
+    if (known.owned()) {
+      workers
+          .peers()
+          .send(
+              known.owner().address(), new PeerMessage.TableLost(id, data.checkpoint().version()));
+    }
+  }
+
   private boolean hasBeenLevel() {
     return standing instanceof Standing.Level;
   }
@@ -323,14 +343,18 @@ public final class Region {
     Role.CatchingUp catchingUp = (Role.CatchingUp) role;
     long epoch = catchingUp.epoch();
     boolean hasRoom = (mayReplay() && !catchingUp.ranOutOfRoom()) || data.awaitsParent();
-    if (loaded() && hasRoom && takesWrites()) {
+    if (loaded() && hasRoom && !data.lacksTable() && takesWrites()) {
       claim(epoch, Optional.of(catchingUp.from()));
       return;
     }
     String cause =
         !described()
             ? "the log does not answer"
-            : loaded() ? "its write buffer has no room" : "it cannot load the region's manifest";
+            : !loaded()
+                ? "it cannot load the region's manifest"
+                : data.lacksTable() && hasRoom
+                    ? "it cannot load the region's table of series"
+                    : "its write buffer has no room";
     LOG.warn("region {}: declining epoch {}: {}", id, epoch, cause);
     become(new Role.Following(false));
     reporter.declined(epoch, cause);

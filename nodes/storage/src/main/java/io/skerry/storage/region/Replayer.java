@@ -1,5 +1,6 @@
 package io.skerry.storage.region;
 
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Checkpoint;
@@ -7,9 +8,11 @@ import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import io.skerry.logclient.WaiverCheck;
 import io.skerry.storage.data.RegionData;
+import io.skerry.storage.data.Stage;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.services.Backoff;
 import io.skerry.storage.services.Services;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a region's data level with the log, one step at a time: load the newest manifest, read a
- * page, or wait for news. Opening, failover, catching up and following are all this.
+ * Brings a region's data level with the log, one step at a time: load the newest manifest and its
+ * table, read a page, or wait for news. Opening, failover, catching up and following are all this.
  */
 final class Replayer {
   private static final Logger LOG = LoggerFactory.getLogger(Replayer.class);
@@ -65,16 +68,18 @@ final class Replayer {
       pause(LEADER_ROOM_POLL, this::proceed);
     } else if (lacksManifest) {
       load(wanted);
-    } else if (data.applied() >= region.wantedSequence()) {
+    } else if (data.applied() >= region.wantedSequence() && !data.lacksTable()) {
       if (!(region.role() instanceof Leader)) {
         tail();
       }
     } else if (region.yieldsToFailovers()) {
       pause(LEADER_ROOM_POLL, this::proceed);
-    } else if (region.mayReplay()) {
-      readPage();
-    } else {
+    } else if (!region.mayReplay()) {
       awaitRoom();
+    } else if (data.lacksTable()) {
+      loadTable();
+    } else {
+      readPage();
     }
   }
 
@@ -136,6 +141,80 @@ final class Replayer {
             });
   }
 
+  /** The region takes writes meanwhile, and reads wait only if there are entries to apply. */
+  private void loadTable() {
+    busy = true;
+    data.setAwaitsLog(true);
+    services
+        .loop()
+        .offload(
+            Loop.Pool.IO,
+            data.loadingTable(),
+            table -> {
+              stepEnded();
+              data.setAwaitsLog(false);
+              backoff.reset();
+              if (!closed) {
+                data.onTableLoaded(table);
+                region.onReplayed();
+                proceed();
+              }
+            },
+            failure -> {
+              data.setAwaitsLog(false);
+              services.metrics().storeFailures.increment();
+              if (!backoff.failing()) {
+                LOG.warn(
+                    "region {}: cannot load its table of series: {}",
+                    region.id(),
+                    failure.toString());
+              }
+              if (failure instanceof NoSuchFileException || failure instanceof MalformedException) {
+                onTableLost();
+              }
+              stepEnded();
+              pause(backoff.next(), this::describe);
+            });
+  }
+
+  /**
+   * A leader that has the table in memory, or has no entries that need it, loses nothing by a new
+   * one. Otherwise the region waits as it does for a lost entry.
+   */
+  private void onTableLost() {
+    Leader leader = region.openLeader();
+    if (leader == null) {
+      region.reportLostTable();
+    } else if (!leader.replaying()) {
+      giveUpTable();
+    } else {
+      if (!data.unreadable()) {
+        LOG.warn(
+            "region {}: the store has lost some of {}, which names the series of its unflushed"
+                + " writes. No writes until it is back, or force-recovery has given it up",
+            region.id(),
+            data.manifest().tableObjects());
+      }
+      data.markLost(data.applied() + 1);
+      waiver.ifWaived(data.applied() + 1, this::giveUpTable);
+    }
+  }
+
+  /** Only once a new table is committed, or the next leader might go on with the old one. */
+  private void giveUpTable() {
+    Leader leader = region.openLeader();
+    if (leader == null || !data.lacksTable()) {
+      return;
+    }
+    boolean restarted =
+        leader.restartedAt() > 0 && leader.intake().committed() >= leader.restartedAt();
+    if (restarted || leader.stage() instanceof Stage.Sealed) {
+      data.giveUpTable();
+    } else if (!leader.restartsTable()) {
+      leader.restartTable();
+    }
+  }
+
   /** The page is waited for however long it takes, and the region takes writes meanwhile. */
   private void readPage() {
     long from = data.applied() + 1;
@@ -191,7 +270,10 @@ final class Replayer {
     long bytes = 0;
     for (Slice entry : read.entries()) {
       bytes += entry.length();
-      if (sequence == data.applied() + 1 && sequence <= last && services.memory().mayReplay()) {
+      if (sequence == data.applied() + 1
+          && sequence <= last
+          && !data.lacksTable()
+          && services.memory().mayReplay()) {
         data.applyNext(entry);
       }
       sequence++;
@@ -291,6 +373,9 @@ final class Replayer {
           last);
       endPage();
       data.skipThrough(last);
+      if (leader.intake().numbersOutliveFlush()) {
+        leader.restartTable();
+      }
       leader.flushThrough(Long.MAX_VALUE);
       region.onReplayed();
       stepEnded();

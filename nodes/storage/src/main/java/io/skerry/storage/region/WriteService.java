@@ -47,7 +47,7 @@ public final class WriteService {
     metrics = services.metrics();
     memory = services.memory();
     log = services.log();
-    arrival = new Arrival(context.loop().random().nextLong());
+    arrival = new Arrival(services.hasher());
     intakes = new Intake[context.cluster().regions()];
     this.regions = regions;
     this.onFirstFrame = onFirstFrame;

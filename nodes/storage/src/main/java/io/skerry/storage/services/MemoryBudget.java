@@ -29,6 +29,7 @@ public final class MemoryBudget {
   private final Runnable onDrift;
   private long bufferBytes;
   private long numberBytes;
+  private long tableBytes;
   private long inFlightBytes;
   private long pinnedBytes;
   private long deferredBytes;
@@ -84,6 +85,37 @@ public final class MemoryBudget {
 
   public void addNumbers(long bytes) {
     numberBytes += bytes;
+  }
+
+  /** The stored tables of series. They take from the readers' allowance, and not from writers. */
+  public long tableBytes() {
+    return tableBytes;
+  }
+
+  public void addTables(long bytes) {
+    tableBytes += bytes;
+  }
+
+  /** Above this, followers drop their tables, and then the leaders' largest start again. */
+  public long tableLimit() {
+    return limit * 3 / 4;
+  }
+
+  /**
+   * A leader may pass the limit, since other tables then make room. A follower stays clear of it.
+   */
+  public boolean mayLoadTable(long bytes, boolean follows) {
+    return bytes <= 0 || (follows ? tableBytes + bytes <= limit / 2 : tableBytes < limit);
+  }
+
+  /** A table starts again once its texts are this long, since a flush may spell all of them out. */
+  public long tableTextBytes() {
+    return Math.min(limit / 6, 256 << 20);
+  }
+
+  /** A manifest holds a table's newest texts itself, up to this length. */
+  public long tableTailBytes() {
+    return Math.min(limit / 2048, 8 << 10);
   }
 
   public void addInFlight(long bytes) {
@@ -200,7 +232,7 @@ public final class MemoryBudget {
     return limit / 8;
   }
 
-  /** A region starts its numbers again once it has given them to this much text. */
+  /** A region starts its provisional numbers again once it has given them to this much text. */
   public long definitionsPerRegionBytes() {
     return Math.min(limit / 16, 64 << 20);
   }
@@ -234,6 +266,7 @@ public final class MemoryBudget {
   }
 
   public boolean readersHoldTooMuch() {
-    return pinnedBytes > limit - Math.clamp(used() - limit, 0, maxLentBytes());
+    long allowance = limit - Math.clamp(used() - limit, 0, maxLentBytes()) - tableBytes;
+    return pinnedBytes > Math.max(allowance, limit / 4);
   }
 }

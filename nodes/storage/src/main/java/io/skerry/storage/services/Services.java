@@ -5,6 +5,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.logclient.Log;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.Tombstones;
+import io.skerry.rows.Digests;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.write.PartEntry;
@@ -14,6 +15,7 @@ import java.util.List;
  * What all of a node's regions share.
  *
  * @param scratchEntry for anyone on the loop, until they call out
+ * @param hasher of keys and schemas, for frames and tables alike
  */
 public record Services(
     NodeContext context,
@@ -23,11 +25,17 @@ public record Services(
     MemoryBudget memory,
     StorageMetrics metrics,
     PartEntry scratchEntry,
+    Digests hasher,
     Removals removals,
     Lineage lineage,
     NamesKeptApart namesKeptApart) {
   public Loop loop() {
     return context.loop();
+  }
+
+  /** Whether the log may use the numbers of a table. */
+  public boolean storesTables() {
+    return context.formats().allows(PartEntry.TablePlace.class);
   }
 
   /** The unpurged deletes that reach a region and that its manifest does not have, oldest first. */

@@ -14,6 +14,7 @@ public final class StorageMetrics {
   public final Counter claims;
   public final Counter claimsBack;
   public final Counter fenced;
+  public final Counter tablesRestarted;
   public final Counter flushes;
   public final Counter flushedBytes;
   public final Counter compactions;
@@ -37,6 +38,7 @@ public final class StorageMetrics {
   public final Gauge followerBytes;
   public final Gauge inFlightBytes;
   public final Gauge pinnedBytes;
+  public final Gauge tableBytes;
   public final Durations takeOver;
   public final Durations splitPause;
   public final Durations flushTime;
@@ -58,6 +60,7 @@ public final class StorageMetrics {
     claims = counter("claims", "Epochs won");
     claimsBack = counter("claims_back", "Claims made because a move's target went silent");
     fenced = counter("fenced", "Epochs lost to a later claim");
+    tablesRestarted = counter("tables_restarted", "Tables of series that started again");
     flushes = counter("flushes", "Buffers written to files");
     flushedBytes = counter("flushed_bytes", "Bytes of files written by flushes");
     compactions = counter("compactions", "Compactions finished");
@@ -79,6 +82,7 @@ public final class StorageMetrics {
     followerBytes = memory("follower");
     inFlightBytes = memory("in_flight");
     pinnedBytes = memory("pinned");
+    tableBytes = metrics.gauge("skerry_storage_table_bytes", "Memory of the tables of series");
     takeOver = metrics.durations("skerry_storage_take_over_seconds", "From claim to taking writes");
     splitPause =
         metrics.durations("skerry_storage_split_pause_seconds", "The write pause of splits");

@@ -12,20 +12,23 @@ import java.time.Duration;
  * @param reads the limits of queries
  * @param flushAge the longest that an entry stays only in the log
  * @param deletionDelay how long readers have to finish with a file that is no longer listed
+ * @param quietPeriod a table of series starts again if no flush uses half of it for this long
  */
 public record StorageSettings(
     long writeBufferBytes,
     LsmSettings lsm,
     ReadSettings reads,
     Duration flushAge,
-    Duration deletionDelay) {
+    Duration deletionDelay,
+    Duration quietPeriod) {
   public static StorageSettings defaults() {
     return new StorageSettings(
         256L << 20,
         LsmSettings.defaults(),
         ReadSettings.defaults(),
         Duration.ofMinutes(30),
-        Duration.ofMinutes(5));
+        Duration.ofMinutes(5),
+        Duration.ofDays(1));
   }
 
   /** So small that flushes, compactions and deletions all happen within seconds, for tests. */
@@ -35,26 +38,33 @@ public record StorageSettings(
         LsmSettings.tiny(),
         ReadSettings.tiny(),
         Duration.ofSeconds(4),
-        Duration.ofSeconds(2));
+        Duration.ofSeconds(2),
+        Duration.ofDays(1));
   }
 
   public StorageSettings withLsm(LsmSettings newLsm) {
-    return new StorageSettings(writeBufferBytes, newLsm, reads, flushAge, deletionDelay);
+    return new StorageSettings(
+        writeBufferBytes, newLsm, reads, flushAge, deletionDelay, quietPeriod);
   }
 
   public StorageSettings withWriteBufferBytes(long bytes) {
-    return new StorageSettings(bytes, lsm, reads, flushAge, deletionDelay);
+    return new StorageSettings(bytes, lsm, reads, flushAge, deletionDelay, quietPeriod);
   }
 
   public StorageSettings withReads(ReadSettings newReads) {
-    return new StorageSettings(writeBufferBytes, lsm, newReads, flushAge, deletionDelay);
+    return new StorageSettings(
+        writeBufferBytes, lsm, newReads, flushAge, deletionDelay, quietPeriod);
   }
 
   public StorageSettings withFlushAge(Duration age) {
-    return new StorageSettings(writeBufferBytes, lsm, reads, age, deletionDelay);
+    return new StorageSettings(writeBufferBytes, lsm, reads, age, deletionDelay, quietPeriod);
   }
 
   public StorageSettings withDeletionDelay(Duration delay) {
-    return new StorageSettings(writeBufferBytes, lsm, reads, flushAge, delay);
+    return new StorageSettings(writeBufferBytes, lsm, reads, flushAge, delay, quietPeriod);
+  }
+
+  public StorageSettings withQuietPeriod(Duration period) {
+    return new StorageSettings(writeBufferBytes, lsm, reads, flushAge, deletionDelay, period);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Digests;
 import io.skerry.rows.NumberedRows;
 import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class KnownNumbersTest {
   private static final int UNPLACED = 0;
 
-  private KnownNumbers numbers = new KnownNumbers();
+  private KnownNumbers numbers = new KnownNumbers(new Digests(0));
 
   @Test
   void holesOutlastAManifest() {
@@ -47,7 +48,7 @@ class KnownNumbersTest {
 
   private void reload() {
     Slice saved = numbers.save();
-    numbers = new KnownNumbers();
+    numbers = new KnownNumbers(new Digests(0));
     numbers.load(saved);
   }
 
@@ -74,13 +75,18 @@ class KnownNumbersTest {
     PartEntry part = new PartEntry();
     part.reset(entry.slice());
 
-    numbers.learn(part);
+    numbers.learn(part, 1);
     Slice readable = numbers.adrift() ? Slice.EMPTY : numbers.readable(part.rows());
     NumberedRows row = new NumberedRows();
     row.reset(readable.array(), readable.offset(), readable.length());
     List<String> found = new ArrayList<>();
     while (row.next()) {
-      byte[] key = numbers.definitions().text(row.key()).toArray();
+      byte[] key =
+          numbers
+              .table()
+              .texts()
+              .text(numbers.tableNumbers().applyAsInt(row.key()), new ByteWriter())
+              .toArray();
       found.add(new String(key, StandardCharsets.UTF_8) + "@" + row.nanos());
     }
     return found;

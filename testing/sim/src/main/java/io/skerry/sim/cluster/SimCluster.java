@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 
 /** The four roles' production code on simulated hosts, with limits so small that all are hit. */
@@ -66,7 +67,8 @@ public final class SimCluster {
                     .withDay(Duration.ofSeconds(Long.bitCount(seed) % 2 == 0 ? 10 : 2)))
             .withWriteBufferBytes(shape.writeBufferBytes())
             .withFlushAge(Duration.ofSeconds(world.random().nextInt(1, 20)))
-            .withDeletionDelay(Duration.ofMillis(world.random().nextInt(100, 3_000)));
+            .withDeletionDelay(Duration.ofMillis(world.random().nextInt(100, 3_000)))
+            .withQuietPeriod(Duration.ofMillis(250L << new SplittableRandom(-seed).nextInt(10)));
     controllerSettings =
         ControllerSettings.defaults()
             .withFollowers(shape.followers())

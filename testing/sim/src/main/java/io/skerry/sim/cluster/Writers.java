@@ -109,7 +109,9 @@ final class Writers {
   private Cell addWitness(Write write, int region, StringBuilder lines) {
     Cell witness =
         new Cell("m_w", world.pick(fleet.devices(region)), NOW_NANOS + write.id() * 1_000_000L);
-    addLine(lines, "m", witness.device(), "w=" + write.id() + "i", witness.timestamp());
+    // Schemas come and go, so that witnesses depend on what the region's table has just gained.
+    String more = world.chance(0.5) ? ",new" + write.id() / 16 + "=0" : "";
+    addLine(lines, "m", witness.device(), "w=" + write.id() + "i" + more, witness.timestamp());
     return witness;
   }
 

@@ -1,5 +1,6 @@
 package io.skerry.systemtests.benchmarks;
 
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.bench.grid.Grid;
@@ -19,8 +20,8 @@ import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.Merge;
+import io.skerry.lsm.SeriesTable;
 import io.skerry.lsm.WriteBuffer;
-import io.skerry.rows.Definitions;
 import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Numbering;
@@ -47,6 +48,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -101,9 +104,9 @@ public final class LsmBenchmark implements Callable<Integer> {
 
   private static final class Region {
     final ByteWriter rows = new ByteWriter();
-    Numbering numbering = new Numbering();
-    Definitions definitions = new Definitions();
-    WriteBuffer buffer = new WriteBuffer();
+    final SeriesTable table = new SeriesTable(1, new Digests(1));
+    final Numbering numbering = Numbering.continuing(table.texts());
+    WriteBuffer buffer = new WriteBuffer(table, 0, UnaryOperator.identity());
     List<FileInfo> files = new ArrayList<>();
   }
 
@@ -191,7 +194,7 @@ public final class LsmBenchmark implements Callable<Integer> {
       long start = cpuNanos();
       for (Region region : regions) {
         if (region.rows.size() > 0) {
-          region.buffer.append(region.definitions, region.rows.slice());
+          region.buffer.append(IntUnaryOperator.identity(), region.rows.slice());
         }
       }
       apply.nanos += cpuNanos() - start;
@@ -227,16 +230,18 @@ public final class LsmBenchmark implements Callable<Integer> {
       ByteWriter defined = new ByteWriter();
       region.rows.reset();
       region.numbering.write(hashed, 0, hashed.count(), defined, region.rows);
-      region.definitions.add(defined.slice());
+      for (ByteReader in = new ByteReader(defined.slice()); in.hasRemaining(); ) {
+        region.table.texts().intern(in.readSized());
+      }
+      region.buffer.onTableGrown();
     }
   }
 
   private void flush(Region region) throws IOException {
     long start = cpuNanos();
     BufferSnapshot frozen = region.buffer.freeze();
-    region.numbering = new Numbering();
-    region.definitions = new Definitions();
-    region.buffer = new WriteBuffer();
+    region.buffer =
+        new WriteBuffer(region.table, region.table.heapBytes(), UnaryOperator.identity());
     region.files.add(store.flush(frozen, "files/" + nextName++));
     flush.nanos += cpuNanos() - start;
     flush.bytes += region.files.getLast().bytes();

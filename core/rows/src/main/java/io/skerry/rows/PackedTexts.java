@@ -1,0 +1,199 @@
+package io.skerry.rows;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * Keys and schemas end to end, where a label that an earlier key had is only a reference to it. One
+ * thread appends. Another may read any text whose offset it has been handed.
+ *
+ * <pre>
+ * text  = head:varint (label* | byte*)    the head is twice the length, plus one if labels follow
+ * label = 0 name:text value:text | offset:varint
+ * </pre>
+ */
+public final class PackedTexts {
+  private static final int RECENT_MIN = 16;
+  private static final int RECENT_MAX = 16 << 10;
+  private static final int BYTES_PER_RECENT = 48;
+  private static final int MAX_VARINT_BYTES = 5;
+
+  private volatile byte[] bytes = Slice.EMPTY.array();
+  private int size;
+
+  /**
+   * The offsets of labels by their hashes, in pairs with the last used first. A label that only one
+   * key has soon drops out, so it costs no more than its bytes.
+   */
+  private int[] recent = new int[RECENT_MIN];
+
+  /** Gives each text of what {@link #all} returned. A text is valid during its call. */
+  public static void unpack(Slice packed, Consumer<Slice> texts) {
+    byte[] array = packed.toArray();
+    ByteWriter text = new ByteWriter();
+    for (int at = 0; at < array.length; text.reset()) {
+      at = read(array, at, text);
+      texts.accept(text.slice());
+    }
+  }
+
+  /** Returns the text's offset. */
+  int append(Slice text) {
+    if (size > BYTES_PER_RECENT * recent.length && recent.length < RECENT_MAX) {
+      growRecent();
+    }
+    int offset = size;
+    boolean labels = isRunOfLabels(text);
+    write(text.length() << 1 | (labels ? 1 : 0), labels ? Slice.EMPTY : text);
+    for (int at = text.offset(), end; labels && at < text.end(); at = end) {
+      end = labelEnd(text.array(), at);
+      appendLabel(text.array(), at, end);
+    }
+    return offset;
+  }
+
+  /** Adds the text at an offset to {@code out}. */
+  void read(int offset, ByteWriter out) {
+    read(bytes, offset, out);
+  }
+
+  private static int read(byte[] array, int offset, ByteWriter out) {
+    int head = varIntAt(array, offset);
+    int at = offset + Bytes.varLongSize(head);
+    int length = head >>> 1;
+    if ((head & 1) == 0) {
+      out.write(array, at, length);
+      return at + length;
+    }
+    byte[] target = out.reserve(length + Bytes.SHORT_COPY);
+    int end = out.size() + length;
+    for (int to = out.size(); to < end; ) {
+      int reference = varIntAt(array, at);
+      int label = reference == 0 ? at + 1 : reference;
+      int labelEnd = labelEnd(array, label);
+      to = Bytes.copyWithSlack(array, label, target, to, labelEnd - label);
+      at = reference == 0 ? labelEnd : at + Bytes.varLongSize(reference);
+    }
+    out.setSize(end);
+    return at;
+  }
+
+  boolean isEqual(int offset, byte[] text, int from, int length) {
+    byte[] array = bytes;
+    int head = varIntAt(array, offset);
+    int at = offset + Bytes.varLongSize(head);
+    if (head >>> 1 != length) {
+      return false;
+    } else if ((head & 1) == 0) {
+      return Arrays.equals(array, at, at + length, text, from, from + length);
+    }
+    for (int other = from; other < from + length; ) {
+      int reference = varIntAt(array, at);
+      int label = reference == 0 ? at + 1 : reference;
+      int labelEnd = labelEnd(array, label);
+      if (!Arrays.equals(array, label, labelEnd, text, other, other + labelEnd - label)) {
+        return false;
+      }
+      other += labelEnd - label;
+      at = reference == 0 ? labelEnd : at + Bytes.varLongSize(reference);
+    }
+    return true;
+  }
+
+  int length(int offset) {
+    return varIntAt(bytes, offset) >>> 1;
+  }
+
+  boolean hasLabels(int offset) {
+    return (bytes[offset] & 1) != 0;
+  }
+
+  Slice all() {
+    return new Slice(bytes, 0, size);
+  }
+
+  long heapBytes() {
+    return bytes.length + (long) Integer.BYTES * recent.length;
+  }
+
+  /** Reads a byte, to bring it into the processor's cache. */
+  int touch(int offset) {
+    return bytes[offset];
+  }
+
+  private void appendLabel(byte[] key, int from, int to) {
+    int pair = pairOf(key, from, to);
+    int first = recent[pair];
+    int found =
+        holds(first, key, from, to)
+            ? first
+            : holds(recent[pair + 1], key, from, to) ? recent[pair + 1] : 0;
+    if (found == 0 || found != first) {
+      recent[pair] = found == 0 ? size + 1 : found;
+      recent[pair + 1] = first;
+    }
+    write(found, found == 0 ? new Slice(key, from, to - from) : Slice.EMPTY);
+  }
+
+  /** A label has its lengths in it, so none is the start of another. */
+  private boolean holds(int offset, byte[] key, int from, int to) {
+    int end = offset + to - from;
+    return offset != 0 && end <= size && Arrays.equals(bytes, offset, end, key, from, to);
+  }
+
+  private int pairOf(byte[] key, int from, int to) {
+    return (int) Partitioner.hash(key, from, to - from) & (recent.length - 2);
+  }
+
+  private void growRecent() {
+    int[] old = recent;
+    recent = new int[2 * old.length];
+    for (int offset : old) {
+      if (offset != 0) {
+        int pair = pairOf(bytes, offset, labelEnd(bytes, offset));
+        recent[recent[pair] == 0 ? pair : pair + 1] = offset;
+      }
+    }
+  }
+
+  private void write(int number, Slice rest) {
+    byte[] array = bytes;
+    int needed = size + MAX_VARINT_BYTES + rest.length();
+    if (needed > array.length) {
+      array = Arrays.copyOf(array, Math.addExact(needed, 32 + size / 8));
+      bytes = array;
+    }
+    size = Bytes.putVarLong(array, size, number);
+    System.arraycopy(rest.array(), rest.offset(), array, size, rest.length());
+    size += rest.length();
+  }
+
+  /** True of every key. The log does not say which texts are keys, and some schemas pass too. */
+  private static boolean isRunOfLabels(Slice text) {
+    byte[] array = text.array();
+    int at = text.offset();
+    int parts = 0;
+    while (at < text.end() && (array[at] >= 0 || (at + 1 < text.end() && array[at + 1] >= 0))) {
+      at = Keys.textEnd(array, at);
+      parts++;
+    }
+    return at == text.end() && parts % 2 == 0;
+  }
+
+  private static int labelEnd(byte[] key, int label) {
+    return Keys.textEnd(key, Keys.textEnd(key, label));
+  }
+
+  private static int varIntAt(byte[] array, int offset) {
+    int next = array[offset];
+    int value = next & 0x7F;
+    for (int index = 1; next < 0; index++) {
+      next = array[offset + index];
+      value |= (next & 0x7F) << (7 * index);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,189 @@
+package io.skerry.rows;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
+import java.util.Arrays;
+
+/**
+ * Distinct keys and schemas, numbered from 0 in order of arrival. One thread adds to it and looks
+ * texts up. Another may read the text of any number that it has been handed.
+ */
+public final class TextTable {
+  /** Stands in for a text that is lost. No key or schema is this one byte. */
+  public static final Slice UNKNOWN = Slice.of(new byte[] {(byte) 0xFF});
+
+  static final int ABSENT = -1;
+
+  /** How many pointers lie between this object and the bytes of a text. */
+  static final int WARMING_STEPS = 3;
+
+  private static final int FIXED_BYTES = 160;
+  private static final int NUMBER_BITS = 24;
+  private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
+
+  private final Digests hasher;
+  private final PackedTexts packed = new PackedTexts();
+
+  /** By number: the text's hash above its offset. */
+  private volatile long[] entries = {};
+
+  /** Open addressing: a hash's low byte above the number plus one, or zero when free. */
+  private int[] slots = new int[4];
+
+  private int count;
+  private int checksum;
+  private long spelledBytes;
+
+  /** The hasher must be that of the rows that are looked up in it. */
+  public TextTable(Digests hasher) {
+    this.hasher = hasher;
+  }
+
+  /** What a {@link #checksum} becomes with one more text. */
+  public static int checksumWith(int checksum, Slice text) {
+    return 0x9E37_79B1 * checksum + Bytes.crc32c(text.array(), text.offset(), text.length());
+  }
+
+  public int count() {
+    return count;
+  }
+
+  /** Of the texts in their order, and the same in every process. */
+  public int checksum() {
+    return checksum;
+  }
+
+  /** The length of all texts together. */
+  public long spelledBytes() {
+    return spelledBytes;
+  }
+
+  public long heapBytes() {
+    return FIXED_BYTES
+        + packed.heapBytes()
+        + (long) Long.BYTES * entries.length
+        + (long) Integer.BYTES * slots.length;
+  }
+
+  /** The text's number, which is the next one if it is new or {@link #UNKNOWN}. */
+  public int intern(Slice text) {
+    if (text.equals(UNKNOWN)) {
+      return add(text, 0x9E37_79B1 * count);
+    }
+    int hash = hasher.shortHash(text);
+    int found = find(hash, text.array(), text.offset(), text.length());
+    return found == ABSENT ? add(text, hash) : found;
+  }
+
+  /** A text, which is valid until {@code scratch} is used again. */
+  public Slice text(int number, ByteWriter scratch) {
+    scratch.reset();
+    appendText(number, scratch);
+    return scratch.slice();
+  }
+
+  public void appendText(int number, ByteWriter out) {
+    packed.read((int) entries[number], out);
+  }
+
+  public int length(int number) {
+    return packed.length((int) entries[number]);
+  }
+
+  public boolean isKnown(int number) {
+    return number < count
+        && !packed.isEqual((int) entries[number], UNKNOWN.array(), 0, UNKNOWN.length());
+  }
+
+  /** Whether a text can be read as labels, as every key and some schemas can. */
+  public boolean mayBeKey(int number) {
+    return packed.hasLabels((int) entries[number]);
+  }
+
+  /** A range of the texts, for {@link PackedTexts#unpack}. */
+  public Slice pack(int from, int to) {
+    PackedTexts out = new PackedTexts();
+    ByteWriter scratch = new ByteWriter();
+    for (int number = from; number < to; number++) {
+      out.append(text(number, scratch));
+    }
+    return out.all();
+  }
+
+  int find(int hash, byte[] array, int offset, int length) {
+    for (int at = home(hash); slots[at] != 0; at = next(at)) {
+      if (hasByteOf(slots[at], hash)) {
+        int number = (slots[at] & NUMBER_MASK) - 1;
+        long entry = entries[number];
+        if ((int) (entry >>> Integer.SIZE) == hash
+            && packed.isEqual((int) entry, array, offset, length)) {
+          return number;
+        }
+      }
+    }
+    return ABSENT;
+  }
+
+  /** Pulls the starts of the arrays into the processor's cache. */
+  int touch() {
+    return count == 0 ? 0 : slots.length + entries.length + packed.touch(0);
+  }
+
+  /** Reads what a look-up will, one pointer further at each step. */
+  int warm(int step, int hash) {
+    int at = home(hash);
+    if (step == 0) {
+      return slots[at];
+    }
+    while (slots[at] != 0 && !hasByteOf(slots[at], hash)) {
+      at = next(at);
+    }
+    if (slots[at] == 0) {
+      return 0;
+    }
+    int offset = (int) entries[(slots[at] & NUMBER_MASK) - 1];
+    return step == 1 ? offset : packed.touch(offset);
+  }
+
+  private int add(Slice text, int hash) {
+    Invariant.check(count < NUMBER_MASK, "a full table takes no more texts");
+    if (count == entries.length) {
+      long[] full = entries;
+      entries = Arrays.copyOf(full, count + 4 + count / 8);
+    }
+    entries[count] = (long) hash << Integer.SIZE | packed.append(text);
+    checksum = checksumWith(checksum, text);
+    spelledBytes += text.length();
+    if (4L * (count + 1) > 3L * slots.length) {
+      slots = new int[slots.length + slots.length / 2];
+      for (int number = 0; number < count; number++) {
+        file(number);
+      }
+    }
+    file(count);
+    return count++;
+  }
+
+  private void file(int number) {
+    int hash = (int) (entries[number] >>> Integer.SIZE);
+    int at = home(hash);
+    while (slots[at] != 0) {
+      at = next(at);
+    }
+    slots[at] = hash << NUMBER_BITS | (number + 1);
+  }
+
+  private int home(int hash) {
+    return (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> Integer.SIZE);
+  }
+
+  private int next(int at) {
+    return at + 1 == slots.length ? 0 : at + 1;
+  }
+
+  private static boolean hasByteOf(int slot, int hash) {
+    return slot >>> NUMBER_BITS == (hash & 0xFF);
+  }
+}

@@ -1,0 +1,86 @@
+package io.skerry.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class TextTableTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final TextTable table = new TextTable(new Digests(1));
+
+  @Test
+  void anyTextKeepsItsNumberAndReadsBack() {
+    Map<Slice, Integer> numbers = new LinkedHashMap<>();
+    ByteWriter scratch = new ByteWriter();
+    for (int round = 0; round < 50_000; round++) {
+      Slice text = anyText();
+      numbers.putIfAbsent(text, numbers.size());
+      assertThat(table.intern(text)).isEqualTo(numbers.get(text));
+      assertThat(table.text(numbers.get(text), scratch)).isEqualTo(text);
+      assertThat(Spellings.possibleNames(text)).hasSizeLessThanOrEqualTo(2 * text.length());
+    }
+    List<Slice> unpacked = new ArrayList<>();
+    PackedTexts.unpack(
+        table.pack(7, table.count()), text -> unpacked.add(Slice.of(text.toArray())));
+    assertThat(unpacked).isEqualTo(List.copyOf(numbers.keySet()).subList(7, numbers.size()));
+  }
+
+  @Test
+  void theChecksumTellsTheOrderAndNotTheSeed() {
+    TextTable same = new TextTable(new Digests(2));
+    TextTable reversed = new TextTable(new Digests(1));
+    List<Slice> texts = List.of(Schema.of("a").bytes(), Keys.encode(Map.of("k", "v")));
+    texts.forEach(table::intern);
+    texts.forEach(same::intern);
+    texts.reversed().forEach(reversed::intern);
+    assertThat(table.checksum()).isEqualTo(same.checksum()).isNotEqualTo(reversed.checksum());
+  }
+
+  @Test
+  void labelsThatKeysShareAreHeldOnce() {
+    for (int pod = 0; pod < 100_000; pod++) {
+      int number =
+          table.intern(
+              Keys.encode(
+                  Map.of(
+                      "image",
+                      "i".repeat(100) + pod % 20,
+                      "pod",
+                      "p" + pod,
+                      "zone",
+                      "z".repeat(200))));
+      assertThat(table.mayBeKey(number)).isTrue();
+    }
+    assertThat(table.heapBytes() / table.count()).isLessThan(40);
+  }
+
+  @Test
+  void aLinesSchemaMayBeStoredUnderEitherSpelling() {
+    assertThat(Spellings.possibleNames(Schema.ofLine("grid", List.of("hz", "power_max")).bytes()))
+        .containsExactly("grid_hz", "grid_power_max", "grid_power_max::grid");
+    assertThat(Spellings.possibleNames(Schema.of("up").bytes())).containsExactly("up");
+  }
+
+  private Slice anyText() {
+    return switch (random.nextInt(4)) {
+      case 0 -> Schema.of("m" + random.nextInt(500)).bytes();
+      case 1 -> {
+        byte[] bytes = new byte[random.nextInt(9)];
+        for (int at = 0; at < bytes.length; at++) {
+          bytes[at] = (byte) (random.nextInt(4) | (random.nextInt(8) == 0 ? 0x80 : 0));
+        }
+        yield Slice.of(bytes);
+      }
+      default ->
+          Keys.encode(
+              Map.of("device", "d" + random.nextInt(300), "site", "s".repeat(random.nextInt(200))));
+    };
+  }
+}

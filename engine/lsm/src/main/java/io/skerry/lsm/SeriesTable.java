@@ -1,0 +1,86 @@
+package io.skerry.lsm;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.buffer.TableKeys;
+import io.skerry.rows.Digests;
+import io.skerry.rows.Spellings;
+import io.skerry.rows.TextTable;
+import io.skerry.series.LabelSummary;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The keys and schemas that a region is being written with, each once and by number. Its buffers
+ * share them, with their label index and their order. Nothing is ever taken out: a region gets a
+ * new table instead.
+ */
+public final class SeriesTable {
+  /** The id of a table that is never stored, and ends with its buffers. */
+  public static final long UNSTORED = 0;
+
+  private final long id;
+  private final TableKeys keys;
+  private final LabelSummary labels = new LabelSummary();
+  private int summarized;
+
+  /** See {@link TextTable#TextTable}. */
+  public SeriesTable(long id, Digests hasher) {
+    this.id = id;
+    keys = new TableKeys(new TextTable(hasher));
+  }
+
+  /** The same in every copy of the region. */
+  public long id() {
+    return id;
+  }
+
+  /** The id of a table that begins at an entry, given the numbering that started it. */
+  public static long idOf(int numbering, long sequence) {
+    return (long) numbering << Integer.SIZE | (sequence & 0xFFFF_FFFFL);
+  }
+
+  /** See {@link #idOf}. */
+  public int startedBy() {
+    return (int) (id >>> Integer.SIZE);
+  }
+
+  public TextTable texts() {
+    return keys.texts();
+  }
+
+  public int count() {
+    return texts().count();
+  }
+
+  /** With the indexes, which readers and flushes grow. */
+  public long heapBytes() {
+    return keys.heapBytes() + labels.heapBytes();
+  }
+
+  /** The labels of all its keys, and every metric name that its schemas may be stored under. */
+  public LabelSummary labels() {
+    summarize();
+    return labels;
+  }
+
+  /** Adds the new texts to the {@link #labels}, so that no read has to. */
+  public void summarize() {
+    if (summarized == count()) {
+      return;
+    }
+    for (ByteWriter scratch = new ByteWriter(); summarized < count(); summarized++) {
+      Slice text = texts().text(summarized, scratch);
+      if (texts().mayBeKey(summarized)) {
+        labels.addKey(text.array(), text.offset(), text.length());
+      }
+      for (String name : Spellings.possibleNames(text)) {
+        byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+        labels.addMetric(bytes, 0, bytes.length);
+      }
+    }
+  }
+
+  TableKeys keys() {
+    return keys;
+  }
+}

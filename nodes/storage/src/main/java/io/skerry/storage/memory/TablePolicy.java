@@ -1,0 +1,73 @@
+package io.skerry.storage.memory;
+
+import io.skerry.storage.region.Leader;
+import io.skerry.storage.region.Region;
+import io.skerry.storage.region.Role;
+import io.skerry.storage.services.Services;
+import java.util.Comparator;
+import java.util.List;
+
+/** Frees the keys that have gone quiet, and keeps a node's tables within their budget. */
+final class TablePolicy {
+  private final Services services;
+
+  TablePolicy(Services services) {
+    this.services = services;
+  }
+
+  void review(List<Leader> leaders, List<Region> followed) {
+    long excess = -services.memory().tableLimit();
+    for (Leader leader : leaders) {
+      leader.data().measureTable();
+      excess += leader.restartsTable() ? 0 : leader.tableBytes();
+    }
+    // Followers' tables give way, and leaders' do not restart for them.
+    long room = -excess;
+    for (Region region : followed) {
+      region.data().measureTable();
+      long bytes = region.data().tableBytes();
+      if (bytes > room && region.role() instanceof Role.Following) {
+        region.data().unloadTable();
+      } else {
+        room -= bytes;
+      }
+    }
+    if (excess > 0) {
+      restartLargest(leaders, excess);
+    } else {
+      restartOneQuiet(leaders);
+    }
+  }
+
+  private static void restartLargest(List<Leader> leaders, long excess) {
+    List<Leader> largestFirst =
+        leaders.stream()
+            .filter(leader -> !leader.restartsTable() && leader.data().tableBytes() > 0)
+            .sorted(Comparator.comparingLong(leader -> -leader.tableBytes()))
+            .toList();
+    long left = excess;
+    for (Leader leader : largestFirst) {
+      if (left > 0) {
+        left -= leader.tableBytes();
+        leader.restartTable();
+      }
+    }
+  }
+
+  /** One at a time, since tables that began together fall due together. */
+  private void restartOneQuiet(List<Leader> leaders) {
+    long now = services.loop().wallMillis();
+    long period = services.settings().quietPeriod().toMillis();
+    for (Leader leader : leaders) {
+      var stored = leader.data().manifest().table();
+      if (stored.isPresent()
+          && stored.get().isQuiet(now, period)
+          && leader.data().hasTable(stored.get().state().id())
+          && leader.stage().holdsWholeRange()
+          && !leader.restartsTable()) {
+        leader.restartTable();
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,309 @@
+package io.skerry.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.control.wire.RegionOrder;
+import io.skerry.logclient.Baseline;
+import io.skerry.logclient.Waiver;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.series.Matcher;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesSnapshot;
+import io.skerry.storage.data.LoggedPoints;
+import io.skerry.storage.data.RegionData;
+import io.skerry.storage.services.StorageSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class TableTest {
+  private static final StorageSettings SETTINGS =
+      StorageSettings.tiny().withWriteBufferBytes(1 << 20).withFlushAge(Duration.ofHours(1));
+  private static final String LONG = "x".repeat(100);
+
+  private final Set<String> written = new TreeSet<>();
+  private Rig rig = new Rig(1, 1, SETTINGS);
+  private long nanos;
+
+  @Test
+  void aKeyIsLoggedOnceThroughFlushesMovesAndFailovers() {
+    write(0, 100);
+    rig.flush(0);
+    assertThat(loggedBytes(0, 100)).isLessThan(1_000);
+    write(100, 110);
+    rig.move(0, "s2");
+    assertThat(loggedBytes(0, 110)).isLessThan(1_100);
+    rig.host("s2").losePower();
+    rig.lead("s3", 0);
+    assertAllShow();
+    assertThat(loggedBytes(0, 110)).isLessThan(1_100);
+    rig.flush(0);
+    assertAllShow();
+    assertThat(rig.manifest(0).files()).allMatch(data("s3")::describes);
+  }
+
+  @Test
+  void belowLevel4TheTableEndsAtEachFlushAndIsNotStored() {
+    rig.restartAt(3);
+    write(0, 100);
+    rig.flush(0);
+    assertThat(data("s1").table()).isNull();
+    assertThat(loggedBytes(0, 100)).isGreaterThan(10_000);
+    assertThat(rig.manifest(0).table()).isEmpty();
+    assertThat(rig.manifest(0).files()).allMatch(file -> file.table() == 0);
+
+    rig.restartAt(4);
+    write(50, 150);
+    assertAllShow();
+    rig.flush(0);
+    write(0, 150);
+    rig.flush(0);
+    assertThat(loggedBytes(0, 150)).isLessThan(1_500);
+    rig.lead("s2", 0);
+    assertAllShow();
+  }
+
+  @Test
+  void aFailoverTakesWritesBeforeItHasTheTable() {
+    write(0, 100);
+    rig.flush(0);
+    write(90, 120);
+    rig.world.store().delayGets(key -> key.endsWith(".table"), Duration.ofSeconds(2));
+    rig.host("s1").losePower();
+    rig.lead("s2", 0);
+    write(200, 210);
+    write(80, 130);
+    assertThat(data("s2").lacksTable()).isTrue();
+
+    assertAllShow();
+    write(300, 301);
+    assertThat(loggedBytes(0, 130)).isLessThan(1_300);
+    rig.lead("s3", 0);
+    assertAllShow();
+  }
+
+  @Test
+  void aGrowingTableHasFewObjectsAndASteadyOneStoresNone() {
+    for (int round = 0; round < 100; round++) {
+      write(5 * round, 5 * round + 5);
+      rig.flush(0);
+      assertThat(rig.manifest(0).tableObjects()).hasSizeBetween(1, 4);
+    }
+    List<String> objects = rig.manifest(0).tableObjects();
+    write(0, 500);
+    rig.flush(0);
+    rig.runMillis(5_000);
+    assertThat(storedTables()).containsExactlyInAnyOrderElementsOf(objects);
+  }
+
+  @Test
+  void aFollowerFetchesNoTableThatItHas() {
+    rig.order("s2", new RegionOrder.Follow(0));
+    rig.world.store().failGets(key -> key.endsWith(".table"));
+    rig.world.store().delayPuts(_ -> true, Duration.ofMillis(200));
+    for (int round = 0; round < 5; round++) {
+      write(20 * round, 20 * round + 10);
+      rig.askToFlush(0);
+      write(20 * round + 10, 20 * round + 20);
+      rig.runMillis(2_000);
+    }
+    rig.lead("s2", 0);
+    assertAllShow();
+  }
+
+  @Test
+  void quietKeysLeaveMemoryAndTheStore() {
+    rig = new Rig(1, 1, SETTINGS.withQuietPeriod(Duration.ofSeconds(5)));
+    for (int second = 0; second < 15; second++) {
+      writeForASecond(100);
+    }
+    assertThat(rig.metric("s1", "tables_restarted_total")).isZero();
+    for (int second = 0; second < 15; second++) {
+      writeForASecond(10);
+    }
+    assertThat(data("s1").table().count()).isEqualTo(11);
+    rig.runMillis(20_000);
+    assertThat(rig.metric("s1", "tables_restarted_total")).isEqualTo(2);
+    assertThat(rig.memory("s1").tableBytes()).isZero();
+    assertThat(storedTables()).isEmpty();
+    assertAllShow();
+  }
+
+  @Test
+  void churnStaysWithinTheBudget() {
+    rig = new Rig(1, 16, SETTINGS);
+    for (int first = 0; first < 40_000; first += 50) {
+      write(first / 50 % 16, first, first + 50);
+      rig.runMillis(20);
+      assertThat(rig.memory("s1").tableBytes()).isLessThan(SETTINGS.writeBufferBytes());
+    }
+    assertThat(rig.metric("s1", "tables_restarted_total")).isBetween(16.0, 160.0);
+    assertAllShow();
+  }
+
+  @Test
+  void aMoveMendsADamagedTable() {
+    writeAroundAFlush();
+    storedTables().forEach(key -> rig.world.store().put(key, Slice.of(LONG.getBytes(ISO_8859_1))));
+    rig.move(0, "s2");
+    assertAllShow();
+  }
+
+  @Test
+  void aLostTableCostsNothingIfAllIsFlushed() {
+    write(0, 100);
+    rig.flush(0);
+    rig.host("s1").kill();
+    storedTables().forEach(rig.world.store()::delete);
+    rig.lead("s2", 0);
+    write(50, 150);
+    assertAllShow();
+    rig.await("a new table", () -> storedTables().containsAll(rig.manifest(0).tableObjects()));
+    write(0, 200);
+    rig.lead("s3", 0);
+    assertAllShow();
+  }
+
+  @Test
+  void unflushedWritesWaitForALostTable() {
+    writeAroundAFlush();
+    String key = storedTables().getFirst();
+    byte[] saved = rig.world.store().get(key).orElseThrow();
+    failOverWithoutTheTable();
+
+    rig.world.store().put(key, Slice.of(saved));
+    rig.await("the replay", () -> !data("s2").unreadable());
+    assertAllShow();
+  }
+
+  @Test
+  void aForcedRecoveryGivesUpOnlyTheUnflushedRowsOfALostTable() throws IOException {
+    writeAroundAFlush();
+    written.removeIf(point -> point.endsWith("@" + nanos));
+    failOverWithoutTheTable();
+
+    new Baseline(100, List.of()).store(rig.world.store(), 0);
+    new Waiver(List.of(new Waiver.Region(0, 2))).store(rig.world.store(), 0, 100);
+    rig.await("the replay", () -> !data("s2").unreadable());
+    write(0, 200);
+    assertAllShow();
+    rig.flush(0);
+    rig.lead("s3", 0);
+    assertAllShow();
+  }
+
+  /** As with the disk that a forced recovery left out, whose manifest has long been replaced. */
+  @Test
+  void anOldLogIsExportedWithTheNewestTable() throws IOException {
+    write(0, 100);
+    rig.flush(0);
+    var checkpoint = rig.log.state(0).checkpoint();
+    written.clear();
+    write(50, 150);
+    write(0, 150);
+    Set<String> unflushed = Set.copyOf(written);
+    List<Slice> entries = rig.log.entries(0);
+    rig.move(0, "s2");
+    write(300, 400);
+    rig.flush(0);
+    rig.await("the manifest to go", () -> !rig.storedObjects(0).contains(checkpoint.key()));
+
+    Set<String> exported = new TreeSet<>();
+    var points =
+        new LoggedPoints(
+            rig.world.store(),
+            rig.world.cluster(),
+            0,
+            checkpoint,
+            buffer -> exported.addAll(pointsOf(buffer.scan(Selection.of()))));
+    points.add(entries.get(1), 2);
+    points.add(entries.get(2), 3);
+    assertThat(points.finish(3)).isTrue();
+    assertThat(exported).isEqualTo(unflushed);
+  }
+
+  private void writeAroundAFlush() {
+    write(0, 100);
+    rig.flush(0);
+    write(50, 150);
+  }
+
+  private void failOverWithoutTheTable() {
+    rig.host("s1").kill();
+    storedTables().forEach(rig.world.store()::delete);
+    rig.lead("s2", 0);
+    rig.runMillis(5_000);
+    assertThat(rig.pin("s2", 0, false)).isEmpty();
+    assertThat(data("s2").unreadable()).isTrue();
+  }
+
+  private void writeForASecond(int devices) {
+    write(0, devices);
+    rig.flush(0);
+    rig.runMillis(1_000);
+  }
+
+  private double loggedBytes(int from, int to) {
+    rig.runMillis(1_500);
+    double before = rig.metric(rig.owner(0), "part_bytes_total");
+    write(from, to);
+    rig.runMillis(1_500);
+    return rig.metric(rig.owner(0), "part_bytes_total") - before;
+  }
+
+  private void write(int from, int to) {
+    write(0, from, to);
+  }
+
+  /** Writes a point, at a new time, for each of a range of devices. Its value is the device. */
+  private void write(int region, int from, int to) {
+    BatchBuilder batch = new BatchBuilder();
+    nanos++;
+    for (long device = from; device < to; device++) {
+      batch.point("kwh", Map.of("device", device + LONG), nanos, device);
+      if (region == 0) {
+        written.add(device + LONG + "=" + device + "@" + nanos);
+      }
+    }
+    long before = rig.sender.acknowledged(region);
+    rig.host("g1").post(() -> rig.sender.write(region, batch.build()));
+    rig.await("an acknowledgement", () -> rig.sender.acknowledged(region) > before);
+  }
+
+  private void assertAllShow() {
+    try (SeriesSnapshot snapshot = rig.pin(rig.owner(0), 0, false).orElseThrow()) {
+      assertThat(pointsOf(snapshot.open(Selection.of(Matcher.metric("kwh")), ScanGuard.NONE)))
+          .isEqualTo(written);
+    }
+  }
+
+  private static Set<String> pointsOf(SeriesCursor cursor) {
+    Set<String> shown = new TreeSet<>();
+    try (cursor) {
+      while (cursor.next()) {
+        String device = cursor.key().toLabels().get("device");
+        var points = cursor.points();
+        for (int at = 0; at < points.size(); at++) {
+          shown.add(device + "=" + points.values()[at] + "@" + points.timestamps()[at]);
+        }
+      }
+    }
+    return shown;
+  }
+
+  private List<String> storedTables() {
+    return rig.storedObjects(0).stream().filter(key -> key.endsWith(".table")).toList();
+  }
+
+  private RegionData data(String node) {
+    return rig.node(node).regions().get(0).data();
+  }
+}
