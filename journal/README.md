@@ -83,6 +83,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A move has no step-down](moves-without-step-down.md)
 - [A new leader takes writes before it has replayed](writes-before-replay.md)
 - [Splitting regions](splitting.md)
+- [Rows without partition labels](rows-without-partition-labels.md)
 - [The write buffer: rows in arrival order, not chunks by series](write-buffer.md)
 - [One memory budget, and a hot region that suffers alone](memory-budget.md)
 - [Followers' memory while the store is down](followers-in-an-outage.md)
@@ -117,6 +118,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Making exports and read-backs faster](export-speed.md)
 - [A small query in a storm of large ones](glances.md)
 - [Queries on a month of uneven meters](meter-queries.md)
+- [Joins, and queries that do not fit](joins.md)
+- [Local days and calendar months](calendar-steps.md)
 
 ## Removing and restoring
 
