@@ -2,7 +2,8 @@
 
 A gateway spells out the labels for each point, and a region's share of a request may take 48 MiB. The control spreads the series over sites.
 """
-from lib import *
+import json
+from lib import CONTROL, Cluster, ms, until, verdict
 
 c = Cluster(n=(3, 1, 1, 1), init=['--partition-by', 'site'], small=False)
 times = list(range(ms() - 500, ms()))[:500]
