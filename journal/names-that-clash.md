@@ -32,7 +32,7 @@ Between a gateway's upgrade and the finalize, two spellings in one request there
 
 - The memory is by name, and not by series. Two spellings whose tags differ never clashed, but if they share a region one is now renamed. So is a sender that only changes its spelling.
   By series it would need every key that the region ever held, at the moment that a row is applied.
-- The dry run of a change of retention selects series by each rule's own selector, so it misses such a series where only the exact name matches. That is open (`retention_prompt_omits_renamed`). A fix needs a count by each series' own cutoffs, in place of one for each pair of rules.
+- No pair of retention rules describes such a series, so a dry run reads the names with `::` once more, and counts each series by its own cutoffs.
 - Regions can differ in which spelling came first. The problem that `status` shows tells the operator to rename one.
 - Points from before the finalize have no spelling. The first to come after it gets the name.
 - A name of over 2,049 bytes cannot be imported, and a renamed one can reach that if its measurement has over 500.

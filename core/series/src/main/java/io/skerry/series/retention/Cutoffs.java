@@ -114,7 +114,7 @@ public final class Cutoffs {
     return nanosFor(periodMillis, clockMillis);
   }
 
-  private static long nanosFor(long periodMillis, long clockMillis) {
+  static long nanosFor(long periodMillis, long clockMillis) {
     return periodMillis == Policy.FOREVER || clockMillis - periodMillis <= NEVER / NANOS_PER_MILLI
         ? NEVER
         : Math.min(clockMillis - periodMillis, Long.MAX_VALUE / NANOS_PER_MILLI) * NANOS_PER_MILLI;
@@ -142,6 +142,14 @@ public final class Cutoffs {
       cutoff = Math.min(cutoff, all.get(index).of(key));
     }
     return cutoff;
+  }
+
+  /** The times before which nothing finer than a {@linkplain Rollup resolution} is kept. */
+  public Cutoffs finerThan(long resolutionMillis) {
+    return new Cutoffs(
+        policies.stream().map(policy -> policy.finerThan(resolutionMillis)).toList(),
+        masked,
+        clockMillis);
   }
 
   /** The cutoff of a series that no rule matches. */

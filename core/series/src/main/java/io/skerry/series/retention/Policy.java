@@ -1,7 +1,9 @@
 package io.skerry.series.retention;
 
+import io.skerry.base.format.Since;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -10,10 +12,12 @@ import java.util.stream.Stream;
 /**
  * How long points are kept.
  *
- * @param periodMillis for series that match no rule
- * @param rules for the others. Where several match, the longest counts
+ * @param periodMillis for series that match no rule, in any resolution
+ * @param rules for the others. Where several match, the longest counts, and at each age the finest
+ *     resolution
+ * @param rollups for series that match no rule
  */
-public record Policy(long periodMillis, List<Rule> rules) {
+public record Policy(long periodMillis, List<Rule> rules, @Since(4) List<Rollup> rollups) {
   /** The period that never ends. */
   public static final long FOREVER = Long.MAX_VALUE;
 
@@ -21,28 +25,101 @@ public record Policy(long periodMillis, List<Rule> rules) {
 
   public static final Policy KEEP_ALL = new Policy(FOREVER, List.of());
 
-  /** The period of some series. */
-  public record Rule(Selector selector, long periodMillis) {}
+  /**
+   * How some series are kept.
+   *
+   * @param periodMillis until nothing is left of a point, so that whatever overlooks the rollups
+   *     keeps more
+   * @param rollups finest first
+   */
+  public record Rule(Selector selector, long periodMillis, @Since(4) List<Rollup> rollups) {
+    public Rule(Selector selector, long periodMillis) {
+      this(selector, periodMillis, List.of());
+    }
 
-  public Policy withPeriod(long millis) {
-    return new Policy(millis, rules);
+    /** How long it keeps points as they were written. */
+    public long rawMillis() {
+      return finerMillis(Rollup.RESOLUTION_MILLIS_MIN);
+    }
+
+    /** How long it keeps anything finer than a resolution. */
+    public long finerMillis(long resolutionMillis) {
+      return rollups.stream()
+          .filter(rollup -> rollup.resolutionMillis() >= resolutionMillis)
+          .mapToLong(Rollup::afterMillis)
+          .findFirst()
+          .orElse(periodMillis);
+    }
   }
 
-  public Policy withRule(Selector selector, long millis) {
+  public Policy(long periodMillis, List<Rule> rules) {
+    this(periodMillis, rules, List.of());
+  }
+
+  /** What holds for the series that match no rule. */
+  public Rule byDefault() {
+    return new Rule(Selector.EVERYTHING, periodMillis, rollups);
+  }
+
+  public Stream<Rule> rulesAndDefault() {
+    return Stream.concat(rules.stream(), Stream.of(byDefault()));
+  }
+
+  /** Sets the default period of raw points. The rollups that last longer stay. */
+  public Policy withPeriod(long rawMillis) {
+    return withPeriod(rawMillis, RollupPeriods.of(byDefault()));
+  }
+
+  public Policy withPeriod(long rawMillis, RollupPeriods then) {
+    Rule next = then.ruleFor(Selector.EVERYTHING, rawMillis);
+    return new Policy(next.periodMillis, rules, next.rollups);
+  }
+
+  /** Sets a rule's period of raw points. Those of its rollups that last longer stay. */
+  public Policy withRule(Selector selector, long rawMillis) {
+    return withRule(
+        selector, rawMillis, ruleOf(selector).map(RollupPeriods::of).orElse(RollupPeriods.NONE));
+  }
+
+  public Policy withRule(Selector selector, long rawMillis, RollupPeriods then) {
+    Rule next = then.ruleFor(selector, rawMillis);
     Stream<Rule> others = withoutRule(selector).rules.stream();
-    return periodOf(selector).equals(OptionalLong.of(millis))
+    return rules.contains(next)
         ? this
-        : new Policy(
-            periodMillis, Stream.concat(others, Stream.of(new Rule(selector, millis))).toList());
+        : new Policy(periodMillis, Stream.concat(others, Stream.of(next)).toList(), rollups);
   }
 
   public Policy withoutRule(Selector selector) {
     return new Policy(
-        periodMillis, rules.stream().filter(rule -> !rule.selector.equals(selector)).toList());
+        periodMillis,
+        rules.stream().filter(rule -> !rule.selector.equals(selector)).toList(),
+        rollups);
+  }
+
+  /** One with no rollups, which ends where this one stops keeping anything finer. */
+  public Policy finerThan(long resolutionMillis) {
+    return new Policy(
+        byDefault().finerMillis(resolutionMillis),
+        rules.stream()
+            .map(rule -> new Rule(rule.selector, rule.finerMillis(resolutionMillis)))
+            .toList());
+  }
+
+  /** Ascending. */
+  public static LongStream resolutionsOf(List<Policy> policies) {
+    return policies.stream()
+        .flatMap(Policy::rulesAndDefault)
+        .flatMap(rule -> rule.rollups.stream())
+        .mapToLong(Rollup::resolutionMillis)
+        .distinct()
+        .sorted();
   }
 
   /** A policy that has only selectors of {@code other}, and keeps each series at least as long. */
   Policy withSelectorsOf(Policy other) {
+    if (rules.stream().allMatch(rule -> other.periodOf(rule.selector).isPresent())) {
+      return this;
+    }
     long longest =
         rules.stream()
             .filter(rule -> other.periodOf(rule.selector).isEmpty())
@@ -64,18 +141,30 @@ public record Policy(long periodMillis, List<Rule> rules) {
 
   /** The period of the rule with exactly this selector. */
   public OptionalLong periodOf(Selector selector) {
-    return rules.stream()
-        .filter(rule -> rule.selector.equals(selector))
-        .mapToLong(Rule::periodMillis)
-        .findFirst();
+    return ruleOf(selector).stream().mapToLong(Rule::periodMillis).findFirst();
+  }
+
+  private Optional<Rule> ruleOf(Selector selector) {
+    return rules.stream().filter(rule -> rule.selector.equals(selector)).findFirst();
   }
 
   public long shortestMillis() {
     return periods().min().orElseThrow();
   }
 
+  long shortestRawMillis() {
+    return rulesAndDefault().mapToLong(Rule::rawMillis).min().orElseThrow();
+  }
+
   public boolean keepsAll() {
-    return shortestMillis() == FOREVER;
+    return shortestRawMillis() == FOREVER;
+  }
+
+  /** Whether it {@link #shortens} the other, or may keep a series more coarsely at some age. */
+  public boolean keepsLessThan(Policy old) {
+    return shortens(old)
+        || resolutionsOf(List.of(this))
+            .anyMatch(each -> finerThan(each).shortens(old.finerThan(each)));
   }
 
   /** Whether there can be a series that this policy keeps for less time than {@code old} does. */
@@ -93,11 +182,16 @@ public record Policy(long periodMillis, List<Rule> rules) {
     return rules.stream()
         .map(
             rule ->
-                ", "
-                    + describe(rule.periodMillis)
-                    + " for "
-                    + AuditLine.MaskedSelector.of(rule.selector, salt))
-        .collect(Collectors.joining("", describe(periodMillis), ""));
+                ", " + describe(rule) + " for " + AuditLine.MaskedSelector.of(rule.selector, salt))
+        .collect(Collectors.joining("", describe(byDefault()), ""));
+  }
+
+  private static String describe(Rule rule) {
+    return RollupPeriods.of(rule).list().stream()
+        .map(
+            each ->
+                " then " + describe(each.resolutionMillis()) + ":" + describe(each.periodMillis()))
+        .collect(Collectors.joining("", describe(rule.rawMillis()), ""));
   }
 
   private static String describe(long millis) {

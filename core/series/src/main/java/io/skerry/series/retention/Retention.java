@@ -51,13 +51,13 @@ public record Retention(
 
   /** How often the clock should advance: a thousandth of the shortest period, within limits. */
   public long stepMillis() {
-    long wanted = Math.min(policy.shortestMillis() / 1_000, graceMillis / 4);
+    long wanted = Math.min(policy.shortestRawMillis() / 1_000, graceMillis / 4);
     return Math.clamp(wanted, SECOND_MILLIS, STEP_MILLIS_MAX);
   }
 
   /** The largest lag behind the wall clocks that is made up without an operator. */
   public long toleranceMillis() {
-    return Math.clamp(policy.shortestMillis() / 10, 10 * SECOND_MILLIS, TOLERANCE_MILLIS_MAX);
+    return Math.clamp(policy.shortestRawMillis() / 10, 10 * SECOND_MILLIS, TOLERANCE_MILLIS_MAX);
   }
 
   /** Under a policy that keeps all, the clock has no use and stops. */
@@ -66,7 +66,7 @@ public record Retention(
       return new Retention(next, graceMillis, RetentionClock.UNSTARTED, List.of());
     }
     List<Replaced> all = new ArrayList<>(replaced);
-    if (next.shortens(policy)) {
+    if (next.keepsLessThan(policy)) {
       // The stored clock is up to a step old.
       long until = clock.ranMillis() + stepMillis();
       all.add(new Replaced(policy, clock.started() ? until : 0));

@@ -1,5 +1,6 @@
 package io.skerry.series.retention;
 
+import io.skerry.base.format.Since;
 import java.util.Optional;
 
 /**
@@ -8,16 +9,29 @@ import java.util.Optional;
  * @param selector the rule to change; empty for the default period
  * @param removeRule whether the selector's rule is to go
  * @param acceptClock whether the wall clocks are right, however far ahead they are
+ * @param rollups what follows the period; if empty, the rule's rollups stay
+ * @param reopen whether writes are let into what {@link FormerRollups} have closed
  */
 public record RetentionChange(
     Optional<Selector> selector,
     Optional<Long> periodMillis,
     boolean removeRule,
     Optional<Long> graceMillis,
-    boolean acceptClock) {
+    boolean acceptClock,
+    @Since(4) Optional<RollupPeriods> rollups,
+    @Since(4) boolean reopen) {
 
   public static final RetentionChange NONE =
       new RetentionChange(Optional.empty(), Optional.empty(), false, Optional.empty(), false);
+
+  public RetentionChange(
+      Optional<Selector> selector,
+      Optional<Long> periodMillis,
+      boolean removeRule,
+      Optional<Long> graceMillis,
+      boolean acceptClock) {
+    this(selector, periodMillis, removeRule, graceMillis, acceptClock, Optional.empty(), false);
+  }
 
   public static RetentionChange period(long millis) {
     return new RetentionChange(
@@ -29,9 +43,15 @@ public record RetentionChange(
     if (selector.isPresent() && removeRule) {
       policy = policy.withoutRule(selector.get());
     } else if (selector.isPresent() && periodMillis.isPresent()) {
-      policy = policy.withRule(selector.get(), periodMillis.get());
+      policy =
+          rollups.isPresent()
+              ? policy.withRule(selector.get(), periodMillis.get(), rollups.get())
+              : policy.withRule(selector.get(), periodMillis.get());
     } else if (periodMillis.isPresent()) {
-      policy = policy.withPeriod(periodMillis.get());
+      policy =
+          rollups.isPresent()
+              ? policy.withPeriod(periodMillis.get(), rollups.get())
+              : policy.withPeriod(periodMillis.get());
     }
     Retention next = old.withGrace(graceMillis.orElse(old.graceMillis())).withPolicy(policy);
     return acceptClock || !next.clock().started() ? next.withClockAt(wallMillis) : next;
@@ -39,7 +59,8 @@ public record RetentionChange(
 
   /** Whether it can remove points sooner than they would have gone. */
   public boolean needsConfirming(Retention old, Retention next) {
-    return next.policy().shortens(old.policy())
+    return next.policy().keepsLessThan(old.policy())
+        || reopen
         || next.graceMillis() < old.graceMillis()
         || (acceptClock && old.clock().started());
   }

@@ -39,7 +39,7 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
       ClusterSettings settings, Retention next, FormatLevel formats, long wallMillis) {
     Cutoffs dropped = settings.get(Retention.SETTING).purgeable();
     Cutoffs kept = next.purgeable();
-    ClusterSettings changed = settings.with(Retention.SETTING, next);
+    ClusterSettings changed = replacing(settings, next);
     boolean setBack = next.clock().started() && kept.clockMillis() < dropped.clockMillis();
     if (!setBack && !kept.mayKeepLongerThan(dropped)) {
       return changed;
@@ -65,7 +65,7 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
     if (next.equals(old) || Lapses.areNumbered(formats)) {
       return settings;
     }
-    ClusterSettings changed = forgetting(settings.with(Retention.SETTING, next), old.purgeable());
+    ClusterSettings changed = forgetting(replacing(settings, next), old.purgeable());
     return withLapse(changed, old.purgeable(), formats, wallMillis);
   }
 
@@ -86,6 +86,14 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
       changed = forgetting(changed, lapse.cutoffs());
     }
     return deleting(changed, numbered.hiding(), wallMillis);
+  }
+
+  private static ClusterSettings replacing(ClusterSettings settings, Retention next) {
+    FormerRollups known = settings.get(FormerRollups.SETTING);
+    FormerRollups former =
+        known.after(settings.get(Retention.SETTING).purgeable(), next.purgeable());
+    ClusterSettings changed = settings.with(Retention.SETTING, next);
+    return former.equals(known) ? changed : changed.with(FormerRollups.SETTING, former);
   }
 
   private static long uncoveredUntil(Cutoffs dropped, Policy next) {

@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
 
 /** Matchers that must all hold, in a form that can be stored, sent and compared. */
 public record Selector(List<Condition> conditions) {
+  public static final Selector EVERYTHING = new Selector(List.of());
+
   /** The order of the matchers makes no difference. */
   public static Selector of(List<Matcher> matchers) {
     return new Selector(
@@ -22,6 +24,18 @@ public record Selector(List<Condition> conditions) {
   /** Every point of the matching series. */
   public Selection compile() {
     return Selection.of(conditions.stream().map(Condition::compile).toArray(Matcher[]::new));
+  }
+
+  /** False if one list asks a label for some values, all of which the other rules out. */
+  public static boolean mayOverlap(List<Matcher> first, List<Matcher> second) {
+    return first.stream()
+        .noneMatch(
+            one -> second.stream().anyMatch(other -> rulesOut(one, other) || rulesOut(other, one)));
+  }
+
+  private static boolean rulesOut(Matcher test, Matcher listing) {
+    List<String> values = test.name().equals(listing.name()) ? listing.requiredValues() : null;
+    return values != null && values.stream().noneMatch(test::matches);
   }
 
   public boolean names(String label) {

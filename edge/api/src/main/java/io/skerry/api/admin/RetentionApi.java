@@ -3,6 +3,7 @@ package io.skerry.api.admin;
 import io.skerry.api.read.PointCount;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.StoredPoints;
+import io.skerry.base.format.FormatLevel;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.model.QueryException;
@@ -11,10 +12,13 @@ import io.skerry.promql.syntax.Parser;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.Labels;
+import io.skerry.series.retention.FormerRollups;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.RollupPeriods;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +34,13 @@ final class RetentionApi {
 
   private RetentionApi() {}
 
-  static AdminRequest.ChangeRetention change(HttpExchange exchange) {
+  static AdminRequest.ChangeRetention change(HttpExchange exchange, FormatLevel formats) {
     RemovalParameters.takeOnly(
         exchange,
         "period",
         "match",
+        "rollup",
+        "reopen",
         "remove",
         "grace",
         "accept_clock",
@@ -43,9 +49,7 @@ final class RetentionApi {
         "timeout");
     boolean remove = RemovalParameters.flag(exchange, "remove");
     Optional<Selector> selector = single(exchange, "match").map(text -> selector(text, remove));
-    Optional<Long> period =
-        single(exchange, "period")
-            .map(text -> text.equals("forever") ? Policy.FOREVER : millis("period", text));
+    Optional<Long> period = single(exchange, "period").map(text -> period("period", text));
     Optional<Long> grace = single(exchange, "grace").map(text -> millis("grace", text));
     boolean acceptClock = RemovalParameters.flag(exchange, "accept_clock");
     if (remove && (selector.isEmpty() || period.isPresent())) {
@@ -53,8 +57,12 @@ final class RetentionApi {
     } else if (selector.isPresent() && !remove && period.isEmpty()) {
       throw new HttpException(400, "match needs a period, or remove");
     }
-    var change = new RetentionChange(selector, period, remove, grace, acceptClock);
-    if (change.equals(RetentionChange.NONE)) {
+    Optional<RollupPeriods> rollups = single(exchange, "rollup").map(text -> rollups(text, period));
+    boolean reopen = RemovalParameters.flag(exchange, "reopen");
+    var change = new RetentionChange(selector, period, remove, grace, acceptClock, rollups, reopen);
+    if ((rollups.isPresent() || reopen) && !formats.allows(FormerRollups.class)) {
+      throw new HttpException(400, "rollups need format level 4; run 'skerry upgrade --finalize'");
+    } else if (change.equals(RetentionChange.NONE)) {
       throw new HttpException(400, "give a period, a grace or accept_clock");
     }
     return new AdminRequest.ChangeRetention(
@@ -76,7 +84,7 @@ final class RetentionApi {
     if (unknown.isPresent()) {
       // A mistyped selector leaves a rule in force, which goes on dropping points.
       exchange.fail(404, "retention has no rule " + unknown.get() + ", so none is removed");
-    } else if (request.dryRun() && !view.drops().isEmpty()) {
+    } else if (request.dryRun() && (view.needsConfirming() || !view.drops().isEmpty())) {
       reads.inspect(
           exchange,
           false,
@@ -94,8 +102,10 @@ final class RetentionApi {
       throws IOException {
     Map<RetentionDrop, PointCount> counts = new HashMap<>();
     try {
-      for (RetentionDrop drop : RetentionDrop.between(state.before(), state.after())) {
-        counts.put(drop, points.count(List.of(drop.filter()), drop.owns()));
+      for (RetentionDrop drop : RetentionDrop.withSecondSpellings(state.before(), state.after())) {
+        counts.put(
+            drop,
+            points.countWithin(List.of(drop.filter()), drop.takes(state.before(), state.after())));
       }
       return RetentionView.of(change, state, counts, null);
     } catch (QueryException failure) {
@@ -112,6 +122,35 @@ final class RetentionApi {
     } catch (QueryException | IllegalArgumentException bad) {
       throw new HttpException(400, "match is not a selector: " + bad.getMessage());
     }
+  }
+
+  private static RollupPeriods rollups(String text, Optional<Long> rawMillis) {
+    if (rawMillis.isEmpty()) {
+      throw new HttpException(400, "rollup needs a period, for which the raw points are kept");
+    } else if (text.equals("none")) {
+      return RollupPeriods.NONE;
+    }
+    List<RollupPeriods.Kept> given = new ArrayList<>();
+    for (String item : text.split(",", -1)) {
+      String[] halves = item.split(":", -1);
+      if (halves.length != 2) {
+        throw new HttpException(
+            400, "rollup " + Labels.quote(text) + " is not a list such as 15m:2y,1h:7y, or none");
+      }
+      given.add(
+          new RollupPeriods.Kept(
+              millis("the resolution", halves[0].strip()),
+              period("the period", halves[1].strip())));
+    }
+    try {
+      return RollupPeriods.after(rawMillis.get(), given);
+    } catch (IllegalArgumentException bad) {
+      throw new HttpException(400, "rollup " + Labels.quote(text) + ": " + bad.getMessage());
+    }
+  }
+
+  private static long period(String name, String text) {
+    return text.equals("forever") ? Policy.FOREVER : millis(name, text);
   }
 
   private static long millis(String name, String text) {

@@ -7,11 +7,13 @@ import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.SeriesStreamReader;
 import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.TimeRanges;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -35,6 +37,13 @@ public final class StoredPoints {
    */
   public PointCount count(List<ReadTask.Filter> filters, Predicate<SeriesKey> wanted)
       throws IOException {
+    TimeRanges always = TimeRanges.NONE.with(Long.MIN_VALUE, Long.MAX_VALUE);
+    return countWithin(filters, key -> wanted.test(key) ? always : TimeRanges.NONE);
+  }
+
+  /** The same, of some times of each series. */
+  public PointCount countWithin(
+      List<ReadTask.Filter> filters, Function<SeriesKey, TimeRanges> wanted) throws IOException {
     var counter = new Counter(wanted);
     var reader = new SeriesStreamReader(counter);
     try {
@@ -80,13 +89,15 @@ public final class StoredPoints {
   }
 
   private final class Counter implements SeriesStreamReader.Listener {
-    private final Predicate<SeriesKey> wanted;
+    private final Function<SeriesKey, TimeRanges> wanted;
     private final SortedSet<String> metrics = new TreeSet<>();
-    private boolean counting;
+    private TimeRanges times = TimeRanges.NONE;
+    private String metric = "";
+    private long pointsBeforeSeries;
     private long series;
     private long points;
 
-    Counter(Predicate<SeriesKey> wanted) {
+    Counter(Function<SeriesKey, TimeRanges> wanted) {
       this.wanted = wanted;
     }
 
@@ -96,18 +107,21 @@ public final class StoredPoints {
 
     @Override
     public void begin(SeriesKey key) {
-      counting = wanted.test(key);
-      if (counting) {
-        series++;
-        if (metrics.add(key.metric())) {
-          request.budget().reserve(NAME_OVERHEAD_BYTES + 2L * key.metric().length());
-        }
-      }
+      times = wanted.apply(key);
+      metric = key.metric();
+      pointsBeforeSeries = points;
     }
 
     @Override
     public void timestamps(long[] nanos, int count, boolean repeated) {
-      points += counting ? count : 0;
+      for (int at = 0; at < count; at++) {
+        if (times.contains(nanos[at]) && points++ == pointsBeforeSeries) {
+          series++;
+          if (metrics.add(metric)) {
+            request.budget().reserve(NAME_OVERHEAD_BYTES + 2L * metric.length());
+          }
+        }
+      }
     }
 
     @Override

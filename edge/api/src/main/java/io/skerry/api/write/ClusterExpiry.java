@@ -10,11 +10,14 @@ import io.skerry.ingest.Expiry;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.FormerRollups;
 import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RollupCutoffs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /**
  * Keeps the cluster's cutoffs and its bound on the future ready for the threads that parse writes.
@@ -24,10 +27,14 @@ final class ClusterExpiry {
    * Judges a key as it will be stored.
    *
    * @param all those of retention, and of the lapses that are being deleted. The highest counts
+   * @param rolledUp likewise
+   * @param selecting all that can single a series out
    * @param takenOff the label that keys lose after they are parsed, or an empty text
    */
   private record Current(
       List<Cutoffs> all,
+      List<RollupCutoffs> rolledUp,
+      List<Cutoffs> selecting,
       long latestCutoff,
       long ordinaryCutoff,
       long maxFutureMillis,
@@ -43,8 +50,8 @@ final class ClusterExpiry {
     @Override
     public boolean singlesOutKey(byte[] key, int offset, int length) {
       Slice stored = stored(key, offset, length);
-      for (int index = 0; index < all.size(); index++) {
-        if (all.get(index).singlesOutKey(stored.array(), stored.offset(), stored.length())) {
+      for (int index = 0; index < selecting.size(); index++) {
+        if (selecting.get(index).singlesOutKey(stored.array(), stored.offset(), stored.length())) {
           return true;
         }
       }
@@ -53,8 +60,8 @@ final class ClusterExpiry {
 
     @Override
     public boolean singlesOutMetric(String metric) {
-      for (int index = 0; index < all.size(); index++) {
-        if (all.get(index).singlesOutMetric(metric)) {
+      for (int index = 0; index < selecting.size(); index++) {
+        if (selecting.get(index).singlesOutMetric(metric)) {
           return true;
         }
       }
@@ -69,6 +76,9 @@ final class ClusterExpiry {
       long highest = Cutoffs.NEVER;
       for (int index = 0; index < all.size(); index++) {
         highest = Math.max(highest, all.get(index).of(series));
+      }
+      for (int index = 0; index < rolledUp.size(); index++) {
+        highest = Math.max(highest, rolledUp.get(index).of(series));
       }
       return highest;
     }
@@ -92,16 +102,36 @@ final class ClusterExpiry {
   Expiry current(String takenOff) {
     Current now = current;
     return new Current(
-        now.all, now.latestCutoff, now.ordinaryCutoff, now.maxFutureMillis, takenOff);
+        now.all,
+        now.rolledUp,
+        now.selecting,
+        now.latestCutoff,
+        now.ordinaryCutoff,
+        now.maxFutureMillis,
+        takenOff);
   }
 
   private static Current of(ClusterSettings settings) {
     List<Cutoffs> all = new ArrayList<>(Lapses.inForce(settings).closed());
     all.add(settings.get(Retention.SETTING).visible());
+    List<RollupCutoffs> rolledUp = new ArrayList<>(settings.get(FormerRollups.SETTING).closed());
+    List<Cutoffs> selecting = new ArrayList<>(all);
+    rolledUp.forEach(former -> selecting.add(former.expiry()));
+    rolledUp.add(new RollupCutoffs(all.getLast()));
     return new Current(
         all,
-        all.stream().mapToLong(Cutoffs::latestNanos).max().orElseThrow(),
-        all.stream().mapToLong(Cutoffs::ordinaryNanos).max().orElseThrow(),
+        rolledUp,
+        selecting,
+        LongStream.concat(
+                all.stream().mapToLong(Cutoffs::latestNanos),
+                rolledUp.stream().mapToLong(RollupCutoffs::latestNanos))
+            .max()
+            .orElseThrow(),
+        LongStream.concat(
+                all.stream().mapToLong(Cutoffs::ordinaryNanos),
+                rolledUp.stream().mapToLong(RollupCutoffs::ordinaryNanos))
+            .max()
+            .orElseThrow(),
         settings.get(Limit.MAX_FUTURE),
         "");
   }

@@ -26,6 +26,18 @@ public final class RetentionCommand extends AdminCommand {
       description = "Set a rule for these series. Of the rules that match, the longest counts.")
   @Nullable String match;
 
+  @Option(
+      names = "--rollup",
+      paramLabel = "LIST",
+      description =
+          "After PERIOD, keep these resolutions for so long, such as 15m:2y,1h:7y; or none.")
+  @Nullable String rollup;
+
+  @Option(
+      names = "--reopen",
+      description = "Take writes again at the times that former rules have rolled up.")
+  boolean reopen;
+
   @Option(names = "--remove", description = "Remove the rule of --match.")
   boolean remove;
 
@@ -47,6 +59,8 @@ public final class RetentionCommand extends AdminCommand {
     StringJoiner query = new StringJoiner("&");
     ClusterClient.addParameter(query, "period", period);
     ClusterClient.addParameter(query, "match", match);
+    ClusterClient.addParameter(query, "rollup", rollup);
+    ClusterClient.addParameter(query, "reopen", reopen ? "true" : null);
     ClusterClient.addParameter(query, "grace", grace);
     ClusterClient.addParameter(query, "remove", remove ? "true" : null);
     ClusterClient.addParameter(query, "accept_clock", acceptClock ? "true" : null);
@@ -64,7 +78,7 @@ public final class RetentionCommand extends AdminCommand {
     return new Result(view, describe(view));
   }
 
-  private static String effect(JsonNode preview) {
+  private String effect(JsonNode preview) {
     List<String> lines = new ArrayList<>();
     for (JsonNode drop : preview.path("drops")) {
       JsonNode count = drop.path("count");
@@ -74,6 +88,11 @@ public final class RetentionCommand extends AdminCommand {
       } else if (count.path("points").asLong() > 0) {
         lines.add(text + " That is " + count.path("text").asString() + ".");
       }
+    }
+    if (reopen) {
+      lines.add(
+          "Points that are written into a rolled-up bucket replace it once they are as many as it"
+              + " holds. Until then they do not count.");
     }
     if (preview.hasNonNull("count_error")) {
       lines.add("Warning: " + preview.path("count_error").asString() + ".");
@@ -104,6 +123,11 @@ public final class RetentionCommand extends AdminCommand {
                       ? "all from " + view.path("recoverable_from").asString()
                       : "all that are still stored"));
     }
+    if (view.hasNonNull("closed_before")) {
+      lines.add(
+          "what former rules rolled up, all before %s, takes no writes; to back-fill it, --reopen"
+              .formatted(view.path("closed_before").asString()));
+    }
     if (view.hasNonNull("held_back")) {
       lines.add(
           "retention counts from %s, %s behind the nodes' clocks; if they are right, --accept-clock"
@@ -113,9 +137,18 @@ public final class RetentionCommand extends AdminCommand {
   }
 
   private static String line(String series, JsonNode kept) {
-    return series
-        + ": "
-        + kept.path("period").asString()
+    StringBuilder line = new StringBuilder(series + ": " + periodOf(kept));
+    for (JsonNode rollup : kept.path("rollups")) {
+      line.append("; rollups of ")
+          .append(rollup.path("resolution").asString())
+          .append(": ")
+          .append(periodOf(rollup));
+    }
+    return line.toString();
+  }
+
+  private static String periodOf(JsonNode kept) {
+    return kept.path("period").asString()
         + (kept.hasNonNull("cutoff") ? ", from " + kept.path("cutoff").asString() : "");
   }
 }

@@ -80,7 +80,7 @@ public record RetentionFlag(TimeSpan period) {
   }
 
   private static long periodOf(ClusterSettings settings) {
-    return settings.get(Retention.SETTING).policy().periodMillis();
+    return settings.get(Retention.SETTING).policy().byDefault().rawMillis();
   }
 
   private static ClusterSettings withPeriod(

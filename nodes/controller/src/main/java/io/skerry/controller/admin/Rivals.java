@@ -92,7 +92,8 @@ final class Rivals {
 
   private boolean undoes(AdminRequest late, long periodMillis) {
     return !(late instanceof AdminRequest.ChangeRetention change)
-        || (change.confirmed() && periodOf(late) < periodMillis);
+        || (change.confirmed()
+            && (periodOf(late) < periodMillis || change.change().rollups().isPresent()));
   }
 
   /**

@@ -10,17 +10,22 @@ import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
+import io.skerry.series.retention.FormerRollups;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RetentionGaps;
+import io.skerry.series.retention.RolledUpTimes;
+import io.skerry.series.retention.RollupCutoffs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,7 +109,7 @@ public final class RetentionKeeper {
     Retention before = current();
     Retention after = change.applyTo(before, wall.getAsLong());
     if (request.dryRun() || (change.needsConfirming(before, after) && !request.confirmed())) {
-      onDone.accept(new AdminReply.RetentionState(before, after, wall.getAsLong(), false));
+      onDone.accept(state(before, after, wall.getAsLong(), false));
       return true;
     }
     settings.storeOnce(
@@ -118,7 +123,7 @@ public final class RetentionKeeper {
                 current().policy().forLogs(around.cluster().id()),
                 Duration.ofMillis(current().graceMillis()),
                 change.acceptClock() ? ", by the nodes' clocks" : "");
-            var done = new AdminReply.RetentionState(before, current(), wall.getAsLong(), true);
+            var done = state(before, current(), wall.getAsLong(), true);
             deletes.whenReopened(
                 call.id(), () -> settings.whenInForce(_ -> true, () -> onDone.accept(done)));
           } else {
@@ -126,6 +131,14 @@ public final class RetentionKeeper {
           }
         });
     return true;
+  }
+
+  private AdminReply state(Retention before, Retention after, long wallMillis, boolean applied) {
+    Optional<Long> closedBeforeNanos =
+        settings.current().get(FormerRollups.SETTING).closed().stream()
+            .map(RollupCutoffs::latestNanos)
+            .max(Long::compare);
+    return new AdminReply.RetentionState(before, after, wallMillis, applied, closedBeforeNanos);
   }
 
   private void deleteNumberedLapses() {
@@ -148,7 +161,20 @@ public final class RetentionKeeper {
     } else if (next.policy().rules().size() > Policy.RULES_MAX) {
       throw new SettingsKeeper.Refusal("retention has its limit of " + Policy.RULES_MAX + " rules");
     }
-    return RetentionGaps.withRetention(stored, next, around.context().formats(), wallMillis);
+    ClusterSettings changed =
+        RetentionGaps.withRetention(stored, next, around.context().formats(), wallMillis);
+    var rolledUp = new RolledUpTimes(changed);
+    if (!rolledUp.resolutionsNest()) {
+      throw new SettingsKeeper.Refusal(
+          "of any two resolutions in a cluster, one must be a multiple of the other, and it would"
+              + " have "
+              + LongStream.of(rolledUp.resolutions())
+                  .mapToObj(millis -> millis / 1000 + "s")
+                  .collect(Collectors.joining(", ")));
+    }
+    return request.change().reopen()
+        ? changed.with(FormerRollups.SETTING, changed.get(FormerRollups.SETTING).reopened())
+        : changed;
   }
 
   private Retention current() {

@@ -4,6 +4,7 @@ import io.skerry.base.codec.Tag;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Retention;
 import java.util.List;
+import java.util.Optional;
 
 /** How an {@link AdminRequest} ended. An empty node id stands for no node. */
 public sealed interface AdminReply {
@@ -60,9 +61,15 @@ public sealed interface AdminReply {
    *
    * @param wallMillis the median of the nodes' clocks
    * @param applied false for a dry run, and for a change that was not confirmed
+   * @param closedBeforeNanos until when former rules may have rolled up points, and refuse writes
    */
   @Tag(31)
-  record RetentionState(Retention before, Retention after, long wallMillis, boolean applied)
+  record RetentionState(
+      Retention before,
+      Retention after,
+      long wallMillis,
+      boolean applied,
+      Optional<Long> closedBeforeNanos)
       implements AdminReply {}
 
   /** What is wrong, the worst first. */

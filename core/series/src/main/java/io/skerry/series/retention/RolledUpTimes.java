@@ -1,0 +1,74 @@
+package io.skerry.series.retention;
+
+import io.skerry.base.NameKeptApart;
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Tells, from the settings alone, where a read may meet rollups. Immutable and thread-safe. */
+public final class RolledUpTimes {
+  /** Points before a time may be rolled up to a resolution. */
+  public record Reach(long resolutionMillis, long untilNanos) {}
+
+  private final List<RollupCutoffs> all = new ArrayList<>();
+  private final List<Policy> policies = new ArrayList<>();
+  private final long earliestNanos;
+  private final long latestNanos;
+
+  public RolledUpTimes(ClusterSettings settings) {
+    Cutoffs visible = settings.get(Retention.SETTING).visible();
+    all.add(new RollupCutoffs(visible));
+    policies.addAll(settings.get(Retention.SETTING).purgeable().policies());
+    for (FormerRollups.Former former : settings.get(FormerRollups.SETTING).list()) {
+      all.add(former.cutoffs());
+      policies.addAll(former.policies());
+    }
+    earliestNanos = visible.earliestNanos();
+    latestNanos = all.stream().mapToLong(RollupCutoffs::latestNanos).max().orElseThrow();
+  }
+
+  /** Nothing is rolled up at or after this time. */
+  public long latestNanos() {
+    return latestNanos;
+  }
+
+  /** Those that a selection's series and times may meet, finest first. */
+  public List<Reach> within(Selection read) {
+    long fromNanos = Math.max(read.minNanos(), earliestNanos);
+    if (fromNanos >= latestNanos || fromNanos > read.maxNanos()) {
+      return List.of();
+    }
+    // A second spelling also goes by the rules of its name as sent.
+    List<Matcher> known =
+        read.matchers().stream()
+            .filter(each -> !each.onMetricName() || !each.value().contains(NameKeptApart.SEPARATOR))
+            .toList();
+    Map<Long, Long> untilByResolution = new TreeMap<>();
+    for (RollupCutoffs cutoffs : all) {
+      for (RollupCutoffs.Level level : cutoffs.levels()) {
+        untilByResolution.merge(
+            level.resolutionMillis(), cutoffs.latestFor(known, level), Math::max);
+      }
+    }
+    return untilByResolution.entrySet().stream()
+        .filter(each -> each.getValue() > fromNanos)
+        .map(each -> new Reach(each.getKey(), each.getValue()))
+        .toList();
+  }
+
+  /** Every resolution that a rule has, or that files may have, ascending. */
+  public long[] resolutions() {
+    return Policy.resolutionsOf(policies).toArray();
+  }
+
+  /** Whether a bucket of any resolution lies within one bucket of each coarser one. */
+  public boolean resolutionsNest() {
+    long[] each = resolutions();
+    return IntStream.range(1, each.length).allMatch(at -> each[at] % each[at - 1] == 0);
+  }
+}
