@@ -74,7 +74,9 @@ public final class LabelKeys {
    * name, whose value has one more byte, 0xFF.
    */
   public static long findReplica(byte[] key, int offset, int length) {
-    if (length == 0 || key[offset + length - 1] != (byte) 0xFF) {
+    if (length == 0
+        || key[offset + length - 1] != (byte) 0xFF
+        || RollupMark.ends(key, offset, length)) {
       return ABSENT;
     }
     return find(key, offset, length, NO_NAME) - 1;

@@ -6,6 +6,19 @@ public interface ScanGuard {
   /** Never stops a scan. */
   ScanGuard NONE = () -> {};
 
+  /** The same, for a reader of so many {@link #partPoints}. */
+  static ScanGuard inParts(int points) {
+    return new ScanGuard() {
+      @Override
+      public void check() {}
+
+      @Override
+      public int partPoints() {
+        return points;
+      }
+    };
+  }
+
   /**
    * Throws an unchecked exception if the scan must stop. Cheap. Callers check between series, so a
    * store need only call it before each fetch and inside long loops that yield nothing.

@@ -21,14 +21,23 @@ public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Ne
     LABELS
   }
 
-  /** What the reader makes of the points, which bears on how an HA pair's copies are joined. */
+  /**
+   * What the reader makes of the points, which bears on how an HA pair's copies are joined, and on
+   * what it needs of {@linkplain SeriesCursor#buckets rollups}.
+   */
   public enum Use {
-    /** It may show them as they are. */
+    /** It may show them as they are. It alone gets no buckets, but the last point of each. */
     POINTS,
     /** It takes every fall of a value for a reset. */
     COUNTERS,
     /** It wants the value in force at some times, and a stale marker only ends that. */
-    INSTANTS
+    INSTANTS,
+    /** It follows values through time. */
+    TRENDS,
+    /** It adds them up, or counts them. */
+    SUMS,
+    MINIMA,
+    MAXIMA
   }
 
   public Selection {

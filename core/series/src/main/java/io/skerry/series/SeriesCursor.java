@@ -1,5 +1,6 @@
 package io.skerry.series;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,9 @@ public interface SeriesCursor extends AutoCloseable {
   SeriesKey key();
 
   /**
-   * The current series' points in the time range: never empty, unless only labels were asked for.
-   * Valid until the next call of {@link #next}. The caller may modify them.
+   * The current series' points in the time range: never empty, unless only labels were asked for or
+   * it has {@link #buckets}. Valid until the next call of {@link #next}. The caller may modify
+   * them.
    */
   Points points();
 
@@ -29,6 +31,14 @@ public interface SeriesCursor extends AutoCloseable {
   /** The same points in a form that costs less, or null. The caller must not modify them. */
   default @Nullable Floats floats() {
     return null;
+  }
+
+  /**
+   * Those of the current series' rollups that overlap the time range, in order. None of its {@link
+   * #points} lies within one. Valid until the next call of {@link #next}.
+   */
+  default List<Bucket> buckets() {
+    return List.of();
   }
 
   /**

@@ -2,6 +2,7 @@ package io.skerry.lsm;
 
 import io.skerry.base.Invariant;
 import io.skerry.series.retention.Erasure;
+import io.skerry.series.retention.RollupRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -75,6 +76,12 @@ public record Compaction(
         inputs.stream().map(input -> ofRegion.of(input, Long.MIN_VALUE, Long.MAX_VALUE)).toList();
     return new Compaction(
         inputs, retainFromNanos, coding, each, ofRegion.lastDelete(), settlesInto);
+  }
+
+  /** The same merge, without what is being rolled up. */
+  Compaction without(RollupRange rolledUp) {
+    List<Erasure> each = erasures.stream().map(erasure -> erasure.and(rolledUp)).toList();
+    return new Compaction(inputs, retainFromNanos, coding, each, purgedThrough);
   }
 
   /** Gives one of its outputs what that takes over from the inputs. */

@@ -101,6 +101,21 @@ public record FileInfo(
         table);
   }
 
+  /** The same file, with no place in a region, as another {@link #part}. */
+  FileInfo asPart(int number) {
+    return new FileInfo(
+        name,
+        bytes,
+        indexBytes,
+        indexChecksum,
+        points,
+        series,
+        number,
+        provisional,
+        medianNanos,
+        spans);
+  }
+
   public FileInfo withTable(long id) {
     return new FileInfo(
         name,

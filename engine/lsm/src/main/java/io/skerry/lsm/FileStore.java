@@ -30,6 +30,7 @@ public final class FileStore {
   private final Output indexed;
   private final Output flushed;
   private final Output compacted;
+  private final Output rolledUp;
   private final long mergeHeapBytes;
   private final LongSupplier clockNanos;
   private final UploadPace pace = new UploadPace();
@@ -60,6 +61,7 @@ public final class FileStore {
     indexed = Output.of(metrics, "index");
     flushed = Output.of(metrics, "flush");
     compacted = Output.of(metrics, "compaction");
+    rolledUp = Output.of(metrics, "rollup");
     mergeHeapBytes = settings.mergeHeapBytes();
   }
 
@@ -116,6 +118,15 @@ public final class FileStore {
       }
     }
     return false;
+  }
+
+  /** Prepares to roll points up. Nothing is read or written yet. */
+  public RollingUp rollUp(RollupPlan plan) {
+    return new RollingUp(
+        plan,
+        Merge.uncachedFiles(objects, mergeHeapBytes),
+        mergeHeapBytes,
+        (name, image) -> store(name, image, rolledUp));
   }
 
   /** Drops the local copies of files that neither this call nor the last one names. Blocks. */

@@ -7,6 +7,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.DeletedPoints;
+import io.skerry.series.retention.Rollup;
 import io.skerry.series.retention.SelectorIndex;
 import io.skerry.series.retention.SparedKeys;
 import io.skerry.series.retention.TimeRanges;
@@ -72,7 +73,7 @@ public final class TombstoneIndex {
     InFile deleted =
         byFile.computeIfAbsent(new Place(file.name(), file.serial()), _ -> new InFile(file));
     long from = Math.max(minNanos, deleted.minNanos);
-    long to = Math.min(maxNanos, deleted.maxNanos);
+    long to = Math.min(maxNanos, Rollup.throughAnyBucket(deleted.maxNanos));
     return from <= to && file.overlaps(from, to) ? new InScan(deleted) : null;
   }
 
@@ -170,7 +171,10 @@ public final class TombstoneIndex {
       for (int number : part.index().matching(key)) {
         Tombstone stone = withId(part.deleteOf().get(number));
         if (inFile.isCoveredBy(stone)) {
-          more = more.with(stone.deletion().minNanos(), stone.deletion().maxNanos());
+          more =
+              more.with(
+                  stone.deletion().minNanos(),
+                  Rollup.throughBucket(key, stone.deletion().maxNanos()));
         }
       }
       return more;

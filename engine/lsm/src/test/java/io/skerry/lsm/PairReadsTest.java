@@ -52,6 +52,10 @@ final class PairReadsTest {
   private static final double STALE = Double.longBitsToDouble(Points.STALE_BITS);
   private static final Map<String, String> METER = Map.of("device", "m1");
 
+  /** The others join copies as the first does. */
+  private static final List<Selection.Use> USES =
+      List.of(Selection.Use.POINTS, Selection.Use.COUNTERS, Selection.Use.INSTANTS);
+
   /** Asks for small parts, and makes batches of a few keys. */
   private static final ScanGuard SMALL =
       new ScanGuard() {
@@ -554,7 +558,7 @@ final class PairReadsTest {
       }
     }
     flush();
-    for (Selection.Use use : Selection.Use.values()) {
+    for (Selection.Use use : USES) {
       tombstones = Tombstones.NONE;
       var whole = read(view(), Selection.of().withUse(use), SMALL).get(nameOf("m1"));
       for (long from = 0; from < 3000 * SECOND; from += 20 * SECOND) {
@@ -716,7 +720,7 @@ final class PairReadsTest {
       }
     }
     SeriesSnapshot view = view();
-    for (Selection.Use use : Selection.Use.values()) {
+    for (Selection.Use use : USES) {
       var shown = read(view, Selection.of().withUse(use), SMALL).get(nameOf("m1"));
       assertThat(shown).hasSameSizeAs(sent).isEqualTo(sent);
     }
@@ -778,7 +782,7 @@ final class PairReadsTest {
       }
     }
     SeriesSnapshot view = view();
-    for (Selection.Use use : Selection.Use.values()) {
+    for (Selection.Use use : USES) {
       var whole = read(view, Selection.of().withUse(use), ScanGuard.NONE).get(nameOf("m1"));
       for (int round = 0; round < 100; round++) {
         long from = random.nextInt(1000 * interval) * SECOND;

@@ -46,11 +46,20 @@ public record Deletion(
         .sum();
   }
 
-  /** One selection for each selector, for a scan that needs only the series' labels. */
+  /**
+   * One selection for each selector, for a scan that needs only the series' labels. It reaches the
+   * buckets that its end cuts.
+   */
   public List<Selection> compile() {
     return selectors.stream()
         .map(Selector::compile)
-        .map(all -> new Selection(all.matchers(), minNanos, maxNanos, Selection.Need.LABELS))
+        .map(
+            all ->
+                new Selection(
+                    all.matchers(),
+                    minNanos,
+                    Rollup.throughAnyBucket(maxNanos),
+                    Selection.Need.LABELS))
         .toList();
   }
 }

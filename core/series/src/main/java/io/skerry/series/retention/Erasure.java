@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param deleted null if no delete came after its writes
  * @param foreign for a file that regions share since a split, the series that are another's
  * @param lapsed the cutoffs of the {@link Lapses} that cover it
+ * @param rolledUp what the rewrite at hand puts into rollups
  */
 public record Erasure(
     Cutoffs cutoffs,
     @Nullable DeletedPoints deleted,
     @Nullable Predicate<SeriesKey> foreign,
-    List<Cutoffs> lapsed) {
+    List<Cutoffs> lapsed,
+    @Nullable RollupRange rolledUp) {
   public static final Erasure NONE = new Erasure(Cutoffs.NONE, null, null);
 
   public Erasure(
@@ -26,8 +28,21 @@ public record Erasure(
     this(cutoffs, deleted, foreign, List.of());
   }
 
+  public Erasure(
+      Cutoffs cutoffs,
+      @Nullable DeletedPoints deleted,
+      @Nullable Predicate<SeriesKey> foreign,
+      List<Cutoffs> lapsed) {
+    this(cutoffs, deleted, foreign, lapsed, null);
+  }
+
+  public Erasure and(RollupRange range) {
+    return new Erasure(cutoffs, deleted, foreign, lapsed, range);
+  }
+
   public boolean isEmpty() {
     return lapsed.isEmpty()
+        && rolledUp == null
         && foreign == null
         && deleted == null
         && cutoffs.latestNanos() == Cutoffs.NEVER;
@@ -39,7 +54,8 @@ public record Erasure(
       return TimeRanges.NONE.with(Long.MIN_VALUE, Long.MAX_VALUE);
     }
     TimeRanges expired = before(highest(each -> each.of(key)));
-    return deleted == null ? expired : deleted.addTo(expired, key);
+    TimeRanges gone = rolledUp == null ? expired : rolledUp.addTo(expired, key);
+    return deleted == null ? gone : deleted.addTo(gone, key);
   }
 
   /** What {@link #of} gives for a series of which neither the key nor the metric is singled out. */
@@ -49,12 +65,13 @@ public record Erasure(
 
   /** Whether nothing but its deletes can single out a key. */
   public boolean onlyDeletesSingleOutKeys() {
-    return foreign == null && highest(Cutoffs::stepsPerKey) == 0;
+    return rolledUp == null && foreign == null && highest(Cutoffs::stepsPerKey) == 0;
   }
 
   /** The series' metric makes no difference. */
   public boolean singlesOutKey(SeriesKey key) {
-    return (foreign != null && foreign.test(key))
+    return rolledUp != null
+        || (foreign != null && foreign.test(key))
         || any(each -> each.singlesOutKey(key.bytes(), key.offset(), key.length()))
         || (deleted != null
             && deleted.index().singlesOutKey(key.bytes(), key.offset(), key.length()));
@@ -67,7 +84,9 @@ public record Erasure(
 
   /** Whether {@link #of} can differ between series with one key. */
   public boolean namesMetrics() {
-    return any(Cutoffs::namesMetrics) || (deleted != null && deleted.index().namesMetrics());
+    return rolledUp != null
+        || any(Cutoffs::namesMetrics)
+        || (deleted != null && deleted.index().namesMetrics());
   }
 
   /** See {@link SelectorIndex#stepsPerKey}. */

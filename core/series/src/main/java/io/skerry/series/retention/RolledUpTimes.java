@@ -4,6 +4,7 @@ import io.skerry.base.NameKeptApart;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 
 /** Tells, from the settings alone, where a read may meet rollups. Immutable and thread-safe. */
 public final class RolledUpTimes {
+
   /** Points before a time may be rolled up to a resolution. */
   public record Reach(long resolutionMillis, long untilNanos) {}
 
@@ -35,6 +37,12 @@ public final class RolledUpTimes {
   /** Nothing is rolled up at or after this time. */
   public long latestNanos() {
     return latestNanos;
+  }
+
+  /** For a reader of stored points. */
+  public String warningForPoints() {
+    return "points before %s may be rolled up, and a rollup then shows as its last point"
+        .formatted(Instant.EPOCH.plusNanos(latestNanos));
   }
 
   /** Those that a selection's series and times may meet, finest first. */

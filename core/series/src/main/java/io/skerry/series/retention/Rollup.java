@@ -1,5 +1,7 @@
 package io.skerry.series.retention;
 
+import io.skerry.series.RollupMark;
+import io.skerry.series.SeriesKey;
 import java.time.Duration;
 
 /**
@@ -26,6 +28,22 @@ public record Rollup(long resolutionMillis, long afterMillis) {
   public static long bucketEnd(long nanos, long resolutionMillis) {
     long left = resolutionMillis * NANOS_PER_MILLI - 1 - nanosIntoBucket(nanos, resolutionMillis);
     return Math.min(nanos, Long.MAX_VALUE - left) + left;
+  }
+
+  /**
+   * How far a removal that ends at a time must go in a stored key's points, to take whole any
+   * bucket that it cuts.
+   */
+  public static long throughBucket(SeriesKey stored, long nanos) {
+    RollupMark mark = RollupMark.of(stored.bytes(), stored.offset(), stored.length());
+    return mark != null && mark.column().isOfBucket()
+        ? bucketEnd(nanos, mark.resolutionMillis())
+        : nanos;
+  }
+
+  /** The most that {@link #throughBucket} gives. */
+  public static long throughAnyBucket(long nanos) {
+    return bucketEnd(nanos, RESOLUTION_MILLIS_MAX);
   }
 
   private static long nanosIntoBucket(long nanos, long resolutionMillis) {

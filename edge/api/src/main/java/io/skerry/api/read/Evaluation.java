@@ -150,6 +150,7 @@ final class Evaluation implements AutoCloseable {
     for (Fragment fragment : query.fragments()) {
       Selection read = fragment.selection();
       request.gaps().warningFor(read.minNanos(), read.maxNanos()).ifPresent(query.notes()::warn);
+      RollupWarnings.of(fragment, request.rolledUp()).forEach(query.notes()::warn);
     }
     return query;
   }

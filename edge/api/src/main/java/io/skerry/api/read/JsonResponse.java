@@ -36,6 +36,10 @@ final class JsonResponse extends JsonWriter implements AutoCloseable {
 
   /** For a format that has no place for them. Call it before writing. */
   void warnInHeader(List<String> warnings) {
+    warnInHeader(exchange, warnings);
+  }
+
+  static void warnInHeader(HttpExchange exchange, List<String> warnings) {
     if (!warnings.isEmpty()) {
       exchange.setHeader(
           ReadApi.WARNINGS_HEADER,

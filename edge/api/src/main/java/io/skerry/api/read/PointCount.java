@@ -17,6 +17,12 @@ public record PointCount(long series, long points, List<String> metrics, String 
 
   private static final int METRICS_SHOWN = 10;
 
+  /** For a count of times that may be rolled up. */
+  PointCount withRollups() {
+    return new PointCount(
+        series, points, metrics, text + " (a rollup counts as one point, and goes whole)");
+  }
+
   static PointCount of(long series, long points, SortedSet<String> metrics) {
     List<String> shown = metrics.stream().limit(METRICS_SHOWN).toList();
     int hidden = metrics.size() - shown.size();

@@ -19,6 +19,7 @@ import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
 import io.skerry.series.retention.RetentionGaps;
+import io.skerry.series.retention.RolledUpTimes;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -74,6 +75,7 @@ public final class ReadApi {
   private final Metrics.Durations inspections;
   private volatile long lookbackMillis;
   private volatile RetentionGaps gaps;
+  private volatile RolledUpTimes rolledUp;
   private volatile ReplicaFilters replicas;
   private volatile ClusterSettings clusterSettings;
   private final Semaphore queries = new Semaphore(QUERIES_MAX);
@@ -101,6 +103,8 @@ public final class ReadApi {
     link.watchSettings(changed -> lookbackMillis = changed.get(Lookback.SETTING));
     gaps = RetentionGaps.of(link.settings());
     link.watchSettings(changed -> gaps = RetentionGaps.of(changed));
+    rolledUp = new RolledUpTimes(link.settings());
+    link.watchSettings(changed -> rolledUp = new RolledUpTimes(changed));
     replicas = ReplicaFilters.of(link.settings());
     link.watchSettings(changed -> replicas = ReplicaFilters.of(changed));
     clusterSettings = link.settings();
@@ -234,6 +238,7 @@ public final class ReadApi {
             memory.newBudget(),
             lookbackMillis,
             gaps,
+            rolledUp,
             replicas.atLevel(context.formats().level()));
     try (request;
         var _ = running.add(exchange, request, export)) {

@@ -13,6 +13,7 @@ import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.retention.RetentionGaps;
+import io.skerry.series.retention.RolledUpTimes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP read: its parameters, its limits, and the bridge from its thread to the loop. */
@@ -58,6 +60,8 @@ final class Request implements AutoCloseable {
   private final QueryProgress progress = new QueryProgress();
   private final long defaultLookbackMillis;
   private final RetentionGaps gaps;
+  private final RolledUpTimes rolledUp;
+  private final Consumer<String> warnInHeader;
   private final ReplicaFilters replicas;
   private volatile @Nullable Future<?> deadline;
   private volatile Subject subject;
@@ -74,9 +78,12 @@ final class Request implements AutoCloseable {
       QueryBudget budget,
       long defaultLookbackMillis,
       RetentionGaps gaps,
+      RolledUpTimes rolledUp,
       ReplicaFilters replicas) {
     this.replicas = replicas;
     this.gaps = gaps;
+    this.rolledUp = rolledUp;
+    warnInHeader = text -> JsonResponse.warnInHeader(exchange, List.of(text));
     this.defaultLookbackMillis = defaultLookbackMillis;
     parameters = new Parameters(exchange);
     subject = Subject.of(exchange);
@@ -124,6 +131,19 @@ final class Request implements AutoCloseable {
 
   RetentionGaps gaps() {
     return gaps;
+  }
+
+  RolledUpTimes rolledUp() {
+    return rolledUp;
+  }
+
+  /** Whether some of these points may be stored only as rollups. */
+  boolean mayMeetRollups(List<ReadTask.Filter> filters) {
+    return filters.stream()
+        .anyMatch(
+            each ->
+                each.minNanos() < rolledUp.latestNanos()
+                    && !rolledUp.within(each.compile()).isEmpty());
   }
 
   /** Notes that the read waits for its turn at this gateway. */
@@ -201,6 +221,9 @@ final class Request implements AutoCloseable {
    * stopped one task, no other may follow.
    */
   void stream(ReadTask task, ChunkHandler handler) throws IOException {
+    if (task instanceof ReadTask.StreamPoints && mayMeetRollups(task.filters())) {
+      warnInHeader.accept(rolledUp.warningForPoints());
+    }
     run(requestFor(replicas.translate(task)), handler);
   }
 

@@ -62,7 +62,7 @@ public final class StoredPoints {
           request.explain(failure).kind(),
           "the points could not all be counted: " + request.explain(failure).getMessage() + soFar);
     }
-    return counter.count();
+    return request.mayMeetRollups(filters) ? counter.count().withRollups() : counter.count();
   }
 
   /**

@@ -7,6 +7,7 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
 import io.skerry.series.Reservation;
+import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -130,6 +131,16 @@ public final class FileScan implements SourceScan {
   @Override
   public boolean hasCopies() {
     return mayHaveCopies && SourceScan.super.hasCopies();
+  }
+
+  @Override
+  public long coarsestMillis() {
+    long coarsest = 0;
+    for (int number = 0; mayHaveCopies && number < keyCount(); number++) {
+      StringCursor key = readers().keyIndex.key(storedNumber(number));
+      coarsest = Math.max(coarsest, RollupMark.resolutionOf(key.bytes(), 0, key.length()));
+    }
+    return coarsest;
   }
 
   @Override

@@ -53,6 +53,13 @@ public final class FileWriter {
     }
   }
 
+  /** Starts a file with these distinct keys, in ascending order. */
+  public static FileWriter of(List<Slice> sorted, ChunkEncoder encoder) {
+    var keys = new KeyIndexWriter();
+    sorted.forEach(key -> keys.add(key.array(), key.offset(), key.end()));
+    return new FileWriter(keys, encoder);
+  }
+
   FileWriter(KeyIndexWriter keys, ChunkEncoder encoder) {
     this.keys = keys;
     this.encoder = encoder;
@@ -167,6 +174,6 @@ public final class FileWriter {
         runs.points(),
         series,
         runs.medianNanos(),
-        runs.spans());
+        TimeSpans.fromBucketStarts(runs.spans(), keys.coarsestMillis()));
   }
 }

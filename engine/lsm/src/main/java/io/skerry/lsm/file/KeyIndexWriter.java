@@ -6,6 +6,7 @@ import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.file.StoredIndex.Name;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelKeys;
+import io.skerry.series.RollupMark;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,6 +28,13 @@ final class KeyIndexWriter {
   /** For each position of a label in the last key, the range of postings that it belongs to. */
   private final IntList openRanges = new IntList();
 
+  private long coarsestMillis;
+
+  /** The resolution of the coarsest rollup among the keys, or zero. */
+  long coarsestMillis() {
+    return coarsestMillis;
+  }
+
   int count() {
     return keys.count();
   }
@@ -41,6 +49,7 @@ final class KeyIndexWriter {
 
   /** Adds the next key. A label that the key before has in the same position extends that range. */
   void add(byte[] bytes, int start, int end) {
+    coarsestMillis = Math.max(coarsestMillis, RollupMark.resolutionOf(bytes, start, end - start));
     byte[] last = keys.last().array();
     int lastEnd = keys.last().size();
     int old = lastEnd == 0 ? 0 : LabelKeys.labelEnd(last, 0);

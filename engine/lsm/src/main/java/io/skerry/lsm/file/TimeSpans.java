@@ -1,6 +1,7 @@
 package io.skerry.lsm.file;
 
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A few ascending, inclusive (first, last) pairs of times that cover all of a file's points. One
@@ -10,6 +11,27 @@ final class TimeSpans {
   private static final int SPANS_MAX = 3;
 
   private TimeSpans() {}
+
+  /**
+   * Has each span begin with its bucket, so that a read or a delete of a bucket's middle finds the
+   * file. One that begins in a bucket's last millisecond stays, since a window may begin there.
+   *
+   * @param resolutionMillis zero for a file with no rollups
+   */
+  static long[] fromBucketStarts(long[] spans, long resolutionMillis) {
+    if (resolutionMillis == 0) {
+      return spans;
+    }
+    long lengthNanos = TimeUnit.MILLISECONDS.toNanos(resolutionMillis);
+    long[] starts = new long[spans.length / 2];
+    long[] ends = new long[starts.length];
+    for (int span = 0; span < starts.length; span++) {
+      long into = Math.floorMod(spans[2 * span], lengthNanos);
+      starts[span] = Math.max(spans[2 * span], Long.MIN_VALUE + into) - into;
+      ends[span] = spans[2 * span + 1];
+    }
+    return cover(starts, ends);
+  }
 
   private static boolean overlap(long[] spans, long minNanos, long maxNanos) {
     for (int index = 0; index < spans.length; index += 2) {

@@ -3,12 +3,14 @@ package io.skerry.lsm.scan;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -38,7 +40,9 @@ final class Copies {
     }
   }
 
-  private final List<Piece> pieces;
+  private final List<Piece> pieces = new ArrayList<>();
+  private final List<Piece> piecesAndRollups;
+  private final Map<RollupMark, List<Stretch>> rollups = new LinkedHashMap<>();
   private final boolean mixed;
   private final ScanGuard guard;
   private final Map<Place, SourceScan.WriteOrder> orders = new HashMap<>();
@@ -46,12 +50,19 @@ final class Copies {
   private record Place(int source, long handle) {}
 
   /** The pieces come oldest write first. */
-  Copies(List<Piece> pieces, ScanGuard guard) {
-    this.pieces = pieces;
+  Copies(List<Piece> all, ScanGuard guard) {
+    piecesAndRollups = all;
     this.guard = guard;
     boolean marked = false;
     boolean unmarked = false;
-    for (Piece piece : pieces) {
+    for (Piece piece : all) {
+      RollupMark rollup =
+          RollupMark.of(piece.mark.array(), piece.mark.offset(), piece.mark.length());
+      if (rollup != null) {
+        rollups.computeIfAbsent(rollup, _ -> new ArrayList<>()).addAll(piece.stretches);
+        continue;
+      }
+      pieces.add(piece);
       marked |= piece.isMarked() && !piece.isClaim();
       unmarked |= !piece.isMarked();
     }
@@ -66,6 +77,15 @@ final class Copies {
     return Slice.of(key);
   }
 
+  Stream<Piece> piecesAndRollups() {
+    return piecesAndRollups.stream();
+  }
+
+  Map<RollupMark, List<Stretch>> rollups() {
+    return rollups;
+  }
+
+  /** Those with raw points. */
   List<Piece> pieces() {
     return pieces;
   }

@@ -81,6 +81,11 @@ final class ErasingScan implements SourceScan {
   }
 
   @Override
+  public long coarsestMillis() {
+    return scan.coarsestMillis();
+  }
+
+  @Override
   public boolean ordersWrites() {
     return scan.ordersWrites();
   }

@@ -7,9 +7,11 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Values;
+import io.skerry.series.Bucket;
 import io.skerry.series.Floats;
 import io.skerry.series.Points;
 import io.skerry.series.Reservation;
+import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -21,10 +23,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,11 +128,12 @@ public final class MergingCursor implements SeriesCursor {
     List<SourceScan> scans = scansOf(sources.apply(ofAllCopies), ofAllCopies, guard);
     boolean hasCopies = scans.stream().anyMatch(SourceScan::hasCopies);
     if (hasCopies && selection.need() != Selection.Need.LABELS) {
+      long marginNanos = reachNanos + longestBucketNanos(scans);
       Selection wider =
           new Selection(
               ofAllCopies.matchers(),
-              Math.max(earliestNanos, Timelines.before(selection.minNanos(), reachNanos)),
-              Timelines.after(selection.maxNanos(), reachNanos),
+              Math.max(earliestNanos, Timelines.before(selection.minNanos(), marginNanos)),
+              Timelines.after(selection.maxNanos(), marginNanos),
               Selection.Need.ALL_POINTS);
       scans = scansOf(sources.apply(wider), wider, guard);
     }
@@ -136,27 +142,46 @@ public final class MergingCursor implements SeriesCursor {
         : new MergingCursor(scans, selection, hasCopies, reachNanos, guard);
   }
 
+  private static long longestBucketNanos(List<SourceScan> scans) {
+    return TimeUnit.MILLISECONDS.toNanos(
+        scans.stream().mapToLong(SourceScan::coarsestMillis).max().orElse(0));
+  }
+
   /** Gives each series that has both a replica's copy and an unmarked one, without reading it. */
   static void forEachMixed(List<SourceScan> scans, BiConsumer<SeriesKey, Copies> action) {
-    MergingCursor cursor = new MergingCursor(scans, Selection.of(), true, 0, ScanGuard.NONE);
-    while (cursor.startMetric() || cursor.startBatch()) {
-      for (; cursor.nextSeries < cursor.pieces.series().size(); cursor.nextSeries++) {
-        int series = cursor.pieces.series().get(cursor.nextSeries);
-        SortedSet<Slice> marks = cursor.marksOf(series);
-        if (marks.size() > 1 && marks.contains(Slice.EMPTY)) {
-          Copies copies = cursor.copiesOf(series);
-          cursor.batches.key(series, cursor.metric, cursor.key);
-          action.accept(cursor.key, copies);
-        }
-      }
+    MergingCursor cursor = overCopies(scans, 0, ScanGuard.NONE);
+    Predicate<SortedSet<Slice>> mixed = marks -> marks.size() > 1 && marks.contains(Slice.EMPTY);
+    for (Copies copies; (copies = cursor.nextCopies(mixed)) != null; ) {
+      action.accept(cursor.key, copies);
     }
   }
 
-  /** Those of a series' copies, which may be claims. */
+  /** A cursor that is to be moved with {@link #nextCopies} alone. */
+  static MergingCursor overCopies(List<SourceScan> scans, long reachNanos, ScanGuard guard) {
+    return new MergingCursor(scans, Selection.of(), true, reachNanos, guard);
+  }
+
+  /** Moves to the next series whose marks pass a test, without reading it. Null at the end. */
+  @Nullable Copies nextCopies(Predicate<SortedSet<Slice>> wanted) {
+    do {
+      while (nextSeries < pieces.series().size()) {
+        int series = pieces.series().get(nextSeries++);
+        if (wanted.test(marksOf(series))) {
+          Copies copies = copiesOf(series);
+          batches.key(series, metric, key);
+          return copies;
+        }
+      }
+    } while (startMetric() || startBatch());
+    return null;
+  }
+
+  /** Those of a series' copies, which may be claims. Rollups count as unmarked. */
   private SortedSet<Slice> marksOf(int series) {
     SortedSet<Slice> marks = new TreeSet<>(Slice::compare);
     for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
-      marks.add(hasCopies ? batches.mark(pieceMarks.get(piece - 1)) : Slice.EMPTY);
+      Slice mark = hasCopies ? batches.mark(pieceMarks.get(piece - 1)) : Slice.EMPTY;
+      marks.add(RollupMark.ends(mark.array(), mark.offset(), mark.length()) ? Slice.EMPTY : mark);
     }
     return marks;
   }
@@ -276,7 +301,10 @@ public final class MergingCursor implements SeriesCursor {
     points.clear();
     parts = null;
     if (hasCopies && need != Selection.Need.LABELS) {
-      return loadJoined(copiesOf(series).bySender());
+      Copies copies = copiesOf(series);
+      return copies.rollups().isEmpty()
+          ? loadJoined(copies.bySender())
+          : loadRolledUp(copies, copies.bySender());
     }
     switch (need) {
       case ALL_POINTS -> loadAll(series, guard.partPoints());
@@ -317,41 +345,64 @@ public final class MergingCursor implements SeriesCursor {
     if (need == Selection.Need.LABELS) {
       return true;
     }
-    List<Stretch> copy = copiesOf(series).stored().getOrDefault(mark, List.of());
-    parts = partsOf(inRange(copy), false);
+    Copies copies = copiesOf(series);
+    List<Stretch> copy = copies.stored().getOrDefault(mark, List.of());
+    if (mark.length() == 0 && !copies.rollups().isEmpty()) {
+      return loadRolledUp(copies, copies.stored().headMap(mark, true));
+    }
+    parts = partsOf(inRange(copy, asked), false);
     return nextPart();
   }
 
   /** A series of a scan that has copies, though this one may have none. */
   private boolean loadJoined(NavigableMap<Slice, List<Stretch>> copies) {
-    if (copies.size() == 1) {
-      parts = partsOf(inRange(copies.firstEntry().getValue()), false);
-      return nextPart();
-    }
-    if (choice.use() == Selection.Use.COUNTERS && guard.partPoints() == Integer.MAX_VALUE) {
+    if (copies.size() > 1
+        && choice.use() == Selection.Use.COUNTERS
+        && guard.partPoints() == Integer.MAX_VALUE) {
       // Skew takes many neighbours to judge, and bears only on a change of replica.
-      ChosenParts plain =
-          chosen(copies, new ReplicaChoice(choice.reachNanos(), Selection.Use.POINTS));
+      ChosenParts plain = chosen(copies, asked.withUse(Selection.Use.POINTS));
       parts = plain;
       if (!nextPart() || plain.isFirstSendersAlone(points)) {
         return points.size() > 0;
       }
     }
-    parts = chosen(copies, choice);
+    parts = joined(copies, asked);
     return nextPart();
   }
 
-  private ChosenParts chosen(NavigableMap<Slice, List<Stretch>> copies, ReplicaChoice by) {
-    List<Parts> each = new ArrayList<>();
-    for (List<Stretch> copy : copies.values()) {
-      each.add(partsOf(margins.narrow(copy, by, asked.minNanos(), asked.maxNanos()), true));
-    }
-    return new ChosenParts(
-        List.copyOf(copies.keySet()), each, by, asked.minNanos(), asked.maxNanos(), guard);
+  private boolean loadRolledUp(Copies copies, NavigableMap<Slice, List<Stretch>> raw) {
+    parts = withRollups(copies, raw, asked, StoredRollups.neededBy(asked.use()));
+    return nextPart();
   }
 
-  private List<Stretch> inRange(List<Stretch> copy) {
-    return Stretch.within(copy, asked.minNanos(), asked.maxNanos());
+  RolledUpParts withRollups(
+      Copies copies,
+      NavigableMap<Slice, List<Stretch>> raw,
+      Selection wanted,
+      Set<RollupMark.Column> columns) {
+    var stored =
+        new StoredRollups(copies.rollups(), wanted.use(), columns, each -> partsOf(each, false));
+    return new RolledUpParts(stored, times -> joined(raw, times), wanted, guard);
+  }
+
+  Parts joined(NavigableMap<Slice, List<Stretch>> copies, Selection wanted) {
+    return copies.size() == 1
+        ? partsOf(inRange(copies.firstEntry().getValue(), wanted), false)
+        : chosen(copies, wanted);
+  }
+
+  private ChosenParts chosen(NavigableMap<Slice, List<Stretch>> copies, Selection wanted) {
+    var by = new ReplicaChoice(choice.reachNanos(), wanted.use());
+    List<Parts> each = new ArrayList<>();
+    for (List<Stretch> copy : copies.values()) {
+      each.add(partsOf(margins.narrow(copy, by, wanted.minNanos(), wanted.maxNanos()), true));
+    }
+    return new ChosenParts(
+        List.copyOf(copies.keySet()), each, by, wanted.minNanos(), wanted.maxNanos(), guard);
+  }
+
+  private static List<Stretch> inRange(List<Stretch> copy, Selection wanted) {
+    return Stretch.within(copy, wanted.minNanos(), wanted.maxNanos());
   }
 
   private Copies copiesOf(int series) {
@@ -506,6 +557,11 @@ public final class MergingCursor implements SeriesCursor {
   private String string(long span) {
     return new String(
         column.text().array(), Column.textOffset(span), Column.textLength(span), UTF_8);
+  }
+
+  @Override
+  public List<Bucket> buckets() {
+    return parts instanceof RolledUpParts rolledUp ? rolledUp.buckets() : List.of();
   }
 
   @Override

@@ -39,6 +39,11 @@ public interface SourceScan {
     return false;
   }
 
+  /** The resolution of the coarsest rollup among the selected keys, or zero. */
+  default long coarsestMillis() {
+    return 0;
+  }
+
   /** Renumbers the keys in ascending order of their bytes, before the first batch. */
   void sortKeys();
 

@@ -24,7 +24,7 @@ public record RangeCall(
     Scalars second,
     long anchorMillis) {
   /** Points that a window may hold before each step checks for cancellation. */
-  private static final int LARGE_WINDOW = 256;
+  static final int LARGE_WINDOW = 256;
 
   /** The same function at other steps, for which its scalars are changed too. */
   public RangeCall at(Grid newTimes, Grid newEnds, UnaryOperator<Scalars> change) {
@@ -84,10 +84,7 @@ public record RangeCall(
               && nanos[from - 1] > Grid.lastNano(end - rangeMillis - anchorMillis);
       window.from = hasAnchor ? from - 1 : from;
       window.to = to;
-      window.endMillis = end;
-      window.evaluationMillis = times.at(step);
-      window.firstArgument = first.at(step);
-      window.secondArgument = second.at(step);
+      describe(step, window);
       out[step] = function.apply(window);
     }
   }
@@ -105,5 +102,12 @@ public record RangeCall(
       }
     }
     return index;
+  }
+
+  void describe(int step, Window window) {
+    window.endMillis = ends.at(step);
+    window.evaluationMillis = times.at(step);
+    window.firstArgument = first.at(step);
+    window.secondArgument = second.at(step);
   }
 }

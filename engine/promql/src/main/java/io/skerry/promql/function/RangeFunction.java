@@ -58,7 +58,10 @@ public enum RangeFunction {
     return switch (this) {
       case LATEST, LATEST_TIMESTAMP -> Selection.Use.INSTANTS;
       case RATE, INCREASE, IRATE, RESETS -> Selection.Use.COUNTERS;
-      default -> Selection.Use.POINTS;
+      case SUM_OVER_TIME, AVG_OVER_TIME, COUNT_OVER_TIME, PRESENT_OVER_TIME -> Selection.Use.SUMS;
+      case MIN_OVER_TIME, TS_OF_MIN_OVER_TIME -> Selection.Use.MINIMA;
+      case MAX_OVER_TIME, TS_OF_MAX_OVER_TIME -> Selection.Use.MAXIMA;
+      default -> Selection.Use.TRENDS;
     };
   }
 

@@ -18,6 +18,9 @@ final class Trends {
     }
     double[] values = window.values;
     double change = window.last() - window.first();
+    if (window.unseenRise != 0) {
+      change += window.unseenRise;
+    }
     for (int i = window.from + 1; counter && i < window.to; i++) {
       if (values[i] < values[i - 1]) {
         change += values[i - 1];
@@ -27,7 +30,7 @@ final class Trends {
       return change / divisor;
     }
     double sampled = window.secondsBetween(window.from, window.to - 1);
-    double usualGap = sampled / (window.count() - 1);
+    double usualGap = sampled / (window.count() + window.unseenPoints - 1);
     double before =
         Grid.secondsBetween(window.endMillis - window.rangeMillis, window.nanos[window.from]);
     double after = Math.max(0, -Grid.secondsBetween(window.endMillis, window.nanos[window.to - 1]));

@@ -19,6 +19,11 @@ public final class Window {
   double firstArgument;
   double secondArgument;
 
+  /** How many more points its rollups stand for, and what those add to a counter's rise. */
+  long unseenPoints;
+
+  double unseenRise;
+
   /** The steps taken and points looked at so far, by which a scan knows when to let others run. */
   long work;
 

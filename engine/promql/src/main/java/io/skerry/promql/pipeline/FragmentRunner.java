@@ -1,10 +1,12 @@
 package io.skerry.promql.pipeline;
 
+import io.skerry.promql.function.BucketWindows;
 import io.skerry.promql.function.RangeCall;
 import io.skerry.promql.function.Samples;
 import io.skerry.promql.function.Window;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
+import io.skerry.series.Bucket;
 import io.skerry.series.Floats;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesCursor;
@@ -82,6 +84,7 @@ public final class FragmentRunner {
   private final Samples copied = new Samples();
   private final Samples borrowed = new Samples();
   private final Window window = new Window();
+  private final BucketWindows overBuckets = new BucketWindows();
   private final SeriesKey current = new SeriesKey();
 
   public FragmentRunner(List<Pipeline> pipelines, QueryBudget budget) {
@@ -119,7 +122,8 @@ public final class FragmentRunner {
         floats != null
             ? borrowed.wrap(floats)
             : copied.load(series.points(), source.function().seesStaleMarkers());
-    if (samples.size() == 0) {
+    List<Bucket> buckets = series.buckets();
+    if (samples.size() == 0 && buckets.isEmpty()) {
       return;
     }
     if (lane.pipeline.output() instanceof Pipeline.RawPoints) {
@@ -128,6 +132,7 @@ public final class FragmentRunner {
     }
     current.set(lane.erasesName ? "" : key.metric(), key.bytes(), key.offset(), key.length());
     source.evaluate(samples, window, lane.sourceValues, guard);
+    overBuckets.evaluate(source, samples, buckets, lane.sourceValues, window, guard);
     run(fragment, 0, lane.stagesBeforeJoin, lane.sourceValues, sink);
   }
 

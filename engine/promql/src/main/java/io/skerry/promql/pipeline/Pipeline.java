@@ -6,6 +6,7 @@ import io.skerry.promql.model.Aggregator;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Grouping;
 import io.skerry.promql.model.Scalars;
+import io.skerry.series.Selection;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -61,6 +62,11 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
   /** Whether it has a {@link Stage.Joined}, and so may yield a series in pieces. */
   public boolean joins() {
     return stages.stream().anyMatch(Stage.Joined.class::isInstance);
+  }
+
+  /** What it makes of the stored points. */
+  public Selection.Use use() {
+    return output instanceof RawPoints ? Selection.Use.POINTS : source.function().use();
   }
 
   public boolean dropsName() {

@@ -45,16 +45,7 @@ public final class BackupScan {
 
   private static final int PART_POINTS = 4096;
 
-  private static final ScanGuard IN_PARTS =
-      new ScanGuard() {
-        @Override
-        public void check() {}
-
-        @Override
-        public int partPoints() {
-          return PART_POINTS;
-        }
-      };
+  private static final ScanGuard IN_PARTS = ScanGuard.inParts(PART_POINTS);
 
   private final ObjectStore store;
   private final FileStore files;

@@ -1,5 +1,6 @@
 package io.skerry.storage.data;
 
+import io.skerry.series.Bucket;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Points;
@@ -107,6 +108,11 @@ final class RevocableSnapshot implements SeriesSnapshot {
     @Override
     public Points points() {
       return valid(cursor).points();
+    }
+
+    @Override
+    public List<Bucket> buckets() {
+      return valid(cursor).buckets();
     }
 
     @Override

@@ -68,12 +68,7 @@ public sealed interface ReadTask {
     @Override
     public List<Selection> selections() {
       return IntStream.range(0, filters.size())
-          .mapToObj(
-              index ->
-                  filters
-                      .get(index)
-                      .compile()
-                      .withUse(pipelines.get(index).source().function().use()))
+          .mapToObj(index -> filters.get(index).compile().withUse(pipelines.get(index).use()))
           .toList();
     }
   }

@@ -1,0 +1,34 @@
+package io.skerry.api.read;
+
+import io.skerry.promql.function.BucketWindows;
+import io.skerry.promql.pipeline.Fragment;
+import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.promql.syntax.Durations;
+import io.skerry.series.Selection;
+import io.skerry.series.retention.RolledUpTimes;
+import java.time.Instant;
+import java.util.List;
+
+/** Says where rollups may be coarser than a query asks for. */
+final class RollupWarnings {
+  private RollupWarnings() {}
+
+  static List<String> of(Fragment fragment, RolledUpTimes rolledUp) {
+    return rolledUp.within(fragment.selection()).stream()
+        .filter(reach -> !isExact(fragment.pipeline(), reach))
+        .map(RollupWarnings::textOf)
+        .toList();
+  }
+
+  private static boolean isExact(Pipeline pipeline, RolledUpTimes.Reach reach) {
+    return pipeline.use() != Selection.Use.POINTS
+        && BucketWindows.areExact(pipeline.source(), reach.resolutionMillis(), reach.untilNanos());
+  }
+
+  private static String textOf(RolledUpTimes.Reach reach) {
+    return "points before %s may be rolled up to %s, which is coarser than this query asks for, so its values there may be estimates"
+        .formatted(
+            Instant.EPOCH.plusNanos(reach.untilNanos()),
+            Durations.format(reach.resolutionMillis()));
+  }
+}

@@ -1,0 +1,96 @@
+package io.skerry.lsm.rollup;
+
+import io.skerry.lsm.coding.Column;
+import io.skerry.rows.Values;
+import io.skerry.series.Bucket;
+import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** One series' new rollups, in the form in which files store them. */
+final class RollupColumns {
+  private final Map<Long, Map<RollupMark.Column, Column>> byResolution = new TreeMap<>();
+  private final byte[] value = new byte[2 * Values.MAX_NUMBER_BYTES];
+
+  void addPoint(long resolutionMillis, long nanos, byte kind, long bits) {
+    add(columnsOf(resolutionMillis), RollupMark.Column.POINTS, nanos, kind, bits);
+  }
+
+  void addHiding(long resolutionMillis, long nanos, long hiddenNanos) {
+    add(
+        columnsOf(resolutionMillis),
+        RollupMark.Column.HIDES,
+        nanos,
+        Points.INTEGER,
+        hiddenNanos - nanos);
+  }
+
+  void addBucket(Bucket bucket) {
+    Map<RollupMark.Column, Column> columns = columnsOf(bucket.resolutionMillis());
+    long nanos = bucket.lastNanos();
+    add(columns, RollupMark.Column.COUNT, nanos, Points.INTEGER, bucket.count());
+    addFloat(columns, RollupMark.Column.FIRST, bucket.firstNanos(), bucket.first());
+    addFloat(columns, RollupMark.Column.LAST, nanos, bucket.last());
+    addFloat(columns, RollupMark.Column.SUM, nanos, bucket.sum());
+    addFloat(columns, RollupMark.Column.MIN, nanos, bucket.min());
+    addFloat(columns, RollupMark.Column.MAX, nanos, bucket.max());
+    addFloat(columns, RollupMark.Column.FALLS, nanos, bucket.falls());
+  }
+
+  private Map<RollupMark.Column, Column> columnsOf(long resolutionMillis) {
+    return byResolution.computeIfAbsent(
+        resolutionMillis, _ -> new EnumMap<>(RollupMark.Column.class));
+  }
+
+  private void addFloat(
+      Map<RollupMark.Column, Column> columns, RollupMark.Column name, long nanos, double number) {
+    add(columns, name, nanos, Points.FLOAT, Double.doubleToRawLongBits(number));
+  }
+
+  private void add(
+      Map<RollupMark.Column, Column> columns,
+      RollupMark.Column name,
+      long nanos,
+      byte kind,
+      long bits) {
+    switch (kind) {
+      case Points.INTEGER -> Values.putInteger(value, 0, bits);
+      case Points.UNSIGNED -> Values.putUnsigned(value, 0, bits);
+      default -> Values.putDouble(value, 0, Double.longBitsToDouble(bits));
+    }
+    Column column = columns.computeIfAbsent(name, _ -> new Column());
+    int at = column.extend(1);
+    column.times()[at] = nanos;
+    column.setValue(at, value, 0, 0);
+  }
+
+  Map<RollupMark, Column> markedFor(RollupMark.Readers readers) {
+    Map<RollupMark, Column> all = new LinkedHashMap<>();
+    byResolution.forEach(
+        (resolution, columns) ->
+            columns.forEach(
+                (name, column) -> all.put(new RollupMark(resolution, readers, name), column)));
+    return all;
+  }
+
+  boolean areSameAs(RollupColumns others) {
+    Map<RollupMark, Column> own = markedFor(RollupMark.Readers.ALL);
+    Map<RollupMark, Column> theirs = others.markedFor(RollupMark.Readers.ALL);
+    return own.keySet().equals(theirs.keySet())
+        && own.entrySet().stream()
+            .allMatch(
+                each ->
+                    areSame(each.getValue(), Objects.requireNonNull(theirs.get(each.getKey()))));
+  }
+
+  private static boolean areSame(Column one, Column other) {
+    return Arrays.equals(one.times(), 0, one.size(), other.times(), 0, other.size())
+        && Arrays.equals(one.numbers(), 0, one.size(), other.numbers(), 0, other.size())
+        && Arrays.equals(one.tags(), 0, one.size(), other.tags(), 0, other.size());
+  }
+}

@@ -1,0 +1,129 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.Column;
+import io.skerry.series.Bucket;
+import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.Rollup;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Goes through every series of some sources, for one who rolls them up. It reads in parts. */
+public final class StoredSeries {
+  private static final ScanGuard IN_PARTS = ScanGuard.inParts(Copies.WINDOW_POINTS);
+
+  private final List<Integer> sourceOfScan = new ArrayList<>();
+  private final @Nullable MergingCursor cursor;
+  private final Column column = new Column(false);
+  private @Nullable Copies copies;
+
+  /** The sources come oldest first. */
+  public StoredSeries(List<Source> sources, long minNanos, long maxNanos, long pairReachNanos) {
+    List<SourceScan> scans = new ArrayList<>();
+    for (int source = 0; source < sources.size() && minNanos <= maxNanos; source++) {
+      SourceScan scan =
+          sources
+              .get(source)
+              .scan(Selection.of().between(minNanos, maxNanos), IN_PARTS)
+              .orElse(null);
+      if (scan != null) {
+        scans.add(scan);
+        sourceOfScan.add(source);
+      }
+    }
+    cursor = scans.isEmpty() ? null : MergingCursor.overCopies(scans, pairReachNanos, IN_PARTS);
+  }
+
+  public boolean next() {
+    copies = cursor == null ? null : cursor.nextCopies(_ -> true);
+    return copies != null;
+  }
+
+  public SeriesKey key() {
+    return Objects.requireNonNull(cursor).key();
+  }
+
+  private Copies copies() {
+    return Objects.requireNonNull(copies);
+  }
+
+  /** None of its buckets is longer. */
+  public long coarsestMillis() {
+    return copies().rollups().keySet().stream()
+        .mapToLong(RollupMark::resolutionMillis)
+        .reduce(Rollup.RESOLUTION_MILLIS_MIN, Math::max);
+  }
+
+  /** Whether a reader of counters may see other points than other readers do. */
+  public boolean dependsOnUse() {
+    return copies().pieces().stream().anyMatch(Copies.Piece::isMarked)
+        || copies().rollups().keySet().stream()
+            .anyMatch(mark -> mark.readers() != RollupMark.Readers.ALL);
+  }
+
+  /** Sets the numbers of the sources that may hold something of it within a range. */
+  public void noteSources(long minNanos, long maxNanos, BitSet sources) {
+    copies()
+        .piecesAndRollups()
+        .filter(piece -> !Stretch.within(piece.stretches(), minNanos, maxNanos).isEmpty())
+        .forEach(piece -> sources.set(sourceOfScan.get(piece.source())));
+  }
+
+  /**
+   * The time of its first stored point that is finer than a resolution, if that is before a time.
+   */
+  public OptionalLong firstFiner(long resolutionMillis, long beforeNanos) {
+    List<Stretch> finer = new ArrayList<>();
+    copies().pieces().forEach(piece -> finer.addAll(piece.stretches()));
+    copies()
+        .rollups()
+        .forEach(
+            (mark, stretches) ->
+                finer.addAll(mark.resolutionMillis() < resolutionMillis ? stretches : List.of()));
+    return beforeNanos > Long.MIN_VALUE
+            && new Windows(
+                    Stretch.within(finer, Long.MIN_VALUE, beforeNanos - 1),
+                    Copies.WINDOW_POINTS,
+                    IN_PARTS)
+                .next(column)
+        ? OptionalLong.of(column.times()[0])
+        : OptionalLong.empty();
+  }
+
+  /** The first few times in a range that a read would show, if it had nothing from before. */
+  public long[] firstShownAlone(Selection asked, int count) {
+    NavigableMap<Slice, List<Stretch>> later = copies().bySender();
+    later.replaceAll((_, copy) -> Stretch.within(copy, asked.minNanos(), Long.MAX_VALUE));
+    Parts parts = Objects.requireNonNull(cursor).joined(later, asked);
+    Points shown = new Points();
+    for (Points part = new Points(); shown.size() < count && parts.next(part); ) {
+      shown.addAll(part);
+    }
+    return Arrays.copyOf(shown.timestamps(), Math.min(count, shown.size()));
+  }
+
+  /** Gives what a read would show, part by part, for as long as the reader returns true. */
+  public void read(Selection asked, BiPredicate<Points, List<Bucket>> reader) {
+    RolledUpParts parts =
+        Objects.requireNonNull(cursor)
+            .withRollups(
+                copies(), copies().bySender(), asked, EnumSet.allOf(RollupMark.Column.class));
+    Points points = new Points();
+    boolean wanted = true;
+    while (wanted && parts.next(points)) {
+      wanted = reader.test(points, parts.buckets());
+    }
+  }
+}

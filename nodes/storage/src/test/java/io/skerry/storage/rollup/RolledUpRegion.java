@@ -1,0 +1,223 @@
+package io.skerry.storage.rollup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.Role;
+import io.skerry.lsm.Compaction;
+import io.skerry.lsm.CompactionPlanner;
+import io.skerry.lsm.Erasures;
+import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.FileStore;
+import io.skerry.lsm.LsmSettings;
+import io.skerry.lsm.Merge;
+import io.skerry.lsm.RollingUp;
+import io.skerry.lsm.RollupPlan;
+import io.skerry.lsm.WriteBuffer;
+import io.skerry.promql.Query;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.model.Row;
+import io.skerry.promql.pipeline.FragmentRunner;
+import io.skerry.promql.plan.PushDown;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Keys;
+import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.Schema;
+import io.skerry.series.Matcher;
+import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.RollupCutoffs;
+import io.skerry.series.retention.Selector;
+import io.skerry.storage.manifest.DeletePurge;
+import io.skerry.storage.manifest.FileSet;
+import io.skerry.storage.manifest.Manifest;
+import io.skerry.testkit.SimMetrics;
+import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** One region's files, with no node around them. Times are in milliseconds. */
+final class RolledUpRegion {
+  static final long MILLI = 1_000_000;
+  static final long LOOKBACK = Duration.ofMinutes(5).toMillis();
+
+  private static final long FEBRUARY = Instant.parse("2026-02-01T00:00:00Z").toEpochMilli() * MILLI;
+
+  private final FileStore store;
+  private FileSet set = Manifest.empty(0).fileSet();
+  private BatchBuilder batch = new BatchBuilder();
+  private int names;
+
+  RolledUpRegion(long mergeHeapBytes) {
+    SimWorld world = new SimWorld(1, SimWorld.spec(1, 1, 3));
+    LsmSettings settings =
+        LsmSettings.defaults().withDiskCacheBytes(0).withMergeHeapBytes(mergeHeapBytes);
+    store =
+        new FileStore(
+            world.store(),
+            world.addHost(Role.STORAGE, "s").start(NodeContext::disk),
+            new SimMetrics(),
+            settings,
+            () -> 0);
+  }
+
+  void write(String metric, String meter, String replica, long millis, Object value) {
+    Slice key = Keys.encode(Map.of("meter", meter));
+    byte[] marked = Arrays.copyOf(key.toArray(), key.length() + 16);
+    int end =
+        replica.isEmpty()
+            ? key.length()
+            : ReplicaMarks.put(Slice.of(replica.getBytes(UTF_8)), marked, key.length());
+    batch.row(Schema.of(metric), new Slice(marked, 0, end), millis * MILLI, value);
+  }
+
+  void flush() throws IOException {
+    WriteBuffer buffer = new WriteBuffer();
+    buffer.append(batch.build());
+    batch = new BatchBuilder();
+    set = set.withFlushed(store.flush(buffer.freeze(), name())).withLastingSerials();
+  }
+
+  private String name() {
+    return "f" + names++;
+  }
+
+  void delete(String meter, long firstMillis, long lastMillis) {
+    var selector = Selector.of(List.of(Matcher.equal("meter", meter)));
+    var deletion = new Deletion(List.of(selector), firstMillis * MILLI, lastMillis * MILLI);
+    set = set.withDelete(set.tombstones().appliedThrough() + 1, deletion, set.serialsEnd());
+  }
+
+  /** Returns whether anything was due. */
+  boolean rollUpOnce(Policy policy, long clockMillis) throws IOException {
+    var cutoffs = new Cutoffs(List.of(policy), clockMillis);
+    RollingUp work =
+        store.rollUp(
+            new RollupPlan(
+                set.files(),
+                new Erasures(cutoffs, set.tombstones()),
+                new RollupCutoffs(cutoffs),
+                List.of(new FileInfo.Span(Long.MIN_VALUE, Long.MAX_VALUE)),
+                Duration.ofHours(1).toMillis(),
+                ReplicaMarks.DEFAULT_INTERVAL,
+                nanos ->
+                    nanos < FEBRUARY
+                        ? new FileInfo.Span(0, FEBRUARY - 1)
+                        : new FileInfo.Span(FEBRUARY, Long.MAX_VALUE)));
+    while (!work.isDone()) {
+      work.writeNext(name());
+    }
+    for (Compaction compaction : work.compactions()) {
+      List<FileInfo> outputs = merge(compaction);
+      boolean isLast = compaction.equals(work.compactions().getLast());
+      set = replaced(compaction, isLast ? work.after(outputs) : outputs);
+    }
+    return !work.compactions().isEmpty();
+  }
+
+  /** Rewrites only what a purge would find, and then forgets the deletes. */
+  void purge() throws IOException {
+    for (List<FileInfo> group : CompactionPlanner.groupsOf(set.files())) {
+      Compaction compaction = compactionOf(group);
+      if (store.erasesAny(compaction)) {
+        set = replaced(compaction, merge(compaction));
+      }
+    }
+    DeletePurge.plan(set, Long.MAX_VALUE)
+        .ifPresent(purge -> set = purge.finish(set, purge.candidates().size(), List.of()));
+  }
+
+  void mergeAll() throws IOException {
+    Compaction compaction = compactionOf(set.files());
+    set = replaced(compaction, merge(compaction));
+  }
+
+  private Compaction compactionOf(List<FileInfo> files) {
+    return new Compaction(files, Long.MIN_VALUE, Compaction.Coding.QUICK).erasing(erasures());
+  }
+
+  private FileSet replaced(Compaction compaction, List<FileInfo> outputs) {
+    return set.replace(compaction, outputs);
+  }
+
+  private Erasures erasures() {
+    return new Erasures(Cutoffs.NONE, set.tombstones());
+  }
+
+  private List<FileInfo> merge(Compaction compaction) throws IOException {
+    Merge merge = store.merge(compaction);
+    while (!merge.isDone()) {
+      merge.writeNext(name());
+    }
+    return merge.outputs();
+  }
+
+  SeriesSnapshot view() {
+    return store.view(set.files(), List.of(), Long.MIN_VALUE, erasures(), () -> {});
+  }
+
+  /** By meter, without any buckets that come apart from the points. */
+  Map<String, NavigableMap<Long, Double>> points(Selection selection, ScanGuard guard) {
+    Map<String, NavigableMap<Long, Double>> all = new TreeMap<>();
+    for (SeriesCursor series = view().open(selection, guard); series.next(); ) {
+      NavigableMap<Long, Double> points = new TreeMap<>();
+      do {
+        for (int at = 0; at < series.points().size(); at++) {
+          long millis = series.points().timestamps()[at] / MILLI;
+          assertThat(points.isEmpty() || points.lastKey() < millis).isTrue();
+          if (series.points().kinds()[at] != Points.STRING) {
+            points.put(millis, series.points().number(at));
+          }
+        }
+      } while (series.nextPart());
+      assertThat(all.put(series.key().toLabels().get("meter"), points)).isNull();
+    }
+    return all;
+  }
+
+  /** By meter. */
+  Map<String, NavigableMap<Long, Double>> query(String text, long start, long end, long step) {
+    QueryBudget budget = new QueryMemory(256 << 20).newBudget();
+    Query query =
+        Query.plan(
+            text,
+            new QueryTimes(start, end, step),
+            LOOKBACK,
+            new PushDown(true, true, List.of(), ""),
+            budget);
+    var task = ReadTask.Evaluate.of(query.fragments());
+    var runner = new FragmentRunner(task.pipelines(), budget);
+    Map<String, NavigableMap<Long, Double>> all = new TreeMap<>();
+    for (SeriesCursor series = view().open(task.selections().getFirst(), budget); series.next(); ) {
+      runner.accept(
+          0,
+          series,
+          (_, partial) -> {
+            for (int at = 0; at < partial.values().length; at++) {
+              if (Row.present(partial.values()[at])) {
+                all.computeIfAbsent(partial.labels().get("meter"), _ -> new TreeMap<>())
+                    .put(start + at * step, partial.values()[at]);
+              }
+            }
+          });
+    }
+    return all;
+  }
+}

@@ -1,0 +1,132 @@
+package io.skerry.storage.rollup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.series.LabelSink;
+import io.skerry.series.Matcher;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.RollupPeriods;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What is finer than a bucket: short windows, deletes that cut one, and writes into one. */
+final class RollupReadsTest {
+  private static final long MINUTE = 60_000;
+  private static final long HOUR = 60 * MINUTE;
+  private static final long START = Instant.parse("2026-03-10T00:00:00Z").toEpochMilli();
+  private static final Policy HOURLY =
+      Policy.KEEP_ALL.withPeriod(
+          HOUR, RollupPeriods.after(HOUR, List.of(new RollupPeriods.Kept(HOUR, Policy.FOREVER))));
+
+  private final RolledUpRegion region = new RolledUpRegion(16 << 20);
+
+  /** A counter that gains 60 a minute, for three hours. */
+  @BeforeEach
+  void rollUp() throws IOException {
+    for (int minute = 1; minute <= 180; minute++) {
+      region.write("kwh", "m", "", START + minute * MINUTE, 60.0 * minute);
+      if (minute % 15 == 0) {
+        region.write("kwh", "slow", "", START + minute * MINUTE, 1.0 * minute);
+      }
+    }
+    region.flush();
+    assertThat(region.rollUpOnce(HOURLY, START + 10 * HOUR)).isTrue();
+  }
+
+  private Collection<Double> hourly(String text, String meter) {
+    return region
+        .query(text, START + HOUR, START + 3 * HOUR, HOUR)
+        .getOrDefault(meter, new TreeMap<>())
+        .values();
+  }
+
+  private Collection<Double> byMinute(String text) {
+    return region
+        .query(text, START + 10 * MINUTE, START + 3 * HOUR, MINUTE)
+        .getOrDefault("m", new TreeMap<>())
+        .values();
+  }
+
+  @Test
+  void anExportHasEachBucketsLastPointOrAllOfAFew() {
+    var exported = region.points(Selection.of(), ScanGuard.NONE);
+    assertThat(exported.get("m"))
+        .isEqualTo(
+            Map.of(START + HOUR, 3600.0, START + 2 * HOUR, 7200.0, START + 3 * HOUR, 10800.0));
+    assertThat(exported.get("slow")).hasSize(12);
+  }
+
+  @Test
+  void shortWindowsDrawAGraphOfTheUsualHeight() {
+    assertThat(byMinute("kwh"))
+        .hasSize(171)
+        .containsOnly(60.0, 3600.0, 3660.0, 7200.0, 7260.0, 10800.0);
+    assertThat(byMinute("count_over_time(kwh[5m])")).hasSize(171).containsOnly(5.0);
+    for (String slope : List.of("rate", "irate", "deriv")) {
+      assertThat(byMinute(slope + "(kwh[5m])"))
+          .hasSize(171)
+          .allMatch(each -> Math.abs(each - 1) < 1e-9);
+    }
+    assertThat(byMinute("max_over_time(kwh[5m])"))
+        .hasSize(171)
+        .containsOnly(3600.0, 7200.0, 10800.0);
+    assertThat(byMinute("quantile_over_time(0.5, kwh[5m])")).hasSize(171);
+  }
+
+  @Test
+  void aDeleteTakesEachBucketThatItCutsAndNoOther() throws IOException {
+    for (String meter : List.of("m", "slow")) {
+      region.delete(meter, START + 10 * MINUTE, START + 20 * MINUTE);
+    }
+    for (int round = 0; round < 2; round++) {
+      assertThat(hourly("count_over_time(kwh[1h])", "m")).containsExactly(60.0, 60.0);
+      assertThat(hourly("count_over_time(kwh[1h])", "slow")).containsExactly(3.0, 4.0, 4.0);
+      assertThat(hourly("kwh", "m")).containsExactly(7200.0, 10800.0);
+      region.purge();
+    }
+  }
+
+  @Test
+  void lookUpsListRolledUpSeriesUntilTheyAreErased() throws IOException {
+    region.delete("slow", 0, START + 3 * HOUR);
+    for (int round = 0; round < 2; round++) {
+      Set<String> texts = new TreeSet<>();
+      LabelSink sink =
+          (bytes, from, to) -> {
+            texts.add(new String(bytes, from, to - from, StandardCharsets.UTF_8));
+            return true;
+          };
+      region.view().labelNames(Selection.of(), ScanGuard.NONE, sink);
+      region.view().labelValues("meter", Selection.of(), ScanGuard.NONE, sink);
+      region
+          .view()
+          .labelValues("__name__", Selection.of(Matcher.equal("meter", "m")), ScanGuard.NONE, sink);
+      assertThat(texts).containsExactly("__name__", "kwh", "m", "meter");
+      region.purge();
+    }
+  }
+
+  @Test
+  void aBackFillReplacesABucketOnceItIsWhole() throws IOException {
+    for (int minute = 1; minute <= 90; minute++) {
+      region.write("kwh", "m", "", START + minute * MINUTE, 1.0);
+    }
+    region.flush();
+    for (int round = 0; round < 2; round++) {
+      assertThat(hourly("count_over_time(kwh[1h])", "m")).containsExactly(60.0, 60.0, 60.0);
+      assertThat(hourly("min_over_time(kwh[1h])", "m")).containsExactly(1.0, 3660.0, 7260.0);
+      assertThat(region.rollUpOnce(HOURLY, START + 10 * HOUR)).isEqualTo(round == 0);
+    }
+  }
+}
