@@ -81,7 +81,7 @@ public record Compaction(
   /** The same merge, without what is being rolled up. */
   Compaction without(RollupRange rolledUp) {
     List<Erasure> each = erasures.stream().map(erasure -> erasure.and(rolledUp)).toList();
-    return new Compaction(inputs, retainFromNanos, coding, each, purgedThrough);
+    return new Compaction(inputs, retainFromNanos, coding, each, purgedThrough, settlesInto);
   }
 
   /** Gives one of its outputs what that takes over from the inputs. */

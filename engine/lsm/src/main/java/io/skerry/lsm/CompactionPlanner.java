@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses what to merge and drop, from a region's files, oldest first. Pure functions.
@@ -120,6 +121,17 @@ public final class CompactionPlanner {
   /** Cuts a list of files into those that each flush or merge wrote into one window or none. */
   public static List<List<FileInfo>> groupsOf(List<FileInfo> files) {
     return cut(files, CompactionPlanner::areOfOneGroup);
+  }
+
+  /**
+   * Cuts files into those that are rewritten together. A settled file lists only its own keys, so
+   * it stands alone. The parts of a merge by 0.5.0 or earlier may list each other's.
+   */
+  public static Stream<List<FileInfo>> unitsOf(List<FileInfo> files) {
+    return groupsOf(files).stream()
+        .flatMap(
+            group ->
+                group.getFirst().isSettled() ? group.stream().map(List::of) : Stream.of(group));
   }
 
   /** Below format level 4 every file has a serial of its own, and only the parts tell. */

@@ -157,7 +157,7 @@ public final class RollingUp {
   private List<Compaction> compactionsAfter(Making work) {
     List<FileInfo> holders = work.files.replacedSources().mapToObj(work.sources::get).toList();
     Invariant.check(!holders.isEmpty(), "a point that is due leaves its file");
-    return CompactionPlanner.groupsOf(plan.files()).stream()
+    return CompactionPlanner.unitsOf(plan.files())
         .filter(group -> group.stream().anyMatch(holders::contains))
         .map(
             group ->
@@ -166,7 +166,7 @@ public final class RollingUp {
                     Long.MIN_VALUE,
                     group.getFirst().provisional()
                         ? Compaction.Coding.QUICK
-                        : Compaction.Coding.DENSE))
+                        : Compaction.Coding.THRIFTY))
         .map(rewrite -> rewrite.erasing(plan.erasures().withoutRules()).without(work.range))
         .toList();
   }

@@ -6,7 +6,7 @@ import io.skerry.series.retention.RollupCutoffs;
 import io.skerry.series.retention.RollupRange;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A plan to roll up the oldest of a region's points that are due.
@@ -14,7 +14,7 @@ import java.util.function.LongFunction;
  * @param files all of the region's. They must hold every write before the cutoffs
  * @param times outside these, nothing is left to roll up
  * @param coarsestMillis no bucket in the files or under the cutoffs is longer
- * @param windows gives the window that a time settles in, which no bucket crosses
+ * @param months no bucket crosses from one into the next
  */
 public record RollupPlan(
     List<FileInfo> files,
@@ -23,18 +23,18 @@ public record RollupPlan(
     List<Span> times,
     long coarsestMillis,
     Duration pairInterval,
-    LongFunction<Span> windows) {
+    Months months) {
   /** A series' new buckets are held at once, in about 60 MB at most. */
   private static final long BUCKETS_MAX = 1 << 18;
 
-  private static final long MINUTE_MILLIS = 60_000;
-
   /** What one rewrite takes, if this is the first time that is due. */
   RollupRange rangeFrom(long firstNanos) {
-    Span window = windows.apply(firstNanos);
-    long finestMillis = Math.min(cutoffs.levels().getFirst().resolutionMillis(), MINUTE_MILLIS);
-    Duration longest = Duration.ofMillis(BUCKETS_MAX * finestMillis);
-    long lastNanos = Math.min(firstNanos + longest.toNanos(), cutoffs.latestNanos() - 1);
+    Span window = months.windowOf(firstNanos);
+    long longestNanos =
+        TimeUnit.MILLISECONDS.toNanos(BUCKETS_MAX * cutoffs.levels().getFirst().resolutionMillis());
+    long lastNanos =
+        Math.min(
+            firstNanos + Math.min(longestNanos, months.longestNanos()), cutoffs.latestNanos() - 1);
     return new RollupRange(
         cutoffs,
         Math.max(window.minNanos(), Rollup.bucketStart(firstNanos, coarsestMillis)),

@@ -2,6 +2,7 @@ package io.skerry.sim;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.log.LogSettings;
+import io.skerry.sim.cluster.Archivist;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Corrector;
 import io.skerry.sim.cluster.Operator;
@@ -134,6 +135,7 @@ public final class Run {
       switch (scenario) {
         case CHAOS -> chaos();
         case REMOVALS -> removals();
+        case ROLLUPS -> rollups();
         case MOVES -> moves();
         case FROZEN_LEADER -> frozenLeader();
         case DEATH_MID_MOVE -> deathMidMove();
@@ -242,6 +244,35 @@ public final class Run {
     Chaos chaos = new Chaos(cluster, clients);
     world.runFor(Duration.ofSeconds(world.random().nextInt(2, 12)));
     chaos.heal();
+  }
+
+  private void rollups() throws IOException {
+    cluster.awaitReady(PATIENCE);
+    operator.awaitSettled(PATIENCE);
+    var archivist = new Archivist(cluster, operator);
+    archivist.setRule();
+    boolean twice = world.chance(0.5);
+    if (twice) {
+      archivist.awaitRolledUp(false);
+      archivist.setCoarserRule();
+    }
+    clients.start();
+    operator.startMoving();
+    archivist.watch(Duration.ofMillis(world.random().nextInt(10_000)));
+    if (world.chance(0.25)) {
+      newDisasters().restoreFromTheStore();
+    } else {
+      Chaos chaos = new Chaos(cluster, clients);
+      archivist.watch(Duration.ofSeconds(world.random().nextInt(4, 12)));
+      chaos.heal();
+    }
+    converge();
+    archivist.awaitRolledUp(twice);
+    if (world.chance(0.5)) {
+      archivist.removeRule();
+    }
+    restartEverything();
+    archivist.check();
   }
 
   private void crossChores() throws IOException {

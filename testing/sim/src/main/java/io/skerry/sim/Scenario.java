@@ -75,13 +75,15 @@ public enum Scenario {
   /** Many regions fail over at once with a deep log on slow disks: no refusal, and 3 s at most. */
   DEEP_LOG,
   /** One link between any two roles is cut, one way or both: clients go on within 10 s. */
-  CUT_LINK;
+  CUT_LINK,
+  /** Chaos or a restore, while old points are rolled up: whole buckets answer as they did. */
+  ROLLUPS;
 
   /** Whether regions are split too, as in a third of the seeds of each scenario with many moves. */
   boolean splits(long seed) {
     return switch (this) {
       case DEATH_MID_SPLIT, DELETE_MID_SPLIT, CROSSED_CHORES -> true;
-      case CHAOS, MOVES, REMOVALS, ROLLED_BACK_LOG, BRIEF_ROLLBACK, RESTORE, VOTER_CHURN ->
+      case CHAOS, MOVES, REMOVALS, ROLLED_BACK_LOG, BRIEF_ROLLBACK, RESTORE, VOTER_CHURN, ROLLUPS ->
           Math.floorMod(seed / (2L * values().length), 3) == 2;
       default -> false;
     };
@@ -108,6 +110,7 @@ public enum Scenario {
     return this == ROLLED_BACK_LOG
         || this == RESTORE
         || this == CHAOS
+        || this == ROLLUPS
         || this == REMOVALS
         || this == VOTER_CHURN;
   }

@@ -37,6 +37,11 @@ public record FormerRollups(List<Former> list) {
     return list.stream().filter(each -> !each.reopened).map(Former::cutoffs).toList();
   }
 
+  /** By retention's clock, or zero. */
+  public long lastChangeMillis() {
+    return list.isEmpty() ? 0 : list.getLast().clockMillis;
+  }
+
   public FormerRollups reopened() {
     return new FormerRollups(
         list.stream().map(each -> new Former(each.policies, each.clockMillis, true)).toList());
@@ -48,7 +53,8 @@ public record FormerRollups(List<Former> list) {
     var inForce = new RollupCutoffs(next);
     List<Former> kept = new ArrayList<>(list);
     kept.removeIf(each -> ended.cover(each.cutoffs()));
-    if (!inForce.cover(ended) && closed().stream().noneMatch(each -> each.cover(ended))) {
+    if (!inForce.cover(ended)
+        && closed().stream().noneMatch(each -> each.expiry().followFrom(old))) {
       kept.add(new Former(old.policies(), old.clockMillis(), false));
     }
     if (kept.size() > KEPT_MAX) {

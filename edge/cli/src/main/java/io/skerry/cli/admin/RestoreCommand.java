@@ -11,6 +11,7 @@ import io.skerry.cli.options.S3Options;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.StoreCheck;
 import io.skerry.series.Selection;
+import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.storage.backup.BackupScan;
 import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
@@ -115,6 +116,10 @@ public final class RestoreCommand extends AdminCommand {
     ObjectStore source = s3.open(from);
     try (PointRestore restore = new PointRestore()) {
       BackupScan scan = restore.open(source, chosen);
+      var rolledUp = new RolledUpTimes(scan.backup().settings());
+      if (selections.stream().anyMatch(each -> !rolledUp.within(each).isEmpty())) {
+        System.err.println("Warning: in the backup, " + rolledUp.warningForPoints());
+      }
       Importer importer =
           new Importer(client, gateway() + "/api/v1/import?precision=ns", List.of());
       erasures.learn(scan.erasures(), client, s3, GatewayStore.connect(client, admin));

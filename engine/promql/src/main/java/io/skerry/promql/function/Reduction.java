@@ -2,6 +2,7 @@ package io.skerry.promql.function;
 
 import io.skerry.promql.model.Aggregator;
 import io.skerry.promql.model.Row;
+import io.skerry.series.Sums;
 
 /**
  * An aggregation whose state is a few numbers a step. States merge, so every node can reduce its
@@ -107,7 +108,7 @@ public enum Reduction {
 
   private static void addCompensated(double[] state, int at, double value) {
 
-    state[at + 2] += Statistics.roundingError(state[at + 1], value);
+    state[at + 2] += Sums.roundingError(state[at + 1], value);
     state[at + 1] += value;
   }
 

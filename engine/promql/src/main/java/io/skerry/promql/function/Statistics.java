@@ -1,5 +1,6 @@
 package io.skerry.promql.function;
 
+import io.skerry.series.Sums;
 import java.util.Arrays;
 
 /** Sums, means and quantiles of runs of values. */
@@ -9,26 +10,13 @@ public final class Statistics {
 
   private Statistics() {}
 
-  /** What rounding lost in {@code left + right}; zero unless the sum is finite. */
-  static double roundingError(double left, double right) {
-    double error = lostInSum(left, right);
-    return Double.isFinite(error) ? error : 0;
-  }
-
-  /** Knuth's form, since a branch on which is larger would follow the noise in the data. */
-  private static double lostInSum(double left, double right) {
-    double sum = left + right;
-    double ofRight = sum - left;
-    return (left - (sum - ofRight)) + (right - ofRight);
-  }
-
   /** The compensated sum of the values, each multiplied by {@code scale}. */
   static double sum(double[] values, int from, int to, double scale) {
     double sum = 0;
     double lost = 0;
     for (int i = from; i < to; i++) {
       double value = values[i] * scale;
-      lost += lostInSum(sum, value);
+      lost += Sums.lostInSum(sum, value);
       sum += value;
     }
     return Double.isFinite(lost) ? sum + lost : sum;

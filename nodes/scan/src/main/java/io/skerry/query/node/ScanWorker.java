@@ -27,6 +27,9 @@ final class ScanWorker implements ScanGuard {
   /** What a series costs beyond its points, counted in points. */
   private static final int SERIES_WORK = 16;
 
+  /** What a bucket of a rollup costs, counted in points. */
+  private static final int BUCKET_WORK = 4;
+
   /** What it costs to match up a key of one file or buffer, counted in points. */
   private static final int KEY_WORK = 8;
 
@@ -298,8 +301,10 @@ final class ScanWorker implements ScanGuard {
     long work = SERIES_WORK - into.work();
     int workMax = Math.min(WORK_BETWEEN_CLOCK_READS, settings.sliceWork());
     while (series != null && (into.insideSeries() || series.next())) {
-      work += SERIES_WORK + series.pointCount();
-      readWork += SERIES_WORK + series.pointCount();
+      long seriesWork =
+          SERIES_WORK + series.pointCount() + (long) BUCKET_WORK * series.buckets().size();
+      work += seriesWork;
+      readWork += seriesWork;
       into.accept(filter, series);
       if (work + into.work() >= workMax || yielding || chunkIsComplete(into)) {
         return work + into.work();

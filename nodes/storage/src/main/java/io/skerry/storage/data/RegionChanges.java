@@ -5,9 +5,12 @@ import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.rows.NumberedRows;
 import io.skerry.series.ChangeLog;
+import io.skerry.series.ChangedTimes;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Lapses;
+import io.skerry.series.retention.Rollup;
 import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.RollupProgress;
 import io.skerry.storage.services.Removals;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +18,7 @@ import java.util.Set;
 
 /**
  * Turns everything that changes what a region shows into the times that it touches, for the result
- * cache. A flush or a merge changes nothing.
+ * cache. A flush or a merge changes nothing, unless it rolls points up.
  */
 public final class RegionChanges {
   private final ChangeLog log = new ChangeLog();
@@ -82,7 +85,9 @@ public final class RegionChanges {
   void onManifest(Manifest before, Manifest next, boolean skipsEntries, boolean consecutive) {
     long deletedThrough = before.tombstones().appliedThrough();
     boolean deletes = next.tombstones().appliedThrough() != deletedThrough;
-    if (!consecutive && (deletes || skipsEntries)) {
+    boolean rollsUp =
+        RollupProgress.of(next.rules()).rewrites() != RollupProgress.of(before.rules()).rewrites();
+    if (rollsUp || (!consecutive && (deletes || skipsEntries))) {
       onUnknownChange();
     }
     if (deletes) {
@@ -91,7 +96,8 @@ public final class RegionChanges {
               next.tombstones().list().stream()
                   .filter(stone -> stone.id() > deletedThrough)
                   .map(Tombstones.Tombstone::deletion)
-                  .forEach(deletion -> times.add(deletion.minNanos(), deletion.maxNanos())));
+                  .forEach(
+                      deletion -> addRemoved(deletion.minNanos(), deletion.maxNanos(), times)));
     }
     if (skipsEntries) {
       log.record(
@@ -111,7 +117,17 @@ public final class RegionChanges {
 
   private void changedUntil(long fromNanos, long endNanos) {
     if (fromNanos < endNanos) {
-      log.record(times -> times.add(fromNanos, endNanos - 1));
+      log.record(times -> addRemoved(fromNanos, endNanos - 1, times));
+    }
+  }
+
+  /** A removal takes whole any bucket that it cuts. */
+  private void addRemoved(long minNanos, long maxNanos, ChangedTimes times) {
+    long resolution = removals.coarsestMillis();
+    if (resolution == 0) {
+      times.add(minNanos, maxNanos);
+    } else {
+      times.add(Rollup.bucketStart(minNanos, resolution), Rollup.bucketEnd(maxNanos, resolution));
     }
   }
 }

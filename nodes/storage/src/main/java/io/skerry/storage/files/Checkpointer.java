@@ -196,6 +196,13 @@ public final class Checkpointer {
     }
   }
 
+  /** Has all that is logged so far flushed, and returns its sequence. */
+  long flushSoon() {
+    long logged = intake.logged();
+    lifecycle.flushThrough(logged);
+    return logged;
+  }
+
   private boolean isFlushedThroughLog() {
     return data.checkpoint().sequence() >= intake.logged();
   }

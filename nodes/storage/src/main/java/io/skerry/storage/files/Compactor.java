@@ -8,8 +8,9 @@ import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.Erasures;
 import io.skerry.lsm.ExpiryOrder;
 import io.skerry.lsm.FileInfo;
-import io.skerry.lsm.Merge;
 import io.skerry.lsm.MergeChoice;
+import io.skerry.lsm.RollingUp;
+import io.skerry.lsm.RollupPlan;
 import io.skerry.lsm.Settling;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.storage.manifest.DeletePurge;
@@ -23,8 +24,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,13 +45,14 @@ public final class Compactor {
 
   /** Records what a merge has achieved, before its outputs replace its inputs. */
   private interface Outcome {
-    FileSet note(FileSet set, List<FileInfo> outputs);
+    UnaryOperator<FileSet> noteOf(List<FileInfo> outputs);
   }
 
   /** Shares one region's rewrites between its merges and a purge. */
   static final class Turns {
     private final DamagedFiles damaged = new DamagedFiles();
     private final BackFill backFill = new BackFill();
+    private final RollupSchedule.Pass rollups = new RollupSchedule.Pass();
     private int serialsSeen;
     private boolean awaitsBackFill;
     private boolean purgeWaits;
@@ -57,6 +61,7 @@ public final class Compactor {
 
   private final Services services;
   private final Consumer<ClusterSettings> onSettings;
+  private final RollupSchedule rollups;
   private final SequencedMap<Integer, Checkpointer> queue = new LinkedHashMap<>();
   private final SequencedMap<Integer, Checkpointer> historyQueue = new LinkedHashMap<>();
   private final List<Checkpointer> running = new ArrayList<>();
@@ -68,6 +73,7 @@ public final class Compactor {
   public Compactor(Services services, Consumer<ClusterSettings> onSettings) {
     this.onSettings = onSettings;
     this.services = services;
+    rollups = new RollupSchedule(services, this::offer);
   }
 
   /** Has the region's files looked at, since they have changed or time has passed. */
@@ -159,7 +165,8 @@ public final class Compactor {
             .stream()
             .toList();
     if (planned.isEmpty() && !purgesTurn) {
-      planned = inHistorySlot(region, choice.ofHistory());
+      planned = choice.ofHistory();
+      planned = planned.isEmpty() || takeHistorySlot(region) ? planned : List.of();
     }
     if (!planned.isEmpty()) {
       running.add(region);
@@ -167,7 +174,7 @@ public final class Compactor {
       merge(
           region,
           planned.stream().map(plan -> ExpiryOrder.limit(plan, set.files(), erasures)).toList(),
-          (current, _) -> current,
+          _ -> UnaryOperator.identity(),
           cutoffs);
       return;
     }
@@ -177,7 +184,9 @@ public final class Compactor {
         .ifPresentOrElse(
             purge -> search(region, purge, cutoffs),
             () -> {
-              if (new Indexer(services)
+              if (!purgesTurn && rollUp(region, choice)) {
+                return;
+              } else if (new Indexer(services)
                   .start(
                       region,
                       () -> freeSlot(region),
@@ -232,16 +241,31 @@ public final class Compactor {
     return left.isPositive();
   }
 
-  /** The merges if they may begin now. Otherwise none, and the region waits for its turn. */
-  private List<Compaction> inHistorySlot(Checkpointer region, List<Compaction> merges) {
-    if (merges.isEmpty()) {
-      return merges;
-    } else if (atHistory != null) {
+  /** If it cannot, the region waits for its turn. */
+  private boolean takeHistorySlot(Checkpointer region) {
+    if (atHistory != null) {
       historyQueue.put(region.region(), region);
-      return List.of();
+      return false;
     }
     atHistory = region;
-    return merges;
+    return true;
+  }
+
+  /** Returns whether it has begun a step. A damaged file holds them up until it is tried again. */
+  private boolean rollUp(Checkpointer region, MergeChoice choice) {
+    RollupSchedule.Pass pass = region.rewriteTurns().rollups;
+    boolean allSound = choice.runs().stream().mapToInt(List::size).sum() == choice.files().size();
+    Optional<RollupPlan> plan = allSound ? rollups.plan(region, pass) : Optional.empty();
+    if (plan.isEmpty() || !takeHistorySlot(region)) {
+      return false;
+    }
+    running.add(region);
+    RollingUp step = services.files().rollUp(plan.get());
+    writeNext(
+        region,
+        new MergeBatch(services.files(), step, services.removals().stamp()),
+        _ -> RollupSchedule.finish(pass, step));
+    return true;
   }
 
   private Erasures erasures(Checkpointer region, Cutoffs cutoffs) {
@@ -271,7 +295,7 @@ public final class Compactor {
                 merge(
                     region,
                     found.rewrites(),
-                    (current, outputs) -> found.note(purge, current, outputs),
+                    outputs -> current -> found.note(purge, current, outputs),
                     cutoffs);
               } else {
                 region.finishRewrite(
@@ -332,11 +356,11 @@ public final class Compactor {
 
   /** Each output is a job of its own, so flushes get the pool in between and a move ends it. */
   private void writeNext(Checkpointer region, MergeBatch rewrite, Outcome outcome) {
-    Merge merge = rewrite.merge();
+    MergeBatch.Step step = rewrite.step();
     String key = region.objects().reserveFile(rewrite.lapsesBefore());
     region.upload(
         Loop.Pool.BACKGROUND,
-        () -> merge.writeNext(key),
+        () -> step.writeNext(key),
         output -> {
           output.ifPresentOrElse(
               file -> services.metrics().compactedBytes.add(file.bytes()),
@@ -363,11 +387,12 @@ public final class Compactor {
       List<List<FileInfo>> outputs,
       Outcome outcome) {
     services.metrics().compactions.add(compactions.size());
-    if (compactions.getFirst().settlesInto().isPresent()) {
+    if (compactions.stream().anyMatch(each -> each.settlesInto().isPresent())) {
       services.metrics().settlings.increment();
     }
     List<FileInfo> all = outputs.stream().flatMap(List::stream).toList();
-    region.finishRewrite(current -> outcome.note(current, all).replace(compactions, outputs), all);
+    UnaryOperator<FileSet> note = outcome.noteOf(all);
+    region.finishRewrite(current -> note.apply(current).replace(compactions, outputs), all);
     freeSlot(region);
   }
 
@@ -392,7 +417,7 @@ public final class Compactor {
   }
 
   private static void abandon(Checkpointer region, MergeBatch rewrite) {
-    rewrite.outputs().stream().flatMap(List::stream).forEach(file -> region.abandon(file.name()));
+    rewrite.written().forEach(file -> region.abandon(file.name()));
   }
 
   private void freeSlot(Checkpointer region) {

@@ -13,4 +13,7 @@ public interface Milestones {
 
   /** The checkpoint is committed, and the region's data has it. */
   void onCommitted();
+
+  /** Has the entries up to a sequence flushed, once they are applied. */
+  void flushThrough(long sequence);
 }

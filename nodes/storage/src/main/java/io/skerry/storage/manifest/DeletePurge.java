@@ -1,5 +1,6 @@
 package io.skerry.storage.manifest;
 
+import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones.Tombstone;
 import java.util.Comparator;
@@ -23,7 +24,7 @@ public record DeletePurge(List<List<FileInfo>> candidates, long throughId, int l
       return Optional.empty();
     }
     List<List<FileInfo>> units =
-        Purge.unitsOf(set.files())
+        CompactionPlanner.unitsOf(set.files())
             .filter(
                 unit ->
                     unit.stream()

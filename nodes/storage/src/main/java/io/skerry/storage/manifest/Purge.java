@@ -3,7 +3,6 @@ package io.skerry.storage.manifest;
 import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * One step of ridding a region's files of points that reads already hide. The compactor searches
@@ -13,18 +12,7 @@ public sealed interface Purge permits DeletePurge, RulePurge.Step {
   /** A step looks at about this many candidates at most, so that other regions get their turn. */
   int CANDIDATES_PER_STEP = 256;
 
-  /**
-   * Cuts files into those that are rewritten together. A settled file lists only its own keys, so
-   * it stands alone. The parts of a merge by 0.5.0 or earlier may list each other's.
-   */
-  static Stream<List<FileInfo>> unitsOf(List<FileInfo> files) {
-    return CompactionPlanner.groupsOf(files).stream()
-        .flatMap(
-            group ->
-                group.getFirst().isSettled() ? group.stream().map(List::of) : Stream.of(group));
-  }
-
-  /** Some {@linkplain #unitsOf units}, at least one. */
+  /** Some {@linkplain CompactionPlanner#unitsOf units}, at least one. */
   List<List<FileInfo>> candidates();
 
   /**

@@ -1,6 +1,7 @@
 package io.skerry.storage.manifest;
 
 import io.skerry.base.format.Since;
+import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.Cutoffs;
 import java.time.Duration;
@@ -22,9 +23,18 @@ public final class RulePurge {
    * @param policies their {@link Cutoffs#fingerprint}
    * @param settledBefore files of this serial or a higher one were still recent. Those that
    *     settling has since cut from them may be long due, and count as unsearched.
+   * @param rollups how far the rollups are
    */
-  public record Progress(long policies, long clockMillis, @Since(4) int settledBefore) {
-    public static final Progress NONE = new Progress(0, 0, 0);
+  public record Progress(
+      long policies,
+      long clockMillis,
+      @Since(4) int settledBefore,
+      @Since(4) Optional<RollupProgress> rollups) {
+    public static final Progress NONE = new Progress(0, 0, 0, Optional.empty());
+
+    Progress with(Optional<RollupProgress> others) {
+      return new Progress(policies, clockMillis, settledBefore, others);
+    }
 
     boolean includes(FileInfo file) {
       return !file.isSettled() || file.serial() < settledBefore;
@@ -82,7 +92,7 @@ public final class RulePurge {
     searchedAt.keySet().retainAll(stillListed.keySet());
     searchedAt.forEach((name, times) -> stillListed.merge(name, times, Math::max));
     List<List<FileInfo>> due =
-        Purge.unitsOf(set.files())
+        CompactionPlanner.unitsOf(set.files())
             .filter(
                 group ->
                     group.stream()
@@ -98,7 +108,11 @@ public final class RulePurge {
             .max()
             .orElse(0);
     Progress whenDone =
-        new Progress(policies, now.clockMillis() - 2 * flushAge.toMillis(), settledBefore);
+        new Progress(
+            policies,
+            now.clockMillis() - 2 * flushAge.toMillis(),
+            settledBefore,
+            set.rules().rollups);
     return due.isEmpty() ? Optional.empty() : Optional.of(new Step(due, now, day, whenDone));
   }
 

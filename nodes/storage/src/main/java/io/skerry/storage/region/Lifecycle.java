@@ -110,6 +110,11 @@ public final class Lifecycle implements Milestones {
   }
 
   @Override
+  public void flushThrough(long sequence) {
+    leader.flushThrough(sequence);
+  }
+
+  @Override
   public void onCommitted() {
     switch (stage) {
       case Stage.Opening _ -> Invariant.check(false, "a region publishes only once it is open");

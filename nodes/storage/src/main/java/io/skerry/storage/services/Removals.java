@@ -11,13 +11,17 @@ import io.skerry.lsm.SharedSelectors;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.FormerRollups;
 import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RolledUpTimes;
+import io.skerry.series.retention.RollupCutoffs;
 import java.time.Duration;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /**
  * What the cluster's settings tell this node to hide and drop. Its own clock and flags have no say,
@@ -29,6 +33,9 @@ public final class Removals {
   private Deletes deletes = Deletes.NONE;
   private Cutoffs visible = Cutoffs.NONE;
   private Cutoffs purgeable = Cutoffs.NONE;
+  private RollupCutoffs rollups = RollupCutoffs.NONE;
+  private long rollupsFingerprint;
+  private long coarsestMillis;
   private LapseIndex lapses = LapseIndex.NONE;
   private int stamp;
   private boolean followersMayAnswer = true;
@@ -41,6 +48,10 @@ public final class Removals {
     policy = retention.policy();
     visible = retention.visible();
     purgeable = retention.purgeable();
+    rollups = new RollupCutoffs(purgeable);
+    rollupsFingerprint =
+        purgeable.fingerprint() ^ settings.get(FormerRollups.SETTING).lastChangeMillis();
+    coarsestMillis = LongStream.of(new RolledUpTimes(settings).resolutions()).max().orElse(0);
     stamp = settings.get(Lapses.SETTING).last();
     followersMayAnswer = Serving.followersMayAnswer(settings);
     Lapses stored = Lapses.inForce(settings);
@@ -86,6 +97,21 @@ public final class Removals {
   /** For compaction. */
   public Cutoffs purgeable() {
     return purgeable;
+  }
+
+  /** For compaction. */
+  public RollupCutoffs rollups() {
+    return rollups;
+  }
+
+  /** It differs also for the same rules, if others came between that let writes in. */
+  public long rollupsFingerprint() {
+    return rollupsFingerprint;
+  }
+
+  /** The resolution of the coarsest rollups that files may have, or zero. */
+  public long coarsestMillis() {
+    return coarsestMillis;
   }
 
   /** Plans by the retention in force. */

@@ -13,6 +13,7 @@ import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.Merge;
+import io.skerry.lsm.Months;
 import io.skerry.lsm.RollingUp;
 import io.skerry.lsm.RollupPlan;
 import io.skerry.lsm.WriteBuffer;
@@ -46,7 +47,6 @@ import io.skerry.testkit.SimMetrics;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -57,8 +57,6 @@ import java.util.TreeMap;
 final class RolledUpRegion {
   static final long MILLI = 1_000_000;
   static final long LOOKBACK = Duration.ofMinutes(5).toMillis();
-
-  private static final long FEBRUARY = Instant.parse("2026-02-01T00:00:00Z").toEpochMilli() * MILLI;
 
   private final FileStore store;
   private FileSet set = Manifest.empty(0).fileSet();
@@ -117,10 +115,7 @@ final class RolledUpRegion {
                 List.of(new FileInfo.Span(Long.MIN_VALUE, Long.MAX_VALUE)),
                 Duration.ofHours(1).toMillis(),
                 ReplicaMarks.DEFAULT_INTERVAL,
-                nanos ->
-                    nanos < FEBRUARY
-                        ? new FileInfo.Span(0, FEBRUARY - 1)
-                        : new FileInfo.Span(FEBRUARY, Long.MAX_VALUE)));
+                Months.of(Duration.ofDays(1))));
     while (!work.isDone()) {
       work.writeNext(name());
     }
@@ -154,7 +149,7 @@ final class RolledUpRegion {
   }
 
   private FileSet replaced(Compaction compaction, List<FileInfo> outputs) {
-    return set.replace(compaction, outputs);
+    return set.replace(List.of(compaction), List.of(outputs));
   }
 
   private Erasures erasures() {

@@ -1,0 +1,132 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class RollupsTest {
+  private static final long HOUR = 3_600;
+  private static final List<String> WHOLE_BUCKETS =
+      List.of(
+          "sum(increase(m_kwh[1h]))",
+          "sum_over_time(m_kwh[12h])",
+          "min_over_time(m_kwh[2h])",
+          "count_over_time(m_kwh[1h])",
+          "m_kwh");
+
+  private final long end = System.currentTimeMillis() / 1_000 / HOUR * HOUR;
+  private final long start = end - 12 * HOUR;
+
+  @Test
+  void dashboardsOutliveTheRawPoints(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(dir, "--small --storage 1 --regions 2 --deletion-delay 1s")) {
+      StringBuilder lines = new StringBuilder();
+      for (long minute = 1; minute <= 12 * 60; minute++) {
+        for (int meter = 0; meter < 3; meter++) {
+          lines.append(line(meter, minute % 100, start + 60 * minute));
+        }
+      }
+      assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
+      cluster.client().post("/admin/flush");
+      List<JsonNode> raw = answers(cluster);
+
+      String url = "--url=" + cluster.url();
+      JsonNode preview =
+          cluster
+              .client()
+              .post("/admin/retention?period=2h&match=m_kwh&rollup=15m:6h,1h:7y&dry_run=true");
+      assertThat(
+              preview
+                  .path("drops")
+                  .valueStream()
+                  .filter(drop -> drop.at("/count/points").asInt() > 0)
+                  .map(drop -> drop.path("rollup").asString()))
+          .containsExactly("15m", "1h");
+      assertThat(
+              Programs.run(
+                  Programs.skerry(),
+                  "retention",
+                  "2h",
+                  "--match=m_kwh",
+                  "--rollup=15m:6h,1h:7y",
+                  "--grace=1s",
+                  "--yes",
+                  url))
+          .containsPattern("m_kwh.*: 2h, from .*; rollups of 15m: 6h, from .*; rollups of 1h: 7y");
+      assertThatThrownBy(
+              () ->
+                  cluster
+                      .client()
+                      .post("/admin/retention?period=2h&match=x&rollup=10m:1y&confirm=true"))
+          .hasMessageContaining("multiple");
+      assertThatThrownBy(
+              () -> cluster.client().post("/admin/retention?period=2h&match=x&rollup=1h:1h"))
+          .hasMessageContaining("kept longer");
+      Await.until("the rollups", () -> shown(cluster, "m_kwh") < 3 * 3 * 60);
+
+      assertThat(shown(cluster, "m_v")).isEqualTo(3 * 12 * 60);
+      assertThat(answers(cluster)).isEqualTo(raw);
+      JsonNode fine = range(cluster, "sum(rate(m_kwh[5m]))", 60);
+      assertThat(fine.at("/data/result/0/values")).hasSize(11 * 60 + 1);
+      assertThat(fine.path("warnings").toString()).contains("rolled up to 15m", "rolled up to 1h");
+      assertThat(range(cluster, "rate(m_v[5m])", 60).has("warnings")).isFalse();
+      assertThat(
+              Programs.run(
+                  Programs.skerry(), "export", "m_kwh", "-o", dir.resolve("out").toString(), url))
+          .contains("may be rolled up");
+
+      cluster.client().post("/admin/retention?match=m_kwh&remove=true&confirm=true");
+      String resent = line(0, 7, start + 7 * 60);
+      assertThat(cluster.write(resent).statusCode()).isEqualTo(400);
+      assertThat(Programs.run(Programs.skerry(), "retention", url)).contains("--reopen");
+      Programs.run(Programs.skerry(), "retention", "--reopen", "--yes", url);
+      assertThat(cluster.write(resent).statusCode()).isEqualTo(204);
+      assertThat(answers(cluster)).isEqualTo(raw);
+      assertThat(range(cluster, "m_kwh", 60).has("warnings")).isTrue();
+    }
+  }
+
+  private static String line(int meter, long kwh, long seconds) {
+    return "m,meter=%d kwh=%d,v=230 %d000000000\n".formatted(meter, kwh, seconds);
+  }
+
+  private List<JsonNode> answers(LocalCluster cluster) throws IOException {
+    List<JsonNode> all = new ArrayList<>();
+    for (String query : WHOLE_BUCKETS) {
+      all.add(range(cluster, query, HOUR));
+    }
+    return all;
+  }
+
+  private JsonNode range(LocalCluster cluster, String query, long step) throws IOException {
+    return cluster
+        .client()
+        .get(
+            "/api/v1/query_range?query=%s&start=%d&end=%d&step=%d"
+                .formatted(
+                    URLEncoder.encode(query, StandardCharsets.UTF_8), start + HOUR, end, step));
+  }
+
+  private static int shown(LocalCluster cluster, String metric) throws IOException {
+    return cluster
+        .client()
+        .get("/api/v1/query?query=" + metric + "%5B1d%5D")
+        .at("/data/result")
+        .valueStream()
+        .mapToInt(series -> series.path("values").size())
+        .sum();
+  }
+}
