@@ -110,7 +110,7 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
               // Whether a claim counts depends on the other keys of its file.
               return opening(numbers());
             }
-            lister.accept(found.asSource(), scope);
+            lister.accept(found.asSource(opener.labels(volume)), scope);
             return new Answer(null, answer.toOpen, answer.narrowing);
           });
     }

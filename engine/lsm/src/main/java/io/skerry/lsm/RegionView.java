@@ -138,7 +138,7 @@ record RegionView(
             each -> {
               DescribedParts.Answer answer = each.ask(selection, guard);
               if (answer.standIn() != null) {
-                sources.add(answer.standIn().asSource());
+                sources.add(answer.standIn().asSource(indexes.labels(each.volume())));
               }
               return answer;
             })

@@ -57,6 +57,10 @@ public final class ChunkWalk {
     return keys == null ? index.keyCount() : keys.length;
   }
 
+  public int storedKeyCount() {
+    return index.keyCount();
+  }
+
   /** The file's keys have no more distinct labels than this. */
   public int labelsBound() {
     return index.keyCount() + index.keys().terms().count();

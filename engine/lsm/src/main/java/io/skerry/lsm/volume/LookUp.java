@@ -194,8 +194,13 @@ public final class LookUp implements SourceScan {
     throw new UnsupportedOperationException("a volume has no points");
   }
 
-  /** For the one scan or listing that it was made for. */
-  public Source asSource() {
+  /**
+   * For the one scan or listing that it was made for.
+   *
+   * @param whole the volume, which lists the labels of all its keys more quickly
+   */
+  public Source asSource(Source whole) {
+    boolean listsEveryKey = listedKeys.cardinality() == volume.storedKeyCount();
     return new Source() {
       @Override
       public Optional<SourceScan> scan(Selection selection, ScanGuard ignored) {
@@ -209,12 +214,20 @@ public final class LookUp implements SourceScan {
 
       @Override
       public void labelNames(ScanGuard ignored, LabelSink names) {
-        forEachKey(each -> names.acceptNames(each.bytes(), each.offset(), each.length()));
+        if (listsEveryKey) {
+          whole.labelNames(guard, names);
+        } else {
+          forEachKey(each -> names.acceptNames(each.bytes(), each.offset(), each.length()));
+        }
       }
 
       @Override
       public void labelValues(byte[] name, ScanGuard ignored, LabelSink values) {
-        forEachKey(each -> values.acceptValue(each.bytes(), each.offset(), each.length(), name));
+        if (listsEveryKey) {
+          whole.labelValues(name, guard, values);
+        } else {
+          forEachKey(each -> values.acceptValue(each.bytes(), each.offset(), each.length(), name));
+        }
       }
     };
   }
