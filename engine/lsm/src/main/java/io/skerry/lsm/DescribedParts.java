@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The files of a read that one volume describes, and what it says of them. */
 record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
+  /** About what a list of labels fetches of a file: its index and a page. */
+  private static final int LABELS_BYTES = 32 << 10;
+
   /**
    * What a volume makes of a scan.
    *
@@ -70,7 +73,9 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
     if (!opener.mayHold(volume, RequiredLabels.of(selection.matchers()))) {
       return opening(new BitSet());
     } else if (selection.need() == Selection.Need.LABELS) {
-      return unlessDamaged(() -> lookUp(selection, _ -> selection, guard));
+      return isDearerThan(fileBytes() / 4)
+          ? opening(numbers())
+          : unlessDamaged(() -> lookUp(selection, _ -> selection, guard));
     } else if (selection.matchers().isEmpty() || isOneOpenFile()) {
       return opening(numbers());
     }
@@ -94,14 +99,18 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
     Selection[] known = new Selection[volume.files().size()];
     parts.forEach(part -> known[part.number()] = ranges.apply(part));
     Function<Part, Selection> rangeOf = part -> known[part.number()];
+    boolean isWhole =
+        parts.size() == volume.files().size()
+            && parts.stream()
+                .allMatch(part -> part.erasure().isEmpty() && part.liesIn(rangeOf.apply(part)));
+    if (!isWhole && isDearerThan((long) LABELS_BYTES * parts.size())) {
+      return opening(numbers());
+    }
     try (ScanScope scope = new ScanScope(guard)) {
       return unlessDamaged(
           () -> {
-            if (parts.size() == volume.files().size()
-                && parts.stream()
-                    .allMatch(
-                        part -> part.erasure().isEmpty() && part.liesIn(rangeOf.apply(part)))) {
-              lister.accept(opener.labels(volume), scope);
+            if (isWhole) {
+              lister.accept(opener.walk(volume, Selection.of(), scope).wholeFile(), scope);
               return opening(new BitSet());
             }
             Answer answer = lookUp(Selection.of(), rangeOf, scope);
@@ -110,10 +119,19 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
               // Whether a claim counts depends on the other keys of its file.
               return opening(numbers());
             }
-            lister.accept(found.asSource(opener.labels(volume)), scope);
+            lister.accept(found.asSource(), scope);
             return new Answer(null, answer.toOpen, answer.narrowing);
           });
     }
+  }
+
+  /** Whether a pass over the volume costs more than reading so much of the files. */
+  private boolean isDearerThan(long bytes) {
+    return volume.object().bytes() > Math.max(OpenVolumes.SMALL_BYTES, bytes);
+  }
+
+  private long fileBytes() {
+    return parts.stream().mapToLong(part -> requireNonNull(part.file()).bytes()).sum();
   }
 
   /** It then answers as quickly as the volume would. */

@@ -5,7 +5,6 @@ import io.skerry.base.env.Metrics;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.cache.MemoryCache.Slot;
 import io.skerry.lsm.file.ChunkWalk;
-import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.volume.BloomFilter;
 import io.skerry.series.RequiredLabels;
 import io.skerry.series.ScanGuard;
@@ -68,11 +67,6 @@ final class OpenVolumes {
       }
     }
     return files.walk(volume.object(), small, selection, guard);
-  }
-
-  /** The volume's own labels, which are those of all its files. */
-  Source labels(Volume volume) {
-    return files.source(volume.object());
   }
 
   /** Empty if the volume is damaged or missing, and its files must answer. */

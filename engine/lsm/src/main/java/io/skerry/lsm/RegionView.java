@@ -138,7 +138,7 @@ record RegionView(
             each -> {
               DescribedParts.Answer answer = each.ask(selection, guard);
               if (answer.standIn() != null) {
-                sources.add(answer.standIn().asSource(indexes.labels(each.volume())));
+                sources.add(answer.standIn().asSource());
               }
               return answer;
             })
@@ -152,7 +152,10 @@ record RegionView(
     for (Selection asked : selections) {
       Selection selection = CopiesApart.ofAllCopies(retained(asked));
       for (DescribedParts described : DescribedParts.among(parts(selection), indexes)) {
-        DescribedParts.Answer answer = described.ask(selection, guard);
+        DescribedParts.Answer answer =
+            selection.need() == Selection.Need.LABELS && selection.matchers().isEmpty()
+                ? described.list(_ -> Selection.of(), (_, _) -> {}, guard)
+                : described.ask(selection, guard);
         for (Part part : described.parts()) {
           if (answer.toOpen().get(part.number())) {
             wanted

@@ -1,6 +1,7 @@
 package io.skerry.lsm.file;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.scan.Source;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -55,6 +56,10 @@ public final class ChunkWalk {
 
   public int keyCount() {
     return keys == null ? index.keyCount() : keys.length;
+  }
+
+  public Source wholeFile() {
+    return index.source(pages);
   }
 
   public int storedKeyCount() {

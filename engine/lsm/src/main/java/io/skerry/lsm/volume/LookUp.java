@@ -194,12 +194,9 @@ public final class LookUp implements SourceScan {
     throw new UnsupportedOperationException("a volume has no points");
   }
 
-  /**
-   * For the one scan or listing that it was made for.
-   *
-   * @param whole the volume, which lists the labels of all its keys more quickly
-   */
-  public Source asSource(Source whole) {
+  /** For the one scan or listing that it was made for. */
+  public Source asSource() {
+    Source whole = volume.wholeFile();
     boolean listsEveryKey = listedKeys.cardinality() == volume.storedKeyCount();
     return new Source() {
       @Override
