@@ -196,6 +196,36 @@ class ResultCacheTest {
   }
 
   @Test
+  void aQuantileSendsNoMoreThanItWouldUncached() {
+    for (int id = 0; id < 2000; id++) {
+      test.series.put(
+          Labels.of("__name__", "m", "site", "s1", "n", "" + id),
+          test.series.get(Labels.of("__name__", "m", "site", "s1", "id", "1")));
+    }
+    test.write(EXTRA, Map.of(SECOND, 1.0));
+
+    int[] partials = new int[2];
+    for (int cached = 0; cached < 2; cached++) {
+      var asked =
+          new Asked("quantile(0.5, m{site='s1'})", new QueryTimes(2000, 3000, 1000), cached == 1);
+      test.await(asked.outcome);
+      partials[cached] =
+          Chunks.readPartials(asked.outcome.chunks, 1, asked.budget).getFirst().size();
+    }
+    assertThat(partials[1]).isBetween(1, partials[0]);
+  }
+
+  @Test
+  void aQueryThatFitsOnlyWithoutTheCacheIsAnswered() {
+    for (int id = 0; id < 30; id++) {
+      test.write(Labels.of("__name__", "big", "site", "s1", "id", "" + id), Map.of(SECOND, 1.0));
+    }
+    test.onOpen = (_, guard) -> guard.reserve(ReadSettings.tiny().memoryBytes() / 2 - 500_000);
+
+    compare("big{site='s1'}", new QueryTimes(0, 5_000_000, 1_000));
+  }
+
+  @Test
   void identicalQueriesReadEachRegionOnceEvenIfTheFirstIsCancelled() {
     List<Asked> people = askTogether();
     Asked first = people.removeFirst();

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -106,6 +107,48 @@ class TokenSightTest {
         .doesNotContain("of_grid");
     assertThat(post(WRITER, null, top, "").statusCode()).isEqualTo(403);
     assertThat(post(GRID, null, "/admin/queries/top", "").statusCode()).isEqualTo(403);
+  }
+
+  @Test
+  void cachedResultsAreOfTheAskersDbAndHoldEveryWrite() throws Exception {
+    String sum = "/api/v1/query_range?start=1&end=2&step=1&query=sum(cached_v)";
+    post(GRID, null, "/write?precision=s", "cached v=10 1");
+    post(WEST, null, "/write?precision=s", "cached v=20 1");
+    post(ROOT, "c", "/write?precision=s", "cached v=0 1");
+    double hits = cachedSteps();
+    for (int round = 0; round < 2; round++) {
+      assertThat(post(ROOT, null, sum, "").body()).contains("[[1,\"30\"],[2,\"30\"]]");
+      assertThat(post(GRID, null, sum, "").body()).contains("[[1,\"10\"],[2,\"10\"]]");
+      assertThat(post(WEST, null, sum, "").body()).contains("[[1,\"20\"],[2,\"20\"]]");
+      assertThat(post(ROOT, "c", sum, "").body()).contains("[[1,\"0\"],[2,\"0\"]]");
+      assertThat(cachedSteps()).isEqualTo(hits + 8 * round);
+    }
+
+    assertThat(post(GRID, null, sum + "&nocache=1", "").body()).contains("\"10\"");
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      var request =
+          HttpRequest.newBuilder(cluster.url().resolve(sum))
+              .headers("Authorization", "Bearer " + GRID, "Cache-Control", "max-age=0, No-Store");
+      assertThat(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body())
+          .contains("\"10\"");
+    }
+    assertThat(cachedSteps()).isEqualTo(hits + 8);
+
+    post(GRID, null, "/write?precision=s", "cached v=11 2");
+    assertThat(post(ROOT, null, sum, "").body()).contains("[[1,\"30\"],[2,\"31\"]]");
+    assertThat(cachedSteps()).isEqualTo(hits + 9);
+  }
+
+  private static double cachedSteps() throws Exception {
+    try (var metrics =
+        new StoreClient(List.of(cluster.nodes("storage").getFirst().url()), ROOT)
+            .open("GET", "/metrics")) {
+      return new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.contains("result_cache_steps_total{result=\"hit"))
+          .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+          .sum();
+    }
   }
 
   @Test

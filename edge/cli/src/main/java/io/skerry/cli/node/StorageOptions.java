@@ -51,9 +51,11 @@ public final class StorageOptions implements RoleOptions {
 
   @Option(
       names = "--result-cache",
+      converter = ByteSize.OrZero.class,
       paramLabel = "SIZE",
       description =
-          "A storage node's memory for cached results (default: an eighth of its spare heap).")
+          "A storage node's memory for cached results, or 0 (default: an eighth of its spare"
+              + " heap).")
   @Nullable ByteSize resultCache;
 
   @Option(

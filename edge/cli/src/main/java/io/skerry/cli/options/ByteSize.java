@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** A positive amount of memory or disk, such as {@code 64MiB}, {@code 1.5GB} or {@code 512m}. */
@@ -12,6 +13,14 @@ public record ByteSize(long bytes) {
   private static final Pattern FORM =
       Pattern.compile("(\\d{1,15}(?:\\.\\d{1,6})?) ?(?:b|([kmgt])(b|ib|i)?)?");
   private static final List<String> UNITS = List.of("B", "KiB", "MiB", "GiB", "TiB");
+
+  /** For an option that 0 turns off. */
+  public static final class OrZero implements ITypeConverter<ByteSize> {
+    @Override
+    public ByteSize convert(String text) {
+      return text.matches("0[a-zA-Z]*") ? new ByteSize(0) : parse(text);
+    }
+  }
 
   static ByteSize parse(String text) {
     Matcher parts = FORM.matcher(text.toLowerCase(Locale.ROOT));

@@ -80,8 +80,6 @@ sealed interface Groups permits Groups.Folding, Picks {
 
   /** Every member's values, one member after another, for quantiles and counting values. */
   final class Members implements Folding {
-    private static final int PIECE_VALUES = 1 << 15;
-
     private final Scalars fraction;
     private final int steps;
     private final QueryBudget budget;
@@ -113,7 +111,7 @@ sealed interface Groups permits Groups.Folding, Picks {
 
     @Override
     public void states(int group, Consumer<double[]> sink) {
-      int pieceLength = steps * Math.max(1, PIECE_VALUES / steps);
+      int pieceLength = steps * Partial.membersMax(steps);
 
       for (int from = 0; from < lengths[group]; from += pieceLength) {
         int to = Math.min(lengths[group], from + pieceLength);

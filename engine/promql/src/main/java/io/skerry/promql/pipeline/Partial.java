@@ -11,6 +11,11 @@ import io.skerry.series.Labels;
 public record Partial(Labels labels, long[] nanos, double[] values) {
   public static final long[] NO_NANOS = new long[0];
 
+  /** How many of a group's members share a partial, where every value is kept. */
+  public static int membersMax(int steps) {
+    return Math.max(1, (1 << 15) / steps);
+  }
+
   /** With room for the row and the place in a hash table that it will get on the gateway. */
   public long heapBytes() {
     return 128 + labels.heapBytes() + 8L * (nanos.length + values.length);

@@ -114,7 +114,8 @@ final class RegionOutput {
 
   private List<StepRange> missingFrom(Entry entry) {
     Optional<ChangedTimes> changed = version.differenceFrom(entry.version, entry.joinsCopies);
-    if (changed.isEmpty() || splice.bytesFor(entry.partials) > bytesMax) {
+    if (changed.isEmpty()
+        || splice.bytesFor(entry.partials, entry.question.times.count()) > bytesMax) {
       return List.of(formula.allSteps());
     }
     StepRange shared = question.stepsAlsoOf(entry.question);

@@ -7,9 +7,11 @@ import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.promql.pipeline.StepRange;
 import io.skerry.series.Labels;
+import java.nio.DoubleBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -19,19 +21,28 @@ import java.util.function.Consumer;
  * labels, as a quantile's members do. Only a step's values matter then, and not which are in a row.
  */
 final class Splice {
+  /** For a set of labels, besides their text. */
+  private static final int LABELS_BYTES = 128;
+
   private final int steps;
+
+  /** A group's members go many to a partial, as they do without the cache. */
+  private final int rowsInPartial;
 
   /** How many numbers a step has, and what they are if it has no value. */
   private final int width;
 
   private final double blank;
   private final QueryBudget budget;
-  private final List<Partial> rows = new ArrayList<>();
-  private final Map<Labels, List<double[]>> byLabels = new HashMap<>();
+  private final Map<Labels, List<double[]>> byLabels = new LinkedHashMap<>();
 
   Splice(Pipeline pipeline, QueryBudget budget) {
     this.budget = budget;
     steps = pipeline.steps();
+    rowsInPartial =
+        pipeline.output() instanceof Pipeline.Aggregation all && all.aggregator().needsEveryValue()
+            ? Partial.membersMax(steps)
+            : 1;
     if (pipeline.output() instanceof Pipeline.Aggregation(var aggregator, _, _)
         && !aggregator.picksSeries()
         && !aggregator.needsEveryValue()) {
@@ -60,24 +71,43 @@ final class Splice {
   }
 
   void erase(StepRange range) {
-    rows.forEach(row -> Arrays.fill(row.values(), range.from() * width, range.to() * width, blank));
+    for (List<double[]> rows : byLabels.values()) {
+      rows.forEach(row -> Arrays.fill(row, range.from() * width, range.to() * width, blank));
+    }
   }
 
-  /** What the rows of another splice would take in this one. */
-  long bytesFor(List<Partial> others) {
+  /** About what partials of another number of steps would take here. */
+  long bytesFor(List<Partial> others, int theirSteps) {
     long bytes = 0;
-    for (Partial row : others) {
-      bytes += row.heapBytes() + (long) Double.BYTES * (steps * width - row.values().length);
+    for (Partial other : others) {
+      long length = other.values().length;
+      bytes += other.heapBytes() + Double.BYTES * (length / theirSteps * steps - length);
     }
     return bytes;
   }
 
   /** Gives up its rows, and returns those that have a value. */
   List<Partial> drain() {
-    List<Partial> kept = rows.stream().filter(row -> hasValue(row.values())).toList();
-    rows.clear();
+    List<Partial> partials = new ArrayList<>();
+    byLabels.forEach(
+        (labels, rows) -> {
+          rows.removeIf(row -> !hasValue(row));
+          for (int from = 0; from < rows.size(); from += rowsInPartial) {
+            List<double[]> piece = rows.subList(from, Math.min(rows.size(), from + rowsInPartial));
+            partials.add(new Partial(labels, Partial.NO_NANOS, concat(piece)));
+          }
+        });
     byLabels.clear();
-    return kept;
+    return partials;
+  }
+
+  private double[] concat(List<double[]> rows) {
+    if (rows.size() == 1) {
+      return rows.getFirst();
+    }
+    DoubleBuffer all = DoubleBuffer.allocate(rows.size() * steps * width);
+    rows.forEach(all::put);
+    return all.array();
   }
 
   private boolean hasValue(double[] row) {
@@ -92,11 +122,9 @@ final class Splice {
   private double[] row(Labels labels, int number) {
     List<double[]> alike = byLabels.computeIfAbsent(labels, _ -> new ArrayList<>(1));
     if (number == alike.size()) {
-      var added = new Partial(labels, Partial.NO_NANOS, new double[steps * width]);
-      budget.reserve(added.heapBytes());
-      Arrays.fill(added.values(), blank);
-      rows.add(added);
-      alike.add(added.values());
+      budget.reserve(number == 0 ? LABELS_BYTES + labels.heapBytes() : Long.BYTES);
+      alike.add(budget.doubles((long) steps * width));
+      Arrays.fill(alike.getLast(), blank);
     }
     return alike.get(number);
   }

@@ -111,7 +111,7 @@ public final class ReadService {
     active.set(runs.size());
     keepTicking();
     keepProbing();
-    if (open.cached() && shared.settings().resultCacheBytes() > 0) {
+    if (run.usesCache()) {
       shared.identical().begin(run, open);
     } else {
       run.begin();

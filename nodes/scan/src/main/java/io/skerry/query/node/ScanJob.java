@@ -74,7 +74,7 @@ final class ScanJob {
       ScanServices services,
       @Nullable ScanQueue admittedBy) {
     this.codedTask = codedTask;
-    this.usesCache = usesCache && services.settings().resultCacheBytes() > 0;
+    this.usesCache = usesCache;
     this.client = client;
     this.services = services;
     budget = services.memory().newBudget();

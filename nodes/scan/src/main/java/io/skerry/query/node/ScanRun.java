@@ -42,6 +42,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
 
   private @Nullable ScanAttempt attempt;
   private @Nullable ScanQueue waitingIn;
+  private boolean cached;
   private boolean prefetched;
   private boolean lengthy;
   private int silentSeconds;
@@ -61,6 +62,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     this.send = send;
     this.crowded = crowded;
     this.onEnd = onEnd;
+    cached = request.cached() && services.settings().resultCacheBytes() > 0;
     client = request.client().orElse(ReadClient.UNKNOWN);
     wanted =
         new RegionSource.Request(
@@ -74,6 +76,10 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
             services::delayMicros,
             this::release,
             send);
+  }
+
+  boolean usesCache() {
+    return cached;
   }
 
   long token() {
@@ -115,7 +121,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
           wanted.without(
               refused.stream().map(ReadMessage.Refusal::region).collect(Collectors.toSet()));
     }
-    var job = new ScanJob(request.task(), request.cached(), client, services, admittedBy);
+    var job = new ScanJob(request.task(), cached, client, services, admittedBy);
     job.prefetched = prefetched;
     attempt = new ScanAttempt(services, job, pinned, this);
     if (ended) {
@@ -279,6 +285,10 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     } else if (!(failure instanceof QueryException known)) {
       LOG.warn("A scan of regions {} failed", wanted.regions(), failure);
       fail(QueryException.Kind.UNAVAILABLE, "stored data cannot be read: " + failure);
+    } else if (cached && !failed.job.sent && failed.job.budget.takeOutgrown()) {
+      // It may fit if it need not hold each region's results.
+      cached = false;
+      waitForTurn(failed, services.longScans());
     } else if (known.kind() != QueryException.Kind.UNAVAILABLE || !waitForMemory(failed)) {
       fail(known.kind(), known.getMessage());
     }
