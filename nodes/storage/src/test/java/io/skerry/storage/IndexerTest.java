@@ -103,6 +103,9 @@ class IndexerTest {
 
     rig.manifest(0).list().orElseThrow().copies().forEach(store::delete);
     assertThatThrownBy(() -> rig.manifest(0)).hasMessageContaining("list of files is missing");
+    long version = rig.log.state(0).checkpoint().version();
+    rig.await("the leader's sweep", () -> rig.log.state(0).checkpoint().version() > version);
+    awaitIndex();
   }
 
   @Test

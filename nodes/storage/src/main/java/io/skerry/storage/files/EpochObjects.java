@@ -2,8 +2,10 @@ package io.skerry.storage.files;
 
 import io.skerry.logclient.Checkpoint;
 import io.skerry.storage.data.RegionData;
+import io.skerry.storage.manifest.FileList;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.ObjectKeys;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +30,9 @@ final class EpochObjects {
 
   /** Earlier epochs' garbage, which waits for this one's first checkpoint. */
   private final Set<String> deferred = new TreeSet<>();
+
+  /** The copies of the list of files that the latest listing of the store lacked. */
+  private List<String> missingCopies = List.of();
 
   EpochObjects(ObjectKeys keys, long epoch, RegionData data, Janitor janitor) {
     this.keys = keys;
@@ -80,8 +85,20 @@ final class EpochObjects {
     unlisted.clear();
   }
 
-  /** The stored objects that no manifest lists, or ever will. */
+  /** It may also say so of a list that was stored during the listing, which is harmless. */
+  boolean lacksCopyOfList() {
+    return !Collections.disjoint(missingCopies, copiesOfList());
+  }
+
+  private List<String> copiesOfList() {
+    return data.manifest().list().map(FileList::copies).orElse(List.of());
+  }
+
+  /**
+   * Takes in a listing of the store, and returns the objects that no manifest lists, or ever will.
+   */
   List<String> garbageAmong(List<String> stored) {
+    missingCopies = copiesOfList().stream().filter(key -> !stored.contains(key)).toList();
     Set<String> listed = objectsOf(data.checkpoint(), data.manifest());
     unlisted.stream().filter(ObjectKeys::isData).map(ObjectKeys::firstFlagOf).forEach(listed::add);
     return stored.stream()

@@ -44,7 +44,8 @@ record Indexer(Services services) {
           () -> manifest.with(manifest.files(), indexing.run(key), manifest.list()),
           onDone,
           onFailure);
-    } else if (FileList.isDue(manifest, mergeFiles * mergeFiles / 2)) {
+    } else if (FileList.isDue(manifest, mergeFiles * mergeFiles / 2)
+        || region.objects().lacksCopyOfList()) {
       List<String> keys =
           Stream.generate(() -> region.objects().reserve(ObjectKeys.Kind.LIST))
               .limit(FileList.COPIES)
