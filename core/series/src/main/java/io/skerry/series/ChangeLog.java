@@ -17,15 +17,15 @@ public final class ChangeLog {
   /**
    * The region as it is now, held once.
    *
-   * @param pairReachNanos how far a sample of an HA pair bears on which others show
+   * @param reachNanos how far a point bears on what shows of an HA pair, or of a rollup
    */
-  public synchronized Version now(long pairReachNanos) {
+  public synchronized Version now(long reachNanos) {
     Version last = newest;
-    if (last != null && last.changedAfter.size() == 0 && last.pairReachNanos == pairReachNanos) {
+    if (last != null && last.changedAfter.size() == 0 && last.reachNanos == reachNanos) {
       last.holders++;
       return last;
     }
-    var added = new Version(++versions, pairReachNanos, last);
+    var added = new Version(++versions, reachNanos, last);
     if (last != null) {
       last.newer = added;
     }
@@ -48,7 +48,7 @@ public final class ChangeLog {
   /** One state of the region. It refers to none of the region's data. */
   public final class Version {
     private final long number;
-    private final long pairReachNanos;
+    private final long reachNanos;
 
     /** Up to the next version. */
     private final ChangedTimes changedAfter = new ChangedTimes();
@@ -57,9 +57,9 @@ public final class ChangeLog {
     private @Nullable Version newer;
     private int holders = 1;
 
-    private Version(long number, long pairReachNanos, @Nullable Version older) {
+    private Version(long number, long reachNanos, @Nullable Version older) {
       this.number = number;
-      this.pairReachNanos = pairReachNanos;
+      this.reachNanos = reachNanos;
       this.older = older;
     }
 
@@ -95,21 +95,21 @@ public final class ChangeLog {
      * The times at which a read of this version and of an earlier or later one may show different
      * points. Empty if that is not known, as for another copy of the region.
      *
-     * @param joinsCopies whether the read {@linkplain SeriesCursor#joinsCopies has an HA pair}
+     * @param joinsCopies whether the read {@linkplain SeriesCursor#joinsCopies has such series}
      */
     public Optional<ChangedTimes> differenceFrom(Version other, boolean joinsCopies) {
       synchronized (log()) {
         if (!log().equals(other.log())
             || holders == 0
             || other.holders == 0
-            || (joinsCopies && pairReachNanos != other.pairReachNanos)) {
+            || (joinsCopies && reachNanos != other.reachNanos)) {
           return Optional.empty();
         }
         var times = new ChangedTimes();
         for (Version each = number < other.number ? this : other;
             each.number < Math.max(number, other.number);
             each = Objects.requireNonNull(each.newer)) {
-          times.addAll(each.changedAfter, joinsCopies ? pairReachNanos : 0);
+          times.addAll(each.changedAfter, joinsCopies ? reachNanos : 0);
         }
         return Optional.of(times);
       }

@@ -58,8 +58,8 @@ public interface SeriesCursor extends AutoCloseable {
   }
 
   /**
-   * Whether the scan has met an HA pair's copies, so that points near its range bear on what it
-   * shows. It is known from the start.
+   * Whether the scan has met an HA pair's copies or rollups, so that points near its range bear on
+   * what it shows. It is known from the start.
    */
   default boolean joinsCopies() {
     return false;

@@ -108,7 +108,12 @@ public final class Run {
     world.network().addFilter((from, to, message) -> oneLeader.allow(from, to, message));
     clients = new Clients(cluster);
     selective = new SelectiveReads(cluster);
-    panels = new Panels(cluster, scenario.hasPair(seed));
+    panels =
+        new Panels(
+            cluster,
+            scenario == Scenario.ROLLUPS
+                ? Panels.OF_ROLLUPS
+                : scenario.hasPair(seed) ? Panels.WITH_PAIR : Panels.USUAL);
     operator = new Operator(cluster);
     verdicts = new OnlySlowNodesAreSetAside(world);
     promises.add(new NoReadFails(scenario::mayFail));
@@ -251,6 +256,7 @@ public final class Run {
     operator.awaitSettled(PATIENCE);
     var archivist = new Archivist(cluster, operator);
     archivist.setRule();
+    panels.start();
     boolean twice = world.chance(0.5);
     if (twice) {
       archivist.awaitRolledUp(false);

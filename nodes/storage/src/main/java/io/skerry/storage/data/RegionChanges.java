@@ -33,7 +33,7 @@ public final class RegionChanges {
   }
 
   ChangeLog.Version now() {
-    return log.now(removals.pairInterval().toNanos());
+    return log.now(removals.pairInterval().plusMillis(removals.coarsestMillis()).toNanos());
   }
 
   /** Takes in the node's new settings. */

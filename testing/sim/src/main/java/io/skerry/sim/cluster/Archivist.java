@@ -55,7 +55,7 @@ public final class Archivist {
   /** The readings lie in three of a simulation's months. */
   private static final int BUCKETS = 6;
 
-  private static final long START = Writers.NOW_NANOS / MILLI - 3 * DAY - COARSE;
+  static final long START = Writers.NOW_NANOS / MILLI - 3 * DAY - COARSE;
   private static final Selector RULE = Selector.of(List.of(Matcher.metric("a_kwh")));
 
   private final SimCluster cluster;

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Refreshes some panels over all that the other clients write. Each goes in one task with a twin
@@ -29,9 +30,10 @@ public final class Panels {
   private static final long LOOKBACK_MILLIS = 20_000;
 
   /** The text has a place for a twin's matcher. */
-  private record Panel(String text, long startMillis, long stepMillis, int steps) {}
+  public record Panel(String text, long startMillis, long stepMillis, int steps) {}
 
-  private static final List<Panel> PANELS =
+  /** Of what the {@link Clients} and the {@link Remover} write. */
+  public static final List<Panel> USUAL =
       List.of(
           new Panel(
               "label_replace(sum by (__name__) (sum_over_time({d!='',%s}[1d])), 'm', '$0',"
@@ -40,8 +42,17 @@ public final class Panels {
           new Panel("max_over_time(m_w{%s}[50ms])", NOW_MILLIS, 20, 25),
           new Panel(
               "topk(2, max_over_time((m_a{%s} - m_b)[2d:1d]))",
-              NOW_MILLIS - 9 * DAY_MILLIS, DAY_MILLIS, 10),
-          new Panel("sum(sum_over_time(p_v{%s}[15s]))", NOW_MILLIS, 15_000, 60));
+              NOW_MILLIS - 9 * DAY_MILLIS, DAY_MILLIS, 10));
+
+  public static final List<Panel> WITH_PAIR =
+      Stream.concat(
+              USUAL.stream(),
+              Stream.of(new Panel("sum(sum_over_time(p_v{%s}[15s]))", NOW_MILLIS, 15_000, 60)))
+          .toList();
+
+  /** Its windows cut the {@link Archivist}'s buckets, so its answer changes as they are made. */
+  public static final List<Panel> OF_ROLLUPS =
+      List.of(new Panel("sum(max_over_time(a_kwh{%s}[1300ms]))", Archivist.START, 1_300, 46));
 
   private final SimCluster cluster;
   private final SimWorld world;
@@ -49,10 +60,10 @@ public final class Panels {
   private int twins;
   private boolean working;
 
-  public Panels(SimCluster cluster, boolean withPair) {
+  public Panels(SimCluster cluster, List<Panel> panels) {
     this.cluster = cluster;
     world = cluster.world();
-    panels = withPair ? PANELS : PANELS.subList(0, PANELS.size() - 1);
+    this.panels = panels;
   }
 
   public void start() {

@@ -1,0 +1,79 @@
+package io.skerry.storage.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.series.ChangeLog;
+import io.skerry.series.ChangedTimes;
+import io.skerry.series.Matcher;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RollupPeriods;
+import io.skerry.series.retention.Selector;
+import io.skerry.storage.services.Removals;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RegionChangesTest {
+  private static final long HOUR = Duration.ofHours(1).toMillis();
+  private static final long DAY = 24 * HOUR;
+  private static final long MILLI = 1_000_000;
+  private static final Policy POLICY =
+      new Policy(400 * DAY, List.of())
+          .withRule(Selector.of(List.of(Matcher.metric("m"))), 30 * DAY);
+
+  private final Removals removals = new Removals();
+  private final RegionChanges changes = new RegionChanges(removals);
+
+  @Test
+  void expiryTouchesOnlyWhatEachCutoffHasPassed() {
+    retain(POLICY, 1000 * DAY);
+
+    assertThat(changedMillis(false, () -> retain(POLICY, 1000 * DAY))).isEmpty();
+    assertThat(changedMillis(false, () -> retain(POLICY, 1000 * DAY + HOUR)))
+        .containsExactly(
+            List.of(600 * DAY, 600 * DAY + HOUR - 1), List.of(970 * DAY, 970 * DAY + HOUR - 1));
+  }
+
+  @Test
+  void aNewPeriodLeavesWhatNoCutoffReaches() {
+    retain(POLICY, 1000 * DAY);
+
+    assertThat(changedMillis(false, () -> retain(POLICY.withPeriod(100 * DAY), 1000 * DAY)))
+        .containsExactly(List.of(600 * DAY, 970 * DAY - 1));
+  }
+
+  /** Raw points replace a bucket once they are as many as it holds. */
+  @Test
+  void aRowAmongRollupsTouchesItsWholeBucket() {
+    var daily = RollupPeriods.after(DAY, List.of(new RollupPeriods.Kept(DAY, 400 * DAY)));
+    retain(Policy.KEEP_ALL.withPeriod(DAY, daily), 1000 * DAY);
+    var row = new ByteWriter();
+    List.of(0, 0, Long.BYTES).forEach(row::writeVarInt);
+    row.writeLong(Bytes.zigzag((900 * DAY + 12 * HOUR) * MILLI));
+
+    List<Long> changed = changedMillis(true, () -> changes.onRows(row.slice())).getFirst();
+
+    assertThat(changed.getFirst()).isBetween(899 * DAY, 900 * DAY);
+    assertThat(changed.getLast()).isBetween(901 * DAY, 902 * DAY);
+  }
+
+  private void retain(Policy policy, long nowMillis) {
+    Retention retention = Retention.KEEP_ALL.withPolicy(policy).withClockAt(nowMillis);
+    removals.update(ClusterSettings.NONE.with(Retention.SETTING, retention));
+    changes.onSettings();
+  }
+
+  private List<List<Long>> changedMillis(boolean joinsCopies, Runnable change) {
+    ChangeLog.Version before = changes.now();
+    change.run();
+    ChangedTimes times = changes.now().differenceFrom(before, joinsCopies).orElseThrow();
+    return IntStream.range(0, times.size())
+        .mapToObj(range -> List.of(times.minNanos(range) / MILLI, times.maxNanos(range) / MILLI))
+        .toList();
+  }
+}
