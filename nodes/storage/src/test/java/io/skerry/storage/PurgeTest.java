@@ -177,13 +177,16 @@ class PurgeTest {
   void anErasureRewritesOneFileOfEachMonthAndPutsFewManifests() {
     List<FileInfo> before = settleMonths(NOW - DAY);
     assertThat(before).hasSizeGreaterThanOrEqualTo(3 * MONTHS);
+    rig.runMillis(1_000);
     long version = rig.log.state(0).checkpoint().version();
 
     purgePadding();
 
     assertThat(before).filteredOn(file -> !rig.manifest(0).files().contains(file)).hasSize(MONTHS);
     assertThat(points()).isEqualTo(MONTHS * MONTHS_POINTS);
-    assertThat(rig.log.state(0).checkpoint().version() - version).isLessThanOrEqualTo(MONTHS / 3);
+    assertThat(rig.log.state(0).checkpoint().version() - version)
+        .as("three manifests for the rewrites, and the rest for the index")
+        .isLessThanOrEqualTo(MONTHS / 2);
   }
 
   /** Back-fills months of 100 meters, of which one has a point of padding in each. */
@@ -211,7 +214,12 @@ class PurgeTest {
   @Test
   void aRuleReachesTheOldPointsThatSettlingCutsFromANewFile() {
     long old = (NOW - 3 * DAY) * 1_000_000;
-    flush(new BatchBuilder().point("kwh", Map.of(), old, 1));
+    BatchBuilder month = new BatchBuilder();
+    Random random = new Random(1);
+    for (int point = 0; point < 1000; point++) {
+      month.point("kwh", Map.of(), old + point, random.nextLong());
+    }
+    flush(month);
     rig.await("it to settle", () -> rig.manifest(0).files().getLast().isSettled());
     long soon = NOW * 1_000_000 + rig.world.nowNanos() + 10_000_000_000L;
     flush(
@@ -223,7 +231,7 @@ class PurgeTest {
 
     set(Retention.KEEP_ALL.withPolicy(policy).withClockAt(NOW - DAY).advance(DAY, NOW), 15_000);
 
-    rig.await("the padding to go", () -> points() == 3);
+    rig.await("the padding to go", () -> points() == 1002);
   }
 
   private void flush(BatchBuilder batch) {
@@ -238,8 +246,22 @@ class PurgeTest {
     FileInfo own = new FileInfo("regions/1/1-1.data", 9, 1, 0, 1, 1, 0, false, 0, List.of());
     FileInfo shared = new FileInfo("regions/0/1-7.data", 9, 1, 0, 1, 1, 1, false, 0, List.of());
     assertThat(
-            SharedFiles.planRewrite(List.of(own, shared), 1, Long.MIN_VALUE).orElseThrow().inputs())
+            SharedFiles.planRewrite(
+                    List.of(own, shared), file -> file.equals(own) ? 0 : 1, Long.MIN_VALUE)
+                .orElseThrow()
+                .inputs())
         .contains(shared);
+  }
+
+  @Test
+  void aSettledFileStaysSharedForTwoSplits() {
+    rig.write(0, 1, 0);
+    rig.flush(0);
+    rig.await("it to settle", () -> rig.manifest(0).files().getLast().isSettled());
+
+    assertThat(SharedFiles.planRewrite(rig.manifest(0).files(), _ -> 2, Long.MIN_VALUE)).isEmpty();
+    assertThat(SharedFiles.planRewrite(rig.manifest(0).files(), _ -> 3, Long.MIN_VALUE))
+        .isPresent();
   }
 
   private void purgePadding() {

@@ -12,7 +12,6 @@ import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.Mark;
-import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.manifest.StoredTable;
 import io.skerry.storage.services.Services;
 import io.skerry.write.PartEntry;
@@ -276,7 +275,7 @@ public final class RegionData {
     return live == null ? 0 : live.spareBytes();
   }
 
-  /** Of the files that it shares with no other region. */
+  /** Of its files. Each split halves its part of a shared one. */
   public long fileBytes() {
     return fileBytes;
   }
@@ -529,8 +528,8 @@ public final class RegionData {
     volumes = volumes.updatedTo(manifest.volumes());
     fileBytes =
         manifest.files().stream()
-            .filter(file -> !SharedFiles.isShared(file, manifest.region()))
-            .mapToLong(FileInfo::bytes)
+            .mapToLong(
+                file -> file.bytes() >> services.lineage().splitsSince(file, manifest.region()))
             .sum();
     if (inherits || covered != next.sequence() || !sameTable) {
       dropBuffers();

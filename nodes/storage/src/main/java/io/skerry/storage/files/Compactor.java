@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -150,24 +151,7 @@ public final class Compactor {
     turns.purgeHadLast = purgesTurn;
     turns.purgeWaits = false;
     MergeChoice choice = choiceFor(region, set);
-    List<Compaction> planned =
-        choice
-            .ofRecent()
-            .filter(_ -> !purgesTurn)
-            .or(
-                () ->
-                    choice.runs().stream()
-                        .flatMap(
-                            run ->
-                                SharedFiles.planRewrite(run, region.region(), retainFromNanos)
-                                    .stream())
-                        .findFirst())
-            .stream()
-            .toList();
-    if (planned.isEmpty() && !purgesTurn) {
-      planned = choice.ofHistory();
-      planned = planned.isEmpty() || takeHistorySlot(region) ? planned : List.of();
-    }
+    List<Compaction> planned = purgesTurn ? List.of() : nextMerges(region, choice);
     if (!planned.isEmpty()) {
       running.add(region);
       Erasures erasures = erasures(region, cutoffs);
@@ -241,6 +225,27 @@ public final class Compactor {
     return left.isPositive();
   }
 
+  private List<Compaction> nextMerges(Checkpointer region, MergeChoice choice) {
+    Optional<Compaction> ofRecent = choice.ofRecent();
+    if (ofRecent.isPresent()) {
+      return List.of(ofRecent.get());
+    }
+    List<Compaction> ofHistory = choice.ofHistory();
+    if (ofHistory.isEmpty()) {
+      return ofShared(region.region(), choice);
+    }
+    return takeHistorySlot(region) ? ofHistory : List.of();
+  }
+
+  private List<Compaction> ofShared(int region, MergeChoice choice) {
+    ToIntFunction<FileInfo> splitsSince = file -> services.lineage().splitsSince(file, region);
+    long retainFromNanos = choice.settling().cutoffs().earliestNanos();
+    return choice.runs().stream()
+        .flatMap(run -> SharedFiles.planRewrite(run, splitsSince, retainFromNanos).stream())
+        .limit(1)
+        .toList();
+  }
+
   /** If it cannot, the region waits for its turn. */
   private boolean takeHistorySlot(Checkpointer region) {
     if (atHistory != null) {
@@ -273,7 +278,7 @@ public final class Compactor {
         cutoffs, region.data().tombstones(), services.lineage().ownership(region.region()));
   }
 
-  /** Carries out the first of a purge's rewrites that would drop anything. */
+  /** Carries out the next of a purge's rewrites that would drop anything. */
   private void search(Checkpointer region, Purge purge, Cutoffs purgeable) {
     running.add(region);
     Cutoffs cutoffs = purge instanceof RulePurge.Step step ? step.cutoffs() : purgeable;

@@ -44,7 +44,7 @@ public final class Janitor {
   private record Sweep(Checkpointer region, long dueNanos) {}
 
   /** A region's garbage, and all that its ancestors still store. */
-  record Leftovers(List<String> own, List<String> ofAncestors) {}
+  record Leftovers(List<String> own, SharedFiles.Listing ofAncestors) {}
 
   private record UrgentSweep(Checkpointer region, Consumer<Leftovers> onGarbage) {}
 
@@ -259,7 +259,7 @@ public final class Janitor {
               if (!region.closed()) {
                 List<String> garbage = region.objects().garbageAmong(found.own);
                 region.discard(garbage);
-                onGarbage.accept(new Leftovers(garbage, found.ofAncestors.stored()));
+                onGarbage.accept(new Leftovers(garbage, found.ofAncestors));
               }
               busy = false;
               work();

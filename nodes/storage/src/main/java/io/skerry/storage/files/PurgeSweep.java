@@ -1,8 +1,8 @@
 package io.skerry.storage.files;
 
+import io.skerry.lsm.Tombstones;
 import io.skerry.lsm.Volume;
 import io.skerry.storage.manifest.ObjectKeys;
-import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.services.Services;
 import java.util.Collections;
 import java.util.HashSet;
@@ -77,22 +77,26 @@ public final class PurgeSweep {
       listing = true;
       janitor.sweepNow(region, this::onGarbage);
     }
-    if (region.data().manifest().files().stream()
-        .anyMatch(file -> SharedFiles.isShared(file, region.region()))) {
-      workers.compactor().offerForPurge(region);
-      return "the rewrite of the files from before its split"
-          + workers.compactor().hindrance(region);
-    }
+
     return left == null ? "a listing of the store" : "the deletion of " + left.getFirst();
   }
 
   private void onGarbage(Janitor.Leftovers found) {
     listing = false;
     List<String> garbage =
-        Stream.concat(found.own().stream().filter(this::inScope), found.ofAncestors().stream())
+        Stream.concat(
+                found.own().stream().filter(this::inScope),
+                found.ofAncestors().toPurge(this::isPurged).stream())
             .toList();
     Set<String> earlier = new HashSet<>(left == null ? garbage : left);
     left = garbage.stream().filter(earlier::contains).toList();
+  }
+
+  /** For a relative by splits, which the same deletes reach. */
+  private boolean isPurged(Tombstones ofRelative) {
+    return ofRelative.through(throughId).isEmpty()
+        && services.deletesLacking(region.region(), ofRelative).stream()
+            .allMatch(delete -> delete.id() > throughId);
   }
 
   private boolean inScope(String key) {

@@ -8,21 +8,45 @@ import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.Compaction;
 import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.Tombstones;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /**
  * The files that children take over from their parent. They stay in the folder of the region that
- * wrote them. Each region rewrites its part of them in the background, and the folder is emptied
- * once no manifest of a descendant names it.
+ * wrote them. Each region rewrites its part of the recent ones, and goes on sharing the settled
+ * ones. An object is deleted once no manifest of a descendant names it.
  */
 public final class SharedFiles {
-  /** The objects in ancestors' folders, and those of them that are garbage. */
-  public record Listing(List<String> stored, List<String> garbage) {}
+  /**
+   * The objects in ancestors' folders.
+   *
+   * @param heirs for each manifest that may name them, its deletes with at most the oldest
+   *     tombstone
+   */
+  public record Listing(
+      List<String> stored, List<String> garbage, Set<String> sharedFiles, Set<Tombstones> heirs) {
+    /**
+     * Those that a purge must see deleted. Files may stay once all who list them have searched
+     * them.
+     */
+    public List<String> toPurge(Predicate<Tombstones> isPurged) {
+      return heirs.stream().allMatch(isPurged)
+          ? stored.stream().filter(key -> !sharedFiles.contains(key)).toList()
+          : stored;
+    }
+  }
+
+  /** After so many splits a file is mostly others' series, which each of them would read past. */
+  private static final int SPLITS_UNTIL_REWRITE = 3;
 
   /** That of a retired region's empty last manifest, which no leader's counter reaches. */
   private static final long MARKER_COUNTER = 999_999_999_999L;
@@ -34,13 +58,19 @@ public final class SharedFiles {
   }
 
   /**
-   * The rewrite of the oldest shared files, in a coding as good as the one that they have. Those
-   * that have lost their first part to retention may follow a file of the region's own.
+   * The rewrite of the oldest files that are not to stay shared. Those that have lost their first
+   * part to retention may follow a file of the region's own.
    */
   public static Optional<Compaction> planRewrite(
-      List<FileInfo> files, int region, long retainFromNanos) {
+      List<FileInfo> files, ToIntFunction<FileInfo> splitsSince, long retainFromNanos) {
     return CompactionPlanner.groupsOf(files).stream()
-        .filter(group -> group.stream().anyMatch(file -> isShared(file, region)))
+        .filter(
+            group ->
+                group.stream()
+                    .anyMatch(
+                        file ->
+                            splitsSince.applyAsInt(file)
+                                >= (file.isSettled() ? SPLITS_UNTIL_REWRITE : 1)))
         .findFirst()
         .map(
             group ->
@@ -49,7 +79,7 @@ public final class SharedFiles {
                     retainFromNanos,
                     group.getFirst().provisional()
                         ? Compaction.Coding.QUICK
-                        : Compaction.Coding.DENSE));
+                        : Compaction.Coding.THRIFTY));
   }
 
   /**
@@ -59,7 +89,8 @@ public final class SharedFiles {
    */
   public static Listing list(ObjectStore store, RegionLayout layout, int region, boolean all)
       throws IOException {
-    Listing listing = new Listing(new ArrayList<>(), new ArrayList<>());
+    Listing listing =
+        new Listing(new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new HashSet<>());
     int child = region;
     for (int ancestor : layout.lineage(region).skip(1).toArray()) {
       if (!all && layout.firstChild(ancestor) != child) {
@@ -76,9 +107,12 @@ public final class SharedFiles {
                           .isEmpty())
               .toList();
       listing.stored.addAll(keys);
-      if (!keys.isEmpty() && layout.isRetired(ancestor) && isUnused(store, layout, ancestor)) {
-        leaveMarker(store, layout.cluster(), ancestor);
-        listing.garbage.addAll(keys);
+      if (!keys.isEmpty() && layout.isRetired(ancestor)) {
+        List<String> garbage = unnamedAmong(keys, store, layout, ancestor, listing);
+        if (!garbage.isEmpty()) {
+          leaveMarker(store, layout.cluster(), ancestor);
+          listing.garbage.addAll(garbage);
+        }
       }
     }
     return listing;
@@ -107,33 +141,44 @@ public final class SharedFiles {
   /**
    * A region's committed manifest is always among those in the store, and no later one can name a
    * shared file that it does not. A region that has been retired meanwhile proves nothing, since
-   * its manifests may be half deleted.
+   * its manifests may be half deleted. What the manifests show is added to the listing.
    */
-  private static boolean isUnused(ObjectStore store, RegionLayout layout, int ancestor)
+  private static List<String> unnamedAmong(
+      List<String> keys, ObjectStore store, RegionLayout layout, int ancestor, Listing listing)
       throws IOException {
-    int[] leaves = layout.leavesUnder(ancestor).toArray();
-    for (int leaf : leaves) {
+    int[] heirs =
+        layout
+            .leavesUnder(ancestor)
+            .flatMap(layout::lineage)
+            .filter(layout::isLive)
+            .distinct()
+            .toArray();
+    Set<String> named = new HashSet<>();
+    for (int heir : heirs) {
       List<ManifestKey> manifests =
-          ManifestKey.among(store.list(ManifestKey.regionPrefix(layout.cluster(), leaf)));
+          ManifestKey.among(store.list(ManifestKey.regionPrefix(layout.cluster(), heir)));
       if (manifests.isEmpty()) {
-        return false;
+        return List.of();
       }
       for (ManifestKey key : manifests) {
-        if (!namesNoneOf(store, key, ancestor)) {
-          return false;
+        try {
+          Manifest manifest = Manifest.load(store, heir, key.checkpoint());
+          named.addAll(manifest.objects());
+          Tombstones all = manifest.tombstones();
+          listing.heirs.add(
+              new Tombstones(all.appliedThrough(), all.list().stream().limit(1).toList()));
+        } catch (NoSuchFileException | MalformedException replacedMeanwhile) {
+          return List.of();
         }
       }
     }
-    return Arrays.stream(leaves).allMatch(RegionLayout.load(layout.cluster(), store)::isLive);
-  }
-
-  private static boolean namesNoneOf(ObjectStore store, ManifestKey key, int ancestor)
-      throws IOException {
-    try {
-      return Manifest.load(store, key.region(), key.checkpoint()).objects().stream()
-          .noneMatch(name -> name.startsWith(ObjectKeys.prefix(ancestor)));
-    } catch (NoSuchFileException | MalformedException replacedMeanwhile) {
-      return false;
+    if (!Arrays.stream(heirs).allMatch(RegionLayout.load(layout.cluster(), store)::isLive)) {
+      return List.of();
     }
+    keys.stream()
+        .filter(ObjectKeys::isData)
+        .filter(named::contains)
+        .forEach(listing.sharedFiles::add);
+    return keys.stream().filter(key -> !named.contains(key)).toList();
   }
 }

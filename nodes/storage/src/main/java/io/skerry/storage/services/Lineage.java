@@ -5,6 +5,7 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.HashRange;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Splits;
+import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Ownership;
 import io.skerry.rows.Partitioner;
 import io.skerry.series.SeriesKey;
@@ -37,6 +38,13 @@ public final class Lineage {
   /** Whether the region came from a split. */
   public boolean isChild(int region) {
     return region >= layout.cluster().firstAddedRegion();
+  }
+
+  /** How many splits lie between the region that wrote a file and this one. */
+  public int splitsSince(FileInfo file, int region) {
+    return isChild(region)
+        ? (int) layout.lineage(region).takeWhile(each -> SharedFiles.isShared(file, each)).count()
+        : 0;
   }
 
   /**

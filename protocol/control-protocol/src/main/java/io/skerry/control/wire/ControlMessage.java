@@ -64,7 +64,7 @@ public sealed interface ControlMessage {
   /**
    * One region's smoothed write rate and unflushed bytes.
    *
-   * @param fileBytes of the files that it shares with no other region
+   * @param fileBytes of its files, and its part of the shared ones
    * @param hotKey the partition key that most of its writes have; empty if there is none
    * @param memoryBytes the largest that its buffer has been lately
    * @param steadyBytesPerSecond the rate that it has kept up without a break for over 10 s

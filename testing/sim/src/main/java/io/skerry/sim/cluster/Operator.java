@@ -6,9 +6,16 @@ import io.skerry.base.cluster.Splits;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
+import io.skerry.logclient.ManifestKey;
+import io.skerry.lsm.FileInfo;
+import io.skerry.storage.manifest.StoredManifest;
+import io.skerry.storage.manifest.StoredRegion;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -153,7 +160,7 @@ public final class Operator {
     return splits.parents().size() - splits.unfinished().size();
   }
 
-  /** Waits until the store holds nothing of the regions that have been split. */
+  /** Waits until the store holds nothing of the split regions but settled files that are in use. */
   public void awaitSharedFilesGone(Duration limit) {
     List<String> folders =
         layout().splits().parents().stream().map(region -> "regions/" + region + "/").toList();
@@ -161,13 +168,33 @@ public final class Operator {
         ;
         world.runFor(Duration.ofSeconds(1))) {
       List<String> left =
-          folders.stream().flatMap(folder -> world.store().list(folder).stream()).toList();
+          folders.stream()
+              .flatMap(folder -> world.store().list(folder).stream())
+              .filter(Predicate.not(settledFiles()::contains))
+              .toList();
       if (left.isEmpty()) {
         return;
       } else if (world.nowNanos() > endNanos) {
         throw world.failure("NoProgress: split regions still store " + left);
       }
     }
+  }
+
+  /** Those that the newest manifests of the live regions list. */
+  private Set<String> settledFiles() {
+    Set<String> names = new HashSet<>();
+    try {
+      for (StoredRegion region : StoredRegion.all(world.store(), world.cluster())) {
+        for (ManifestKey key : region.newest(world.store()).stream().toList()) {
+          StoredManifest.load(world.store(), key).files().stream()
+              .filter(FileInfo::isSettled)
+              .forEach(file -> names.add(file.name()));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return names;
   }
 
   /** As the first gateway last knew it. */

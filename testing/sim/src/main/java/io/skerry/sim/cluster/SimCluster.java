@@ -95,6 +95,12 @@ public final class SimCluster {
     storageSettings = storageSettings.withFlushAge(age);
   }
 
+  /** For the storage nodes that start from now on, the first day never ends. */
+  void settleNothing() {
+    storageSettings =
+        storageSettings.withLsm(LsmSettings.tiny().withDay(Duration.ofDays(70 * 365)));
+  }
+
   /** Takes effect on the storage nodes that start from now on. */
   void setDeletionDelay(Duration delay) {
     storageSettings = storageSettings.withDeletionDelay(delay);

@@ -230,6 +230,37 @@ final class ErasureTest {
         .containsPattern("region 0 on s[12]: the rewrite of its files");
   }
 
+  @Test
+  void aSplitSharesTheHistoryAndAnErasureTakesOnlyTheFileWithTheCustomer() {
+    long yesterday = Writers.NOW_NANOS - Duration.ofDays(1).toNanos();
+    write("another", yesterday - Duration.ofDays(1).toNanos());
+    write("another", yesterday);
+    write(CUSTOMER, yesterday);
+    operator.flush(PATIENCE);
+    world.await(
+        "the settling", PATIENCE, () -> cluster.count("skerry_storage_settlings_total") > 0);
+    operator.flush(PATIENCE);
+    List<String> months = parentsFiles().subList(parentsFiles().size() - 2, parentsFiles().size());
+    long compactions = cluster.count("skerry_storage_compactions_total");
+
+    call(new AdminRequest.Split(0));
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(operator.finishedSplits()).isOne();
+    assertThat(cluster.count("skerry_storage_compactions_total")).isEqualTo(compactions);
+
+    // With a node down, the purge gets no further than its first sweep of the store.
+    SimHost down = world.hosts(Role.LOG).getLast();
+    call(delete(CUSTOMER));
+    down.kill();
+    assertThat(((AdminReply.Failed) call(new AdminRequest.Purge())).cause()).contains(down.id());
+    assertThat(cluster.placesThatHold(CUSTOMER)).noneMatch(place -> place.startsWith("regions/"));
+    assertThat(parentsFiles()).containsExactly(months.getFirst());
+  }
+
+  private List<String> parentsFiles() {
+    return world.store().list("regions/0/").stream().filter(key -> key.endsWith(".data")).toList();
+  }
+
   private static SimCluster start(long seed) {
     return start(seed, Levels.OF_THIS_RELEASE.newest());
   }
@@ -260,9 +291,13 @@ final class ErasureTest {
   }
 
   private void write(String customer) {
+    write(customer, Writers.NOW_NANOS);
+  }
+
+  private void write(String customer, long nanos) {
     BatchBuilder points = new BatchBuilder();
     for (int device = 0; device < 8; device++) {
-      points.point("kw", Map.of("a", customer, "d", "" + device), Writers.NOW_NANOS, 1.5);
+      points.point("kw", Map.of("a", customer, "d", "" + device), nanos, 1.5);
     }
     Slice batch = points.build();
     List<WriteResult> results = new ArrayList<>();

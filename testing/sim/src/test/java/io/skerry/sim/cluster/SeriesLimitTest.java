@@ -365,6 +365,8 @@ final class SeriesLimitTest {
         new SimCluster(
             seed, new Shape(3, 2, 2, 1, REGIONS, 1, 0, 4 << 20, 0), LogSettings.defaults());
     cluster.setFlushAge(Duration.ofHours(1));
+    // A leader that settled the old files would have them in its cache.
+    cluster.settleNothing();
     cluster.onStart(
         (context, node) -> {
           if (node instanceof StorageNode storage) {
