@@ -97,6 +97,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 
 - [The file: by metric, with shared times, read in place](file-format.md)
 - [The formats of level 4, designed together](formats-of-level-4.md)
+- [Volumes, and the list of files](volumes.md)
 - [The dense coding, and why half of VictoriaMetrics is out of reach](dense-coding.md)
 - [Chunks of long strings](long-strings.md)
 - [Compaction merges only neighbours](compaction.md)

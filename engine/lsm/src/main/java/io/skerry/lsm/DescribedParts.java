@@ -102,7 +102,7 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
     boolean isWhole =
         parts.size() == volume.files().size()
             && parts.stream()
-                .allMatch(part -> part.erasure().isEmpty() && part.liesIn(rangeOf.apply(part)));
+                .allMatch(part -> part.inVolume().isEmpty() && part.liesIn(rangeOf.apply(part)));
     if (!isWhole && isDearerThan((long) LABELS_BYTES * parts.size())) {
       return opening(numbers());
     }
@@ -148,7 +148,7 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
               requireNonNull(part.file()).presence(),
               range.minNanos(),
               range.maxNanos(),
-              part.erasure());
+              part.inVolume());
     }
     LookUp found = new LookUp(opener.walk(volume, selection, guard), questions, guard);
     return new Answer(found, found.doubts().files(), found.doubts().matchers());

@@ -41,6 +41,11 @@ public final class Erasures {
     return tombstones.lastId();
   }
 
+  /** Only an ancestor's volume lists other regions' series. */
+  boolean hasForeign(Volume volume) {
+    return ownership.foreignIn(volume.object()) != null;
+  }
+
   Erasures withoutRules() {
     return new Erasures(Cutoffs.NONE, tombstones, ownership);
   }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param file null for a buffer
  * @param place null unless a volume describes it
  * @param stored with its expired and deleted points
+ * @param inVolume the part of the erasure that its volume still lists
  * @param shown without those, but for the ones before the view's {@code retainFromNanos}
  * @param beginsBefore whether it may have a point before a time
  */
@@ -30,14 +31,21 @@ record Part(
     Volumes.@Nullable Place place,
     Source stored,
     Erasure erasure,
+    Erasure inVolume,
     Source shown,
     LongPredicate beginsBefore) {
-  static Part of(FileInfo file, Volumes.@Nullable Place place, Source stored, Erasure erasure) {
+  static Part of(
+      FileInfo file,
+      Volumes.@Nullable Place place,
+      Source stored,
+      Erasure erasure,
+      Erasure inVolume) {
     return new Part(
         file,
         place,
         stored,
         erasure,
+        inVolume,
         ErasingSource.of(stored, erasure),
         nanos -> file.minNanos() < nanos);
   }
@@ -47,6 +55,7 @@ record Part(
         null,
         null,
         stored,
+        erasure,
         erasure,
         ErasingSource.of(stored, erasure),
         nanos -> nanos > Long.MIN_VALUE && stored.overlaps(Long.MIN_VALUE, nanos - 1));
@@ -68,7 +77,8 @@ record Part(
   Part narrowed(List<Matcher> matchers) {
     return matchers.isEmpty()
         ? this
-        : new Part(file, place, stored, erasure, new Narrowed(shown, matchers), beginsBefore);
+        : new Part(
+            file, place, stored, erasure, inVolume, new Narrowed(shown, matchers), beginsBefore);
   }
 
   private record Narrowed(Source source, List<Matcher> matchers) implements Source {

@@ -14,6 +14,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Erasure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -195,12 +196,13 @@ record RegionView(
     if (from <= to) {
       for (FileInfo file : files) {
         if (file.overlaps(from, to)) {
-          parts.add(
-              Part.of(
-                  file,
-                  volumes.placeOf(file),
-                  opener.source(file),
-                  erasures.of(file, erasedFrom, erasedTo)));
+          Volumes.Place place = volumes.placeOf(file);
+          Erasure erasure = erasures.of(file, erasedFrom, erasedTo);
+          Erasure inVolume =
+              erasure.foreign() == null || place == null || erasures.hasForeign(place.volume())
+                  ? erasure
+                  : erasure.withoutForeign();
+          parts.add(Part.of(file, place, opener.source(file), erasure, inVolume));
         }
       }
       for (BufferSnapshot buffer : buffers) {

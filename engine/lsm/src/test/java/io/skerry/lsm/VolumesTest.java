@@ -10,6 +10,7 @@ import io.skerry.series.Matcher;
 import io.skerry.series.RequiredLabels;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletion;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -147,6 +149,19 @@ final class VolumesTest {
     assertThat(volumes.getFirst().files()).hasSize(FILES - 1);
     assertThatThrownBy(() -> Model.lookUps(coldView(Erasures.NONE), Selection.of()))
         .hasMessageContaining("f2");
+  }
+
+  @Test
+  void aChildOfASplitListsOnlyItsOwnSeriesAndMakesItsOwnVolume() throws IOException {
+    files.forEach(file -> fixtures.objects.delete(file.name()));
+    Predicate<SeriesKey> foreign = key -> key.toString().contains("meter3");
+    Ownership child = file -> file.name().equals("own") ? null : foreign;
+    var erasures = new Erasures(Cutoffs.NONE, new TombstoneIndex(Tombstones.NONE), child);
+    Set<String> inherited = Model.lookUps(coldView(erasures), Selection.of());
+    assertThat(inherited).contains("meter=meter2").doesNotContain("meter=meter3");
+    volumes = store.indexing(files, volumes, child).run("own");
+    assertThat(volumeText()).doesNotContain("gas");
+    assertThat(Model.lookUps(coldView(erasures), Selection.of())).isEqualTo(inherited);
   }
 
   private static Selection within(long minNanos, long maxNanos) {

@@ -40,6 +40,10 @@ public record Erasure(
     return new Erasure(cutoffs, deleted, foreign, lapsed, range);
   }
 
+  public Erasure withoutForeign() {
+    return new Erasure(cutoffs, deleted, null, lapsed, rolledUp);
+  }
+
   public boolean isEmpty() {
     return lapsed.isEmpty()
         && rolledUp == null
