@@ -56,8 +56,8 @@ public final class ClusterReader {
     this.onSilence = onSilence;
     loop = context.loop();
     admission = new Admission(context);
-    confirmations = new Confirmations(context, routes, log);
     regionsByLeader = new RegionsByLeader(routes);
+    confirmations = new Confirmations(context, routes, log, regionsByLeader.all()::size);
     formattedRegions = context.cluster().regions();
     this.routes = routes;
     this.settings = settings;

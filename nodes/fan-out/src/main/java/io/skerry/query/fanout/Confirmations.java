@@ -15,12 +15,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /**
  * Asks the log where every region stands, for the reads of many regions. Otherwise each storage
  * node would ask each log node. One round runs at a time, and serves all the reads that came before
- * it began.
+ * it began. Those then go to each node in one packet, and wake it once.
  *
  * <p>It only saves work: a storage node asks the log itself about any region that a round missed.
  */
@@ -30,6 +31,14 @@ final class Confirmations {
 
   /** A topic that takes longer is left out of this round, and of the next until it answers. */
   private static final Duration PATIENCE = Duration.ofMillis(250);
+
+  /** While reads overlap, rounds begin this far apart for each storage node, to gather more. */
+  private static final long GAP_NANOS_PER_NODE = Long.getLong("gap", 500_000);
+
+  private static final long GAP_NANOS_MAX = 100_000_000;
+
+  /** Reads count as overlapping for this long after one has met another's round. */
+  private static final long OVERLAP_NANOS = 1_000_000_000;
 
   // What is kept for each region, side by side.
   private static final int ROUND = 0;
@@ -41,24 +50,34 @@ final class Confirmations {
   private final ClusterSpec cluster;
   private final RegionTree tree;
   private final Log.Confirmer log;
+  private final IntSupplier storageNodes;
   private final Map<Integer, int[]> regionsByTopic = new TreeMap<>();
   private final BitSet unansweredTopics = new BitSet();
 
   private long[] byRegion = {};
   private List<Runnable> waiting = new ArrayList<>();
   private long roundsBegun;
+  private long beganNanos;
+  private long overlapEndsNanos;
   private boolean busy;
 
-  Confirmations(NodeContext context, RouteTable routes, Log.Confirmer log) {
+  Confirmations(
+      NodeContext context, RouteTable routes, Log.Confirmer log, IntSupplier storageNodes) {
     loop = context.loop();
     cluster = context.cluster();
     tree = routes.tree();
     this.log = log;
+    this.storageNodes = storageNodes;
+    beganNanos = loop.nowNanos();
+    overlapEndsNanos = beganNanos;
     routes.onSplit(_ -> regionsByTopic.clear());
   }
 
   /** Returns the number of the next round, and calls back later, when that is over. */
   long awaitRound(Runnable onDone) {
+    if (busy) {
+      overlapEndsNanos = loop.nowNanos() + OVERLAP_NANOS;
+    }
     waiting.add(onDone);
     beginSoon();
     return roundsBegun + 1;
@@ -83,7 +102,15 @@ final class Confirmations {
   private void beginSoon() {
     if (!busy && !waiting.isEmpty()) {
       busy = true;
-      loop.atTurnEnd(() -> new Round().begin());
+      long nowNanos = loop.nowNanos();
+      long gapNanos = Math.min(GAP_NANOS_MAX, GAP_NANOS_PER_NODE * storageNodes.getAsInt());
+      long waitNanos = beganNanos + gapNanos - nowNanos;
+      Runnable begin = () -> new Round().begin();
+      if (waitNanos > 0 && overlapEndsNanos - nowNanos > 0) {
+        loop.after(Duration.ofNanos(waitNanos), begin);
+      } else {
+        loop.atTurnEnd(begin);
+      }
     }
   }
 
@@ -105,6 +132,7 @@ final class Confirmations {
     private boolean over;
 
     void begin() {
+      beganNanos = loop.nowNanos();
       waiting = new ArrayList<>();
       if (regionsByTopic.isEmpty()) {
         listRegions();
