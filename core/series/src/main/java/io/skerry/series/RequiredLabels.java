@@ -34,7 +34,9 @@ public record RequiredLabels(List<AnyOf> all) {
       byte[] name = matcher.nameBytes();
       List<String> values = matcher.requiredValues();
       if (values != null && values.size() <= VALUES_MAX) {
+        // Most data has the metric, so that is tested last.
         all.add(
+            matcher.onMetricName() ? all.size() : 0,
             new AnyOf(
                 values.stream()
                     .mapToLong(value -> LabelHashes.ofLabel(name, value.getBytes(UTF_8)))

@@ -184,7 +184,7 @@ public record FileInfo(
     return spans.isEmpty() ? Long.MIN_VALUE : spans.getLast().maxNanos;
   }
 
-  boolean overlaps(long minNanos, long maxNanos) {
+  public boolean overlaps(long minNanos, long maxNanos) {
     for (int index = 0; index < spans.size(); index++) {
       if (spans.get(index).minNanos <= maxNanos && spans.get(index).maxNanos >= minNanos) {
         return true;

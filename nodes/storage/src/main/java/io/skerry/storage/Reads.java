@@ -3,6 +3,9 @@ package io.skerry.storage;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Log;
 import io.skerry.query.node.RegionSource;
+import io.skerry.query.protocol.ReadIndex;
+import io.skerry.storage.data.RegionData;
+import io.skerry.storage.data.RegionSummary;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Region;
@@ -21,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a region may be read. The log first confirms a leader's epoch, to the gateway or to
  * this node, so that no later one can have acknowledged anything, and then waits until all that is
- * committed is applied.
+ * committed is applied. A region whose {@link RegionSummary} shows no match is left out, and waits
+ * only for the entries that bring new keys.
  */
 final class Reads implements RegionSource {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -41,55 +45,75 @@ final class Reads implements RegionSource {
 
   @Override
   public void pin(Request request, Consumer<List<Answer>> onDone) {
-    new Pinning(request.regions().length, onDone).start(request);
+    new Pinning(request, onDone).start();
   }
 
   private final class Pinning {
-    private final int count;
+    private final Request request;
     private final Consumer<List<Answer>> onDone;
     private final List<Answer> answers = new ArrayList<>();
     private final List<Wanted> wanted = new ArrayList<>();
-    private final Loop.Timer deadline = services.loop().after(PATIENCE, this::giveUp);
+    private int unanswered;
+    private Loop.@Nullable Timer deadline;
     private Log.@Nullable Call confirming;
 
-    Pinning(int count, Consumer<List<Answer>> onDone) {
-      this.count = count;
+    Pinning(Request request, Consumer<List<Answer>> onDone) {
+      this.request = request;
       this.onDone = onDone;
     }
 
-    void start(Request request) {
-      List<Wanted> led = new ArrayList<>();
-      List<Runnable> ready = new ArrayList<>();
-      for (int place = 0; place < count; place++) {
-        int id = request.regions()[place];
-        Region region = regions.get(id);
-        if (!settingsVouched.getAsBoolean() || (region != null && region.held())) {
-          answers.add(notHere(id));
-        } else if (region != null && region.role() instanceof Leader leader) {
-          var one = new Wanted(this, region, leader, leader.intake().committed());
-          wanted.add(one);
-          if (request.index().confirms(place, leader.epoch())) {
-            long committed = request.index().sequences()[place];
-            leader.hurryThrough(committed);
-            ready.add(() -> one.onConfirmed(leader.epoch(), committed));
-          } else {
-            led.add(one);
-          }
-        } else if (region != null && request.followerWillDo() && mayShowAsFollower(region)) {
-          wanted.add(new Wanted(this, region, null, region.followerReadsThrough().orElseThrow()));
-          ready.add(wanted.getLast());
-        } else {
-          answers.add(notHere(id));
+    void start() {
+      boolean vouched = settingsVouched.getAsBoolean();
+      int[] ids = request.regions();
+      for (int place = 0; place < ids.length; place++) {
+        RegionSummary summary = regions.summary(ids[place]);
+        if (!vouched) {
+          answers.add(notHere(ids[place]));
+        } else if (summary == null || !summary.rulesOut(request.sought(), request.index(), place)) {
+          want(ids[place], place);
         }
       }
 
+      unanswered = wanted.size();
       if (wanted.isEmpty()) {
-        finish();
-      } else if (!led.isEmpty()) {
-        int[] ledIds = led.stream().mapToInt(one -> one.region.id()).toArray();
-        confirming = services.log().confirm(ledIds, confirmed -> onConfirmed(led, confirmed));
+        onDone.accept(answers);
+      } else {
+        proceed();
       }
-      ready.forEach(Runnable::run);
+    }
+
+    private void want(int id, int place) {
+      Region region = regions.get(id);
+      if (region == null || region.held()) {
+        answers.add(notHere(id));
+      } else if (region.role() instanceof Leader leader) {
+        wanted.add(new Wanted(this, place, region, leader));
+      } else if (request.followerWillDo() && mayShowAsFollower(region)) {
+        wanted.add(new Wanted(this, place, region, null));
+      } else {
+        answers.add(notHere(id));
+      }
+    }
+
+    private void proceed() {
+      ReadIndex index = request.index();
+      List<Wanted> unconfirmed = new ArrayList<>();
+      for (Wanted one : wanted) {
+        if (one.leader == null) {
+          one.readThrough(one.region.followerReadsThrough().orElseThrow());
+        } else if (index.confirms(one.place, one.leader.epoch())) {
+          one.onConfirmed(one.leader.epoch(), index.sequences()[one.place]);
+        } else {
+          unconfirmed.add(one);
+        }
+      }
+      if (!unconfirmed.isEmpty()) {
+        int[] ids = unconfirmed.stream().mapToInt(one -> one.region.id()).toArray();
+        confirming = services.log().confirm(ids, confirmed -> onConfirmed(unconfirmed, confirmed));
+      }
+      if (unanswered > 0) {
+        deadline = services.loop().after(PATIENCE, this::giveUp);
+      }
     }
 
     private void onConfirmed(List<Wanted> led, Log.Confirmation confirmed) {
@@ -99,10 +123,13 @@ final class Reads implements RegionSource {
       }
     }
 
-    void add(Answer answer) {
-      answers.add(answer);
-      if (answers.size() == count) {
-        finish();
+    void add(Optional<Answer> answer) {
+      answer.ifPresent(answers::add);
+      if (--unanswered == 0) {
+        if (deadline != null) {
+          deadline.cancel();
+        }
+        onDone.accept(answers);
       }
     }
 
@@ -112,26 +139,22 @@ final class Reads implements RegionSource {
       }
       wanted.forEach(Wanted::refuse);
     }
-
-    private void finish() {
-      deadline.cancel();
-      onDone.accept(answers);
-    }
   }
 
   /** One region of a request, until it is answered. */
   private final class Wanted implements Runnable {
     private final Pinning pinning;
+    private final int place;
     private final Region region;
     private final @Nullable Leader leader;
     private long sequence;
     private boolean answered;
 
-    Wanted(Pinning pinning, Region region, @Nullable Leader leader, long sequence) {
+    Wanted(Pinning pinning, int place, Region region, @Nullable Leader leader) {
       this.pinning = pinning;
+      this.place = place;
       this.region = region;
       this.leader = leader;
-      this.sequence = sequence;
     }
 
     /** The log may have committed, and a follower shown, more than the leader has heard of. */
@@ -139,34 +162,65 @@ final class Reads implements RegionSource {
       if (leader != null && leader.stage().handedOver()) {
         refuse();
       } else if (leader != null && leader.epoch() == epoch) {
-        sequence = committed;
-        run();
+        readThrough(committed);
       } else {
         region.checkEpoch();
         refuse();
       }
     }
 
+    void readThrough(long committed) {
+      sequence = committed;
+      run();
+    }
+
     /** Once confirmed, any prefix of the log that reaches the sequence is a right answer. */
     @Override
     public void run() {
-      if (region.role() instanceof Role.Closed) {
+      RegionData data = region.data();
+      long lastDefining = leader == null ? sequence : leader.intake().lastDefining();
+      if (answered || region.role() instanceof Role.Closed) {
         refuse();
-      } else if (region.data().applied() < sequence
-          || region.data().awaitsParent()
+      } else if (data.applied() < Math.min(sequence, lastDefining)
+          || data.awaitsParent()
           || (leader != null && leader.lacksManifest())) {
-        region.data().await(this);
-      } else if (!answered) {
-        answered = true;
-        pinning.add(new Pinned(region.id(), snapshots.take(region.data())));
+        awaitEntries();
+      } else if (!mayMatch()) {
+        answer(Optional.empty());
+      } else if (data.applied() < sequence) {
+        awaitEntries();
+      } else {
+        answer(Optional.of(new Pinned(region.id(), snapshots.take(data))));
       }
+    }
+
+    private boolean mayMatch() {
+      RegionSummary summary = region.data().summary();
+      if (leader != null
+          && leader.equals(region.role())
+          && !leader.stage().handedOver()
+          && region.data().applied() >= leader.intake().lastDefining()) {
+        summary.remember(leader.epoch());
+      }
+      return summary.mayHave(pinning.request.sought());
+    }
+
+    private void awaitEntries() {
+      if (leader != null) {
+        leader.hurryThrough(sequence);
+      }
+      region.data().await(this);
+    }
+
+    private void answer(Optional<Answer> answer) {
+      answered = true;
+      pinning.add(answer);
     }
 
     void refuse() {
       if (!answered) {
-        answered = true;
         region.data().stopAwaiting(this);
-        pinning.add(notHere(region.id()));
+        answer(Optional.of(notHere(region.id())));
       }
     }
   }

@@ -33,7 +33,7 @@ final class Confirmations {
   private static final Duration PATIENCE = Duration.ofMillis(250);
 
   /** While reads overlap, rounds begin this far apart for each storage node, to gather more. */
-  private static final long GAP_NANOS_PER_NODE = Long.getLong("gap", 500_000);
+  private static final long GAP_NANOS_PER_NODE = 500_000;
 
   private static final long GAP_NANOS_MAX = 100_000_000;
 

@@ -90,7 +90,8 @@ final class NodeScan {
             read.request.task(),
             Optional.of(read.request.client()),
             Optional.of(read.indexOf(regions)),
-            read.request.cached());
+            read.request.cached(),
+            read.request.sought());
     sendingTicks = open.task().length() / TASK_BYTES_PER_TICK;
     read.reader.register(id, this);
     read.reader.send(node, open);

@@ -4,7 +4,9 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.Sought;
 import io.skerry.query.protocol.Whereabouts;
+import java.util.List;
 
 /**
  * A read, prepared on any thread.
@@ -19,6 +21,7 @@ import io.skerry.query.protocol.Whereabouts;
  */
 public record ReadRequest(
     Slice task,
+    List<Sought> sought,
     int[] regions,
     int[] partitions,
     boolean streaming,
@@ -40,6 +43,7 @@ public record ReadRequest(
         splitsSeries || task instanceof ReadTask.ListSeries || task instanceof ReadTask.CountSeries;
     return new ReadRequest(
         Slice.of(coded),
+        Sought.by(task),
         where.regions(),
         where.partitions(),
         streaming,
@@ -52,18 +56,37 @@ public record ReadRequest(
 
   public ReadRequest streamed() {
     return new ReadRequest(
-        task, regions, partitions, true, splitsSeries, fromFollowers, client, concurrentMax, false);
+        task,
+        sought,
+        regions,
+        partitions,
+        true,
+        splitsSeries,
+        fromFollowers,
+        client,
+        concurrentMax,
+        false);
   }
 
   /** The same read, for a client. */
   public ReadRequest by(ReadClient who, int readsMax) {
     return new ReadRequest(
-        task, regions, partitions, streaming, splitsSeries, fromFollowers, who, readsMax, cached);
+        task,
+        sought,
+        regions,
+        partitions,
+        streaming,
+        splitsSeries,
+        fromFollowers,
+        who,
+        readsMax,
+        cached);
   }
 
   public ReadRequest withoutCache() {
     return new ReadRequest(
         task,
+        sought,
         regions,
         partitions,
         streaming,

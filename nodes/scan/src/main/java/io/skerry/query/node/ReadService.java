@@ -31,6 +31,9 @@ public final class ReadService {
 
   private static final Duration PROBE = Duration.ofMillis(20);
 
+  /** Scans that match nothing end at once, but can swamp the loop too. One in so many probes it. */
+  private static final int UNPROBED_SCANS_MAX = 8;
+
   static final int SILENT_SECONDS_MAX = 10;
   static final int STALLED_SECONDS_MAX = 300;
 
@@ -41,6 +44,8 @@ public final class ReadService {
   private final Metrics.Gauge active;
   private long openBytes;
   private boolean ticking;
+  private int unprobedScans;
+  private long probeDueNanos;
   private Loop.@Nullable Timer probe;
   private @Nullable Runnable onStopped;
   private boolean stopped;
@@ -73,6 +78,11 @@ public final class ReadService {
   }
 
   private void onMessage(Address from, ReadMessage message) {
+    if (probe != null && shared.loop().nowNanos() - probeDueNanos > 0) {
+      // Messages go ahead of timers, and an answer at once should tell of the delay too.
+      probe.cancel();
+      onProbe();
+    }
     ScanRun run = runs.get(message.scan());
     switch (message) {
       case ReadMessage.Open open when run == null -> open(from, open);
@@ -109,13 +119,15 @@ public final class ReadService {
     runs.put(open.scan(), run);
     started.increment();
     active.set(runs.size());
-    keepTicking();
-    keepProbing();
+
     if (run.usesCache()) {
       shared.identical().begin(run, open);
     } else {
       run.begin();
     }
+    unprobedScans += runs.isEmpty() ? 1 : 0;
+    keepTicking();
+    keepProbing();
   }
 
   private void refuse(Address to, long scan, long run, String reason) {
@@ -126,7 +138,7 @@ public final class ReadService {
     runs.remove(open.scan());
     openBytes -= SCAN_BYTES + open.task().length();
     active.set(runs.size());
-    if (runs.isEmpty() && probe != null) {
+    if (!needsProbe() && probe != null) {
       probe.cancel();
       probe = null;
       shared.timerDelay().record(0);
@@ -136,15 +148,24 @@ public final class ReadService {
 
   /** A swamped loop finishes no slice, so slices alone would not show its delay. */
   private void keepProbing() {
-    if (probe == null && !runs.isEmpty()) {
-      long dueNanos = shared.loop().nowNanos() + PROBE.toNanos();
-      probe = shared.loop().after(PROBE, () -> onProbe(shared.loop().nowNanos() - dueNanos));
+    if (probe == null && needsProbe()) {
+      probeDueNanos = shared.loop().nowNanos() + PROBE.toNanos();
+      probe = shared.loop().after(PROBE, this::onProbe);
     }
   }
 
-  private void onProbe(long lateNanos) {
+  private boolean needsProbe() {
+    return !runs.isEmpty() || unprobedScans >= UNPROBED_SCANS_MAX;
+  }
+
+  private void onProbe() {
     probe = null;
-    shared.timerDelay().recordLateTimer(lateNanos, PROBE);
+    unprobedScans = 0;
+    if (runs.isEmpty()) {
+      // Otherwise the last slices' delay would be reported for as long as nothing matches.
+      shared.delay().record(0);
+    }
+    shared.timerDelay().recordLateTimer(shared.loop().nowNanos() - probeDueNanos, PROBE);
     keepProbing();
   }
 

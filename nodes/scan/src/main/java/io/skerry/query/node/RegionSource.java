@@ -2,6 +2,7 @@ package io.skerry.query.node;
 
 import io.skerry.base.env.Address;
 import io.skerry.query.protocol.ReadIndex;
+import io.skerry.query.protocol.Sought;
 import io.skerry.series.SeriesSnapshot;
 import java.util.Arrays;
 import java.util.List;
@@ -14,8 +15,8 @@ import java.util.stream.IntStream;
 public interface RegionSource {
   /**
    * Takes a snapshot of each region that this node may answer for, and calls back once, on the
-   * loop, with one answer for every region. It must call back within a few seconds, even if the log
-   * is silent, and may do so before it returns.
+   * loop, with one answer for every region but those that have nothing which is sought. It must
+   * call back within a few seconds, even if the log is silent, and may do so before it returns.
    *
    * <p>A leader's snapshot holds every write acknowledged before the read began: the log must have
    * confirmed its epoch in a round that began afterwards. The caller closes every snapshot, on the
@@ -25,21 +26,25 @@ public interface RegionSource {
 
   /** The same, for a read that begins with this call. */
   default void pin(int[] regions, boolean followerWillDo, Consumer<List<Answer>> onDone) {
-    pin(new Request(regions, followerWillDo, ReadIndex.NONE), onDone);
+    pin(new Request(regions, followerWillDo, ReadIndex.NONE, List.of()), onDone);
   }
 
   /**
    * Some regions that a read wants.
    *
    * @param followerWillDo whether a follower's snapshot, which needs no confirming, is enough
+   * @param sought if none, every region is pinned
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Request(int[] regions, boolean followerWillDo, ReadIndex index) {
+  record Request(int[] regions, boolean followerWillDo, ReadIndex index, List<Sought> sought) {
     Request without(Set<Integer> refused) {
       int[] places =
           IntStream.range(0, regions.length).filter(i -> !refused.contains(regions[i])).toArray();
       return new Request(
-          Arrays.stream(places).map(i -> regions[i]).toArray(), followerWillDo, index.at(places));
+          Arrays.stream(places).map(i -> regions[i]).toArray(),
+          followerWillDo,
+          index.at(places),
+          sought);
     }
   }
 

@@ -66,7 +66,10 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     client = request.client().orElse(ReadClient.UNKNOWN);
     wanted =
         new RegionSource.Request(
-            request.regions(), request.followerWillDo(), request.index().orElse(ReadIndex.NONE));
+            request.regions(),
+            request.followerWillDo(),
+            request.index().orElse(ReadIndex.NONE),
+            request.sought());
     token = services.loop().random().nextLong();
     pages =
         new PageSender(
@@ -106,7 +109,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   }
 
   private void onPinned(List<RegionSource.Answer> answers, @Nullable ScanQueue admittedBy) {
-    Invariant.check(answers.size() == wanted.regions().length, "one answer for each region");
+
     List<Pinned> pinned = new ArrayList<>();
     List<ReadMessage.Refusal> refused = new ArrayList<>();
     for (RegionSource.Answer answer : answers) {
@@ -121,20 +124,31 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
           wanted.without(
               refused.stream().map(ReadMessage.Refusal::region).collect(Collectors.toSet()));
     }
+    if (pinned.isEmpty()) {
+      endEmpty(refused, admittedBy);
+      return;
+    }
     var job = new ScanJob(request.task(), cached, client, services, admittedBy);
     job.prefetched = prefetched;
     attempt = new ScanAttempt(services, job, pinned, this);
     if (ended) {
-      attempt.end();
-    } else if (pinned.isEmpty()) {
-      pages.refuse(refused, true);
-      endIfOnePage();
       attempt.end();
     } else {
       if (!refused.isEmpty()) {
         pages.refuse(refused, false);
       }
       attempt.start();
+    }
+  }
+
+  private void endEmpty(List<ReadMessage.Refusal> refused, @Nullable ScanQueue admittedBy) {
+    if (admittedBy != null) {
+      admittedBy.leave(client);
+    }
+    if (!ended) {
+      pages.refuse(refused, true);
+      services.identical().release(this);
+      endIfOnePage();
     }
   }
 

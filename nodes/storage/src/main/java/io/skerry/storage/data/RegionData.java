@@ -61,6 +61,7 @@ public final class RegionData {
   private final RegionChanges changes;
   private final List<Frozen> frozen = new ArrayList<>();
   private final KnownNumbers numbers;
+  private final RegionSummary summary;
   private Checkpoint checkpoint = Checkpoint.NONE;
   private Manifest manifest;
   private TombstoneIndex tombstones;
@@ -95,6 +96,7 @@ public final class RegionData {
 
   public RegionData(int region, Services services) {
     this.services = services;
+    summary = new RegionSummary(this, services.files());
     numbers = new KnownNumbers(services.hasher());
     manifest = Manifest.empty(region);
     spellings = new Spellings(manifest.spellings(), services.namesKeptApart());
@@ -130,6 +132,10 @@ public final class RegionData {
 
   public RegionChanges changes() {
     return changes;
+  }
+
+  public RegionSummary summary() {
+    return summary;
   }
 
   public Marks marks() {
@@ -521,6 +527,7 @@ public final class RegionData {
         flushed.buffer.drop(table());
       }
     }
+    summary.forget();
     checkpoint = next;
     manifest = nextManifest.sharing(services.removals().selectors());
     hold(closed ? Tombstones.NONE : manifest.tombstones());
@@ -544,6 +551,7 @@ public final class RegionData {
 
   /** Goes back to the checkpoint. */
   public void dropBuffers() {
+    summary.forget();
     changes.onDropped(buffers());
     rewindTable();
     buffers().forEach(buffer -> buffer.drop(table()));

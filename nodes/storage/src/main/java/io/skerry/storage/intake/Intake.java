@@ -291,12 +291,19 @@ public final class Intake {
   private void log(Arrival arrival, int part) {
     Slice entry = arrival.encode(part, numbers, numbers.begin() ? nextNumbering() : 0);
     append(entry, arrival.recipient(), arrival.cut());
-    lastDefining = arrival.defined() ? logged : lastDefining;
+    if (arrival.defined()) {
+      onDefining();
+    }
     writtenBytes += arrival.parts().bytes(part);
     switch (arrival.parts()) {
       case FrameReader spelled -> sampleKeys(spelled, part);
       case NumberedFrameReader numbered -> takeSample(numbered, part);
     }
+  }
+
+  private void onDefining() {
+    lastDefining = logged;
+    data.summary().forget();
   }
 
   private void append(Slice entry, @Nullable Recipient recipient, long cut) {
@@ -411,7 +418,7 @@ public final class Intake {
   /** Follows {@link #endNumbering}. Logs the start of a new table, and returns that entry. */
   public long startTable() {
     append(numbers.startTable(nextNumbering()), null, 0);
-    lastDefining = logged;
+    onDefining();
     return logged;
   }
 

@@ -284,6 +284,7 @@ public final class Leader implements Role {
     lifecycle.close();
     intake.close();
     data.cancelFreeze();
+    data.summary().forget();
     checkpointer.close();
   }
 }

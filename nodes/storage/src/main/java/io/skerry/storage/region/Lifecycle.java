@@ -185,5 +185,6 @@ public final class Lifecycle implements Milestones {
         (next instanceof Stage.Sealed) == leader.data().checkpoint().sealed(),
         "a region is sealed by its checkpoint");
     stage = next;
+    leader.data().summary().forget();
   }
 }

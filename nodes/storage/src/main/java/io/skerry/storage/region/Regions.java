@@ -4,6 +4,7 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Address;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
+import io.skerry.storage.data.RegionSummary;
 import io.skerry.storage.intake.Gateways;
 import io.skerry.storage.services.Lineage;
 import io.skerry.write.WriteMessage;
@@ -20,6 +21,7 @@ public final class Regions {
   private final Lineage lineage;
   private final Log log;
   private @Nullable Region[] byId = {};
+  private @Nullable RegionSummary[] summaries = {};
   private final Map<Integer, Region> open = new TreeMap<>();
   private final Map<Integer, WriteMessage.Leader> leaders = new HashMap<>();
 
@@ -33,6 +35,11 @@ public final class Regions {
     return id >= 0 && id < byId.length ? byId[id] : null;
   }
 
+  /** The same as the region's own, but with fewer misses of the processor's cache on the way. */
+  public @Nullable RegionSummary summary(int id) {
+    return id >= 0 && id < summaries.length ? summaries[id] : null;
+  }
+
   /** By id. */
   public Collection<Region> all() {
     return open.values();
@@ -41,13 +48,16 @@ public final class Regions {
   public void add(Region region) {
     if (region.id() >= byId.length) {
       byId = Arrays.copyOf(byId, 2 * region.id() + 1);
+      summaries = Arrays.copyOf(summaries, byId.length);
     }
     byId[region.id()] = region;
+    summaries[region.id()] = region.data().summary();
     open.put(region.id(), region);
   }
 
   public void remove(Region region) {
     byId[region.id()] = null;
+    summaries[region.id()] = null;
     open.remove(region.id());
     rememberLeader(region.id(), region.known());
   }

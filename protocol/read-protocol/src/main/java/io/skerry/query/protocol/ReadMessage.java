@@ -39,10 +39,12 @@ public sealed interface ReadMessage {
       Slice task,
       Optional<ReadClient> client,
       Optional<ReadIndex> index,
-      boolean cached)
+      boolean cached,
+      List<Sought> sought)
       implements ReadMessage {
     public Open withoutTask() {
-      return new Open(scan, regions, followerWillDo, Slice.of(new byte[0]), client, index, cached);
+      return new Open(
+          scan, regions, followerWillDo, Slice.of(new byte[0]), client, index, cached, sought);
     }
   }
 

@@ -7,6 +7,7 @@ import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.fanout.ReadListener;
 import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.Sought;
 import io.skerry.query.protocol.WholeSeries;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
@@ -35,6 +36,7 @@ final class Readers {
   private final SimWorld world;
   private final Fleet fleet;
   private final Slice export;
+  private final List<Sought> sought;
   private final History history;
 
   /** Reads the metrics that match a regular expression. */
@@ -49,6 +51,7 @@ final class Readers {
   Readers(SimCluster cluster, Fleet fleet, Selection selection, History history) {
     this.history = history;
     export = Slice.of(ReadTask.CODEC.encode(ReadTask.StreamPoints.of(selection)));
+    sought = Sought.by(ReadTask.StreamPoints.of(selection));
     this.cluster = cluster;
     this.fleet = fleet;
     world = cluster.world();
@@ -60,6 +63,7 @@ final class Readers {
     ReadRequest request =
         new ReadRequest(
             export,
+            sought,
             formatted,
             partitions,
             world.chance(0.5),

@@ -228,8 +228,7 @@ public final class SelectiveReads {
     read(ReadTask.StreamPoints.of(selection), series::read, () -> onDone.accept(shown), onFailure);
   }
 
-  private void read(
-      ReadTask task, Consumer<Slice> chunks, Runnable onComplete, Runnable onFailure) {
+  void read(ReadTask task, Consumer<Slice> chunks, Runnable onComplete, Runnable onFailure) {
     ReadRequest request = ReadRequest.of(task, world.cluster(), false);
     var listener =
         new ReadListener() {
@@ -252,6 +251,7 @@ public final class SelectiveReads {
     ReadRequest sent =
         new ReadRequest(
             request.task(),
+            request.sought(),
             request.regions(),
             request.partitions(),
             world.chance(0.5),

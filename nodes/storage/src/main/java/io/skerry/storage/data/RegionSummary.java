@@ -1,0 +1,97 @@
+package io.skerry.storage.data;
+
+import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.FileStore;
+import io.skerry.lsm.SeriesTable;
+import io.skerry.query.protocol.ReadIndex;
+import io.skerry.query.protocol.Sought;
+import io.skerry.series.LabelSummary;
+import java.util.List;
+
+/**
+ * Tells whether a read can match anything in a region, without pinning it. Buffers and files that
+ * no index describes always may. It has no memory of its own: the labels are the table's.
+ *
+ * <p>A read of every region would miss the processor's cache some twenty times for each, so a
+ * leader {@linkplain #remember remembers} the little that such a read needs. That stays true until
+ * the leader logs a new key or hands over to its children, or a new epoch begins.
+ */
+public final class RegionSummary {
+  private static final LabelSummary NO_LABELS = new LabelSummary();
+  private static final long FORGOTTEN = -1;
+
+  private final RegionData data;
+  private final FileStore files;
+  private long epoch = FORGOTTEN;
+  private LabelSummary labels = NO_LABELS;
+
+  /** The labels describe every point after this time. */
+  private long describedAfterNanos;
+
+  RegionSummary(RegionData data, FileStore files) {
+    this.files = files;
+    this.data = data;
+  }
+
+  /** False only if no applied entry has a series that is sought. */
+  public boolean mayHave(List<Sought> sought) {
+    return sought.isEmpty() || lacksKeys() || sought.stream().anyMatch(this::mayHave);
+  }
+
+  private boolean mayHave(Sought sought) {
+    return sought.labels().mayBeIn(labelsOfTable())
+        || data.manifest().files().stream()
+            .anyMatch(
+                file ->
+                    file.overlaps(sought.minNanos(), sought.maxNanos())
+                        && !data.describes(file)
+                        && files.mayHold(file, data.volumes(), sought.labels()));
+  }
+
+  /** For the leader of an open region, once it has applied every key that it has logged. */
+  public void remember(long leaderEpoch) {
+    if (epoch != leaderEpoch && !lacksKeys()) {
+      epoch = leaderEpoch;
+      labels = labelsOfTable();
+      describedAfterNanos =
+          data.manifest().files().stream()
+              .filter(file -> !data.describes(file))
+              .mapToLong(FileInfo::maxNanos)
+              .max()
+              .orElse(Long.MIN_VALUE);
+    }
+  }
+
+  public void forget() {
+    epoch = FORGOTTEN;
+    labels = NO_LABELS;
+  }
+
+  /**
+   * Whether what it remembers shows that no committed entry has a series that is sought.
+   *
+   * @param place the region's, in the index
+   */
+  public boolean rulesOut(List<Sought> sought, ReadIndex index, int place) {
+    if (sought.isEmpty() || !index.confirms(place, epoch)) {
+      return false;
+    }
+    for (int i = 0; i < sought.size(); i++) {
+      Sought one = sought.get(i);
+      if (one.minNanos() <= describedAfterNanos || one.labels().mayBeIn(labels)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private LabelSummary labelsOfTable() {
+    SeriesTable table = data.table();
+    return table == null ? NO_LABELS : table.labels();
+  }
+
+  private boolean lacksKeys() {
+    return data.lacksTable()
+        || data.buffers().stream().anyMatch(buffer -> !buffer.table().equals(data.table()));
+  }
+}

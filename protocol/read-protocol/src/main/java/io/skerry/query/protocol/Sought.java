@@ -1,0 +1,29 @@
+package io.skerry.query.protocol;
+
+import io.skerry.series.RequiredLabels;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a region must have if one of a task's filters is to select anything in it. The gateway works
+ * this out once, so a node with no match need not even decode the task.
+ */
+public record Sought(RequiredLabels labels, long minNanos, long maxNanos) {
+  /** Each filter and each hash is tested for each region, on the loop that takes writes. */
+  private static final int TESTS_MAX = 512;
+
+  /** One for each filter, or none if there is too much to test: every region is then scanned. */
+  public static List<Sought> by(ReadTask task) {
+    List<Sought> sought = new ArrayList<>();
+    int tests = 0;
+    for (ReadTask.Filter filter : task.filters()) {
+      RequiredLabels labels = RequiredLabels.of(filter.compile().matchers());
+      tests += 1 + labels.hashCount();
+      if (tests > TESTS_MAX) {
+        return List.of();
+      }
+      sought.add(new Sought(labels, filter.minNanos(), filter.maxNanos()));
+    }
+    return sought;
+  }
+}
