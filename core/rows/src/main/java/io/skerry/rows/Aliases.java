@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
 /**
- * The number in a {@link TextTable} that each number of a {@link Numbering} stands for. One thread
- * adds to it. Another may look up any number that it has been handed in a row.
+ * The number in a {@link NumberedTexts} that each number of a {@link Numbering} stands for. One
+ * thread adds to it. Another may look up any number that it has been handed in a row.
  */
 public final class Aliases implements IntUnaryOperator {
   private static final int FIXED_BYTES = 48;
@@ -17,7 +17,7 @@ public final class Aliases implements IntUnaryOperator {
   private int count;
 
   /** Gives the next numbers to texts, each a varint length and its bytes. */
-  public void define(Slice texts, TextTable table) {
+  public void define(Slice texts, NumberedTexts table) {
     int[] array = numbers;
     for (ByteReader in = new ByteReader(texts); in.hasRemaining(); ) {
       if (count == array.length) {
@@ -29,7 +29,7 @@ public final class Aliases implements IntUnaryOperator {
   }
 
   /** A batch as {@link NumberedRows}, whose texts get the first numbers. */
-  public Slice number(Slice batch, TextTable table) {
+  public Slice number(Slice batch, NumberedTexts table) {
     HashedRows hashed = HashedRows.of(batch);
     ByteWriter texts = new ByteWriter();
     ByteWriter rows = new ByteWriter();

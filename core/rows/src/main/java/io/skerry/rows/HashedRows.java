@@ -129,17 +129,6 @@ public final class HashedRows {
         : new Slice(sources[texts[at + SOURCE]], texts[at + OFFSET], texts[at + LENGTH]);
   }
 
-  /** See {@link TextTable#find}. */
-  int findIn(TextTable table, int text) {
-    int at = TEXT_INTS * text;
-    byte[] array = sources[texts[at + SOURCE]];
-    int hash = (int) digests[Digests.WORDS * text + Digests.LOW];
-    boolean isKey = text >= schemaCount;
-    int offset = isKey ? Rows.keyOffset(texts[at + BODY]) : texts[at + OFFSET];
-    int length = isKey ? Rows.keyLength(array, texts[at + BODY]) : texts[at + LENGTH];
-    return table.find(hash, array, offset, length);
-  }
-
   int schemaOf(int keyText) {
     return texts[TEXT_INTS * keyText + SCHEMA];
   }

@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
 
 /**
  * A reusable cursor over rows as the log holds them, with numbers in place of key and schema.
- * {@link Numbering} writes them, and a {@link TextTable} says what the numbers stand for.
+ * {@link Numbering} writes them, and a {@link NumberedTexts} says what the numbers stand for.
  *
  * <pre>
  * row  = schema:varint key:varint lengths:varint step value*

@@ -10,13 +10,11 @@ import org.jspecify.annotations.Nullable;
  * The writer's side of {@link NumberedRows}: gives each key and schema of a region the next number
  * when it first appears. It knows a text by 104 bits of its hash, and keeps none of its bytes.
  *
- * <p>If its numbers are those of a {@link TextTable}, it looks there first, and holds only the
- * texts that are on their way through the log.
+ * <p>If its numbers are those of a {@link NumberedTexts}, it leaves the texts to that once they are
+ * through the log. It remembers only those of rows with many values, which gateways always spell
+ * out, since a hash is quicker to find than a text.
  */
 public final class Numbering {
-
-  /** See {@link #warm}. */
-  public static final int WARMING_STEPS = 2 + TextTable.WARMING_STEPS;
 
   private static final int SLOTS_MIN = 8;
   private static final long NUMBER_MASK = ~Digests.HASH_MASK;
@@ -34,11 +32,15 @@ public final class Numbering {
 
   private int count;
   private int held;
+
+  /** How many of those held it has no use for once the table has them. */
+  private int passing;
+
   private long definedBytes;
-  private @Nullable TextTable table;
+  private @Nullable NumberedTexts table;
 
   /** Goes on from a table's numbers. */
-  public static Numbering continuing(TextTable table) {
+  public static Numbering continuing(NumberedTexts table) {
     Numbering numbering = new Numbering();
     numbering.table = table;
     numbering.count = table.count();
@@ -47,18 +49,17 @@ public final class Numbering {
   }
 
   /** Leaves to a table the texts that it has. Those must be the first of this numbering. */
-  public void leaveTo(TextTable applied) {
+  public void leaveTo(NumberedTexts applied) {
     Invariant.check(applied.count() <= count, "a table has only the texts that were logged");
     table = applied;
-    if (applied.count() == count) {
-      slots = new long[2 * SLOTS_MIN];
-      held = 0;
+    if (applied.count() == count && isMostlyPassing()) {
+      rebuild();
     }
   }
 
-  /** Whether {@link #leaveTo} could free anything. */
-  public boolean holdsTexts() {
-    return held > 0;
+  /** Whether {@link #leaveTo} could free much. */
+  public boolean isMostlyPassing() {
+    return 2 * passing > held;
   }
 
   /** Whether it must be replaced before more rows are written. */
@@ -75,33 +76,17 @@ public final class Numbering {
     return (long) Long.BYTES * slots.length;
   }
 
+  /** Pulls the start of the slots into the processor's cache. See {@link #warm}. */
+  public int touch() {
+    return slots.length;
+  }
+
   /**
-   * Pulls into the processor's cache what writing some rows will look up, one pointer further at
-   * each step. Without a table the first two steps are all.
+   * Pulls into the processor's cache what writing some rows will look up.
    *
    * @return a sum of what was read, which the caller must keep so that the reads are not dropped
    */
-  public long warm(int step, HashedRows rows, int from, int to) {
-    TextTable applied = table;
-    if (step == 0) {
-      return applied == null ? slots.length : applied.count();
-    } else if (step == 1) {
-      return applied == null ? warmSlots(rows, from, to) : applied.touch();
-    } else if (applied == null) {
-      return 0;
-    }
-    long sum = 0;
-    for (int text = rows.schemaCount + from, schema = -1; text < rows.schemaCount + to; text++) {
-      sum += applied.warm(step - 2, (int) rows.digests[Digests.WORDS * text]);
-      if (rows.schemaOf(text) != schema) {
-        schema = rows.schemaOf(text);
-        sum += applied.warm(step - 2, (int) rows.digests[Digests.WORDS * schema]);
-      }
-    }
-    return sum;
-  }
-
-  private long warmSlots(HashedRows rows, int from, int to) {
+  public long warm(HashedRows rows, int from, int to) {
     long sum = 0;
     int mask = slots.length - 2;
     for (int text = rows.schemaCount + from; text < rows.schemaCount + to; text++) {
@@ -121,7 +106,7 @@ public final class Numbering {
       int key = rows.schemaCount + row;
       if (rows.schemaOf(key) != schema) {
         schema = rows.schemaOf(key);
-        schemaNumber = number(rows, schema, definitions);
+        schemaNumber = number(rows, schema, definitions, true);
       }
       int digest = Digests.WORDS * key;
       long high = rows.digests[digest + Digests.HIGH];
@@ -130,7 +115,7 @@ public final class Numbering {
           inline ? Digests.valueBytes(high) : Rows.valuesLength(rows.array(row), rows.body(row));
       byte[] array = out.reserve(MAX_HEAD_BYTES + valuesLength + Digests.INLINE_VALUE_BYTES);
       int at = Bytes.putVarLong(array, out.size(), schemaNumber);
-      at = Bytes.putVarLong(array, at, number(rows, key, definitions));
+      at = Bytes.putVarLong(array, at, number(rows, key, definitions, !inline));
       long nanos = rows.digests[digest + Digests.NANOS];
       long step = Bytes.zigzag(nanos - lastNanos);
       int stepBytes = (Long.SIZE + 7 - Long.numberOfLeadingZeros(step)) >>> 3;
@@ -152,13 +137,11 @@ public final class Numbering {
 
   /** The number of one of the rows' texts. A new one is also written to {@code definitions}. */
   public int number(HashedRows rows, int text, ByteWriter definitions) {
+    return number(rows, text, definitions, false);
+  }
+
+  private int number(HashedRows rows, int text, ByteWriter definitions, boolean remembers) {
     long low = rows.digests[Digests.WORDS * text + Digests.LOW];
-    if (table != null) {
-      int found = rows.findIn(table, text);
-      if (found != TextTable.ABSENT) {
-        return found;
-      }
-    }
     long high = rows.digests[Digests.WORDS * text + Digests.HIGH] & Digests.HASH_MASK;
     int mask = slots.length - 2;
     int at = (int) low & mask;
@@ -167,26 +150,37 @@ public final class Numbering {
         return (int) (slots[at + 1] & NUMBER_MASK) - 1;
       }
     }
+    int number = table == null ? NumberedTexts.ABSENT : table.find((int) low, rows.text(text));
+    if (number == NumberedTexts.ABSENT) {
+      number = define(rows.text(text), definitions);
+    } else if (!remembers) {
+      return number;
+    }
     slots[at] = low;
-    slots[at + 1] = high | ++count;
-    define(rows.text(text), definitions);
-    return count - 1;
+    slots[at + 1] = high | (number + 1);
+    passing += remembers ? 0 : 1;
+    if (3L * ++held > slots.length) {
+      rebuild();
+    }
+    return number;
   }
 
-  private void define(Slice text, ByteWriter definitions) {
-    Invariant.check(count < NUMBER_MASK, "a full numbering takes no more rows");
+  private int define(Slice text, ByteWriter definitions) {
+    Invariant.check(count + 1 < NUMBER_MASK, "a full numbering takes no more rows");
     definitions.writeSized(text);
     definedBytes += text.length();
-    if (3L * ++held > slots.length) {
-      grow();
-    }
+    return count++;
   }
 
-  /** Makes room for as many again as the table has yet to get. */
-  private void grow() {
+  /** Makes room for about as many again as it keeps. */
+  private void rebuild() {
     long[] old = slots;
-    int applied = table == null ? 0 : table.count();
-    held = count - applied;
+    int applied = 0;
+    if (table != null && isMostlyPassing()) {
+      applied = table.count();
+      held = count - applied;
+      passing = held;
+    }
     slots = new long[2 * Math.max(SLOTS_MIN, Integer.highestOneBit(5 * held))];
     int mask = slots.length - 2;
     for (int from = 0; from < old.length; from += 2) {

@@ -81,7 +81,10 @@ public final class PackedTexts {
     return at;
   }
 
-  boolean isEqual(int offset, byte[] text, int from, int length) {
+  boolean isEqual(int offset, Slice given) {
+    byte[] text = given.array();
+    int from = given.offset();
+    int length = given.length();
     byte[] array = bytes;
     int head = varIntAt(array, offset);
     int at = offset + Bytes.varLongSize(head);
@@ -119,9 +122,10 @@ public final class PackedTexts {
     return bytes.length + (long) Integer.BYTES * recent.length;
   }
 
-  /** Reads a byte, to bring it into the processor's cache. */
+  /** Reads both ends of a usual text, to bring it into the processor's cache. */
   int touch(int offset) {
-    return bytes[offset];
+    byte[] array = bytes;
+    return array[offset] + array[Math.min(offset + 32, array.length - 1)];
   }
 
   private void appendLabel(byte[] key, int from, int to) {

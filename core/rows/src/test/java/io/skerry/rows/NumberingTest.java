@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class NumberingTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Numbering numbering = new Numbering();
-  private final TextTable table = new TextTable(new Digests(0));
+  private final NumberedTexts table = new NumberedTexts(new Digests(0));
 
   private final List<Slice> defined = new ArrayList<>();
 

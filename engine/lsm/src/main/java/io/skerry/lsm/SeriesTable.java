@@ -4,8 +4,8 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.TableKeys;
 import io.skerry.rows.Digests;
+import io.skerry.rows.NumberedTexts;
 import io.skerry.rows.Spellings;
-import io.skerry.rows.TextTable;
 import io.skerry.series.LabelSummary;
 import java.nio.charset.StandardCharsets;
 
@@ -23,10 +23,10 @@ public final class SeriesTable {
   private final LabelSummary labels = new LabelSummary();
   private int summarized;
 
-  /** See {@link TextTable#TextTable}. */
+  /** See {@link NumberedTexts#NumberedTexts}. */
   public SeriesTable(long id, Digests hasher) {
     this.id = id;
-    keys = new TableKeys(new TextTable(hasher));
+    keys = new TableKeys(new NumberedTexts(hasher));
   }
 
   /** The same in every copy of the region. */
@@ -44,7 +44,7 @@ public final class SeriesTable {
     return (int) (id >>> Integer.SIZE);
   }
 
-  public TextTable texts() {
+  public NumberedTexts texts() {
     return keys.texts();
   }
 

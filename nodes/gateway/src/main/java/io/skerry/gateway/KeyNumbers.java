@@ -96,11 +96,11 @@ final class KeyNumbers {
     }
     // Each loop follows one more pointer for every part, so that their cache misses overlap.
     long sum = 0;
-    for (int step = 0; step < 2; step++) {
-      for (int index = 0; index < count; index++) {
-        sum +=
-            ofParts[index].warm(step, rows, cut.firstRow(parts[index]), cut.endRow(parts[index]));
-      }
+    for (int index = 0; index < count; index++) {
+      sum += ofParts[index].touch();
+    }
+    for (int index = 0; index < count; index++) {
+      sum += ofParts[index].warm(rows, cut.firstRow(parts[index]), cut.endRow(parts[index]));
     }
     warmed = sum;
     frame.reset();

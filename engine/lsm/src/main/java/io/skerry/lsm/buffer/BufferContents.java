@@ -7,7 +7,7 @@ import io.skerry.lsm.file.FileMerge;
 import io.skerry.lsm.scan.Overwritten;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
-import io.skerry.rows.TextTable;
+import io.skerry.rows.NumberedTexts;
 import io.skerry.series.ChangedTimes;
 import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
@@ -27,7 +27,7 @@ public final class BufferContents implements Source {
   final RowLog rows;
   final int rowLimit;
   final int rowCount;
-  final TextTable texts;
+  final NumberedTexts texts;
   final KeyOrder order;
   final int keyCount;
 

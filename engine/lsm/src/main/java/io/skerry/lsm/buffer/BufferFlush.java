@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * and a stream's <em>place</em> is its position in that order.
  */
 final class BufferFlush {
-  /** Rows are brought into the cache this many at a time, so that their misses overlap. */
+  /** Keys and rows are brought into the cache this many at a time, so that their misses overlap. */
   private static final int WARM_ROWS = 256;
 
   private static final int CACHE_LINE_BYTES = 64;
@@ -54,8 +54,12 @@ final class BufferFlush {
     contents.order.extendTo(contents.keyLimit);
     contents.order.sort(keyAtRank, ScanGuard.NONE);
     ByteWriter scratch = new ByteWriter();
-    for (int number : keyAtRank) {
-      Slice key = contents.texts.text(number, scratch);
+    for (int rank = 0; rank < keyAtRank.length; rank++) {
+      if (rank % WARM_ROWS == 0) {
+        cursors[Column.CHUNK_POINTS] =
+            contents.texts.warm(keyAtRank, rank, Math.min(keyAtRank.length, rank + WARM_ROWS));
+      }
+      Slice key = contents.texts.text(keyAtRank[rank], scratch);
       file.addKey(key);
       hasCopies |= ReplicaMarks.seriesOf(key).length() < key.length();
     }

@@ -3,7 +3,7 @@ package io.skerry.lsm.buffer;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.lsm.file.PackedKeys;
-import io.skerry.rows.TextTable;
+import io.skerry.rows.NumberedTexts;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
 import java.util.PriorityQueue;
@@ -32,12 +32,12 @@ final class KeyOrder {
     }
   }
 
-  private final TextTable texts;
+  private final NumberedTexts texts;
 
   /** By number, for the first texts. It is replaced, and never changed. */
   private volatile int[] ranks = {};
 
-  KeyOrder(TextTable texts) {
+  KeyOrder(NumberedTexts texts) {
     this.texts = texts;
   }
 

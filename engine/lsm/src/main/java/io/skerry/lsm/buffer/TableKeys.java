@@ -1,19 +1,19 @@
 package io.skerry.lsm.buffer;
 
-import io.skerry.rows.TextTable;
+import io.skerry.rows.NumberedTexts;
 
 /** A table's texts, and what its buffers have worked out about the keys among them. */
 public final class TableKeys {
   final LabelIndex labels = new LabelIndex();
   final KeyOrder order;
-  private final TextTable texts;
+  private final NumberedTexts texts;
 
-  public TableKeys(TextTable texts) {
+  public TableKeys(NumberedTexts texts) {
     this.texts = texts;
     order = new KeyOrder(texts);
   }
 
-  public TextTable texts() {
+  public NumberedTexts texts() {
     return texts;
   }
 

@@ -15,8 +15,8 @@ import io.skerry.rows.Aliases;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Keys;
+import io.skerry.rows.NumberedTexts;
 import io.skerry.rows.Schema;
-import io.skerry.rows.TextTable;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -70,7 +70,7 @@ final class FileFuzzTest {
           row / 15,
           List.of("on", Double.NaN, 7).get(random.nextInt(3)));
     }
-    TextTable texts = new TextTable(new Digests(0));
+    NumberedTexts texts = new NumberedTexts(new Digests(0));
     Inbox inbox = new Inbox(new TableKeys(texts), UnaryOperator.identity());
     Aliases aliases = new Aliases();
     inbox.add(aliases, aliases.number(batch.build(), texts));

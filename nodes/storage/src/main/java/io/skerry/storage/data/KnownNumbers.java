@@ -9,7 +9,7 @@ import io.skerry.lsm.SeriesTable;
 import io.skerry.rows.Aliases;
 import io.skerry.rows.Digests;
 import io.skerry.rows.NumberedRows;
-import io.skerry.rows.TextTable;
+import io.skerry.rows.NumberedTexts;
 import io.skerry.storage.manifest.StoredTable;
 import io.skerry.write.PartEntry;
 import java.util.Objects;
@@ -262,7 +262,7 @@ final class KnownNumbers {
     adrift = false;
   }
 
-  private TextTable texts() {
+  private NumberedTexts texts() {
     return Objects.requireNonNull(table).texts();
   }
 
@@ -274,7 +274,7 @@ final class KnownNumbers {
     if (count > 0) {
       ByteWriter texts = new ByteWriter();
       for (int text = 0; text < count; text++) {
-        texts.writeSized(TextTable.UNKNOWN);
+        texts.writeSized(NumberedTexts.UNKNOWN);
       }
       add(count(), texts.slice());
       holes = true;

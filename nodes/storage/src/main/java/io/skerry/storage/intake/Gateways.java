@@ -254,7 +254,7 @@ public final class Gateways {
               room,
               context.loop().nowNanos(),
               periods,
-              memory.mayFlushAtLeisure(),
+              memory.mayFlushAtLeisure() || context.formats().allows(PartEntry.TablePlace.class),
               true,
               session.topicsDone.stream()
                   .flatMap(topic -> log.lastCommit(topic).stream())

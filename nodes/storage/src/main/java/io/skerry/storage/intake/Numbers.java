@@ -6,8 +6,8 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.rows.HashedRows;
+import io.skerry.rows.NumberedTexts;
 import io.skerry.rows.Numbering;
-import io.skerry.rows.TextTable;
 import io.skerry.rows.Translation;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Numbers {
   /** How many pointers lie between this object and the memory that a row needs. */
-  static final int WARMING_STEPS = 1 + Numbering.WARMING_STEPS;
+  static final int WARMING_STEPS = 4;
 
   private static final Translation[] NONE = {};
 
@@ -119,7 +119,7 @@ final class Numbers {
       hashed.addSchema(text.array(), text.offset(), text.length());
       added.reset();
       numbers[number] = continued.number(hashed, 0, added);
-      checksum = added.size() > 0 ? TextTable.checksumWith(checksum, text) : checksum;
+      checksum = added.size() > 0 ? NumberedTexts.checksumWith(checksum, text) : checksum;
     }
     for (Translation each : translations) {
       if (each != null) {
@@ -135,7 +135,7 @@ final class Numbers {
 
   /** Whether it holds texts that the table may have by now. */
   boolean awaitApply() {
-    return ofTable && !begin() && own != null && own.holdsTexts();
+    return ofTable && !begin() && own != null && own.isMostlyPassing();
   }
 
   /** Lets go of the texts that are applied, if the table has reached these numbers. */
@@ -165,9 +165,9 @@ final class Numbers {
     int from = frame.firstRow(part);
     int to = frame.endRow(part);
     if (frame instanceof FrameReader spelled) {
-      return own.warm(step - 1, spelled.rows(), from, to);
+      return step == 1 ? own.touch() : step == 2 ? own.warm(spelled.rows(), from, to) : 0;
     }
-    Translation known = step > 3 ? null : translationOf(slot);
+    Translation known = translationOf(slot);
     if (known == null || step == 1) {
       return known == null ? 0 : known.count();
     }

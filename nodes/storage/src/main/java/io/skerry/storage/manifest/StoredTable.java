@@ -44,7 +44,7 @@ public record StoredTable(
   /**
    * A table as of one entry of the log.
    *
-   * @param checksum see {@link io.skerry.rows.TextTable#checksum}
+   * @param checksum see {@link io.skerry.rows.NumberedTexts#checksum}
    * @param numbering what the entries of the last leader call its numbers; 0 if they do not use it
    * @param holes whether entries that may have added to it are lost
    */

@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class TextTableTest {
+class NumberedTextsTest {
   private final SplittableRandom random = new SplittableRandom(1);
-  private final TextTable table = new TextTable(new Digests(1));
+  private final NumberedTexts table = new NumberedTexts(new Digests(1));
 
   @Test
   void anyTextKeepsItsNumberAndReadsBack() {
@@ -34,8 +34,8 @@ class TextTableTest {
 
   @Test
   void theChecksumTellsTheOrderAndNotTheSeed() {
-    TextTable same = new TextTable(new Digests(2));
-    TextTable reversed = new TextTable(new Digests(1));
+    NumberedTexts same = new NumberedTexts(new Digests(2));
+    NumberedTexts reversed = new NumberedTexts(new Digests(1));
     List<Slice> texts = List.of(Schema.of("a").bytes(), Keys.encode(Map.of("k", "v")));
     texts.forEach(table::intern);
     texts.forEach(same::intern);

@@ -10,14 +10,11 @@ import java.util.Arrays;
  * Distinct keys and schemas, numbered from 0 in order of arrival. One thread adds to it and looks
  * texts up. Another may read the text of any number that it has been handed.
  */
-public final class TextTable {
+public final class NumberedTexts {
   /** Stands in for a text that is lost. No key or schema is this one byte. */
   public static final Slice UNKNOWN = Slice.of(new byte[] {(byte) 0xFF});
 
   static final int ABSENT = -1;
-
-  /** How many pointers lie between this object and the bytes of a text. */
-  static final int WARMING_STEPS = 3;
 
   private static final int FIXED_BYTES = 160;
   private static final int NUMBER_BITS = 24;
@@ -37,7 +34,7 @@ public final class TextTable {
   private long spelledBytes;
 
   /** The hasher must be that of the rows that are looked up in it. */
-  public TextTable(Digests hasher) {
+  public NumberedTexts(Digests hasher) {
     this.hasher = hasher;
   }
 
@@ -73,7 +70,7 @@ public final class TextTable {
       return add(text, 0x9E37_79B1 * count);
     }
     int hash = hasher.shortHash(text);
-    int found = find(hash, text.array(), text.offset(), text.length());
+    int found = find(hash, text);
     return found == ABSENT ? add(text, hash) : found;
   }
 
@@ -88,13 +85,29 @@ public final class TextTable {
     packed.read((int) entries[number], out);
   }
 
+  /**
+   * Pulls the texts of some numbers into the processor's cache, with their misses overlapping.
+   *
+   * @return a sum of what was read, which the caller must keep so that the reads are not dropped
+   */
+  public int warm(int[] numbers, int from, int to) {
+    long[] all = entries;
+    int sum = 0;
+    for (int at = from; at < to; at++) {
+      sum += (int) all[numbers[at]];
+    }
+    for (int at = from; at < to; at++) {
+      sum += packed.touch((int) all[numbers[at]]);
+    }
+    return sum;
+  }
+
   public int length(int number) {
     return packed.length((int) entries[number]);
   }
 
   public boolean isKnown(int number) {
-    return number < count
-        && !packed.isEqual((int) entries[number], UNKNOWN.array(), 0, UNKNOWN.length());
+    return number < count && !packed.isEqual((int) entries[number], UNKNOWN);
   }
 
   /** Whether a text can be read as labels, as every key and some schemas can. */
@@ -112,39 +125,17 @@ public final class TextTable {
     return out.all();
   }
 
-  int find(int hash, byte[] array, int offset, int length) {
+  int find(int hash, Slice text) {
     for (int at = home(hash); slots[at] != 0; at = next(at)) {
       if (hasByteOf(slots[at], hash)) {
         int number = (slots[at] & NUMBER_MASK) - 1;
         long entry = entries[number];
-        if ((int) (entry >>> Integer.SIZE) == hash
-            && packed.isEqual((int) entry, array, offset, length)) {
+        if ((int) (entry >>> Integer.SIZE) == hash && packed.isEqual((int) entry, text)) {
           return number;
         }
       }
     }
     return ABSENT;
-  }
-
-  /** Pulls the starts of the arrays into the processor's cache. */
-  int touch() {
-    return count == 0 ? 0 : slots.length + entries.length + packed.touch(0);
-  }
-
-  /** Reads what a look-up will, one pointer further at each step. */
-  int warm(int step, int hash) {
-    int at = home(hash);
-    if (step == 0) {
-      return slots[at];
-    }
-    while (slots[at] != 0 && !hasByteOf(slots[at], hash)) {
-      at = next(at);
-    }
-    if (slots[at] == 0) {
-      return 0;
-    }
-    int offset = (int) entries[(slots[at] & NUMBER_MASK) - 1];
-    return step == 1 ? offset : packed.touch(offset);
   }
 
   private int add(Slice text, int hash) {
