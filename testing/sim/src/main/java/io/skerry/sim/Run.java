@@ -1,6 +1,7 @@
 package io.skerry.sim;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.base.format.Levels;
 import io.skerry.log.LogSettings;
 import io.skerry.sim.cluster.Archivist;
 import io.skerry.sim.cluster.Clients;
@@ -135,6 +136,9 @@ public final class Run {
   }
 
   private Tally perform() {
+    if ((scenario == Scenario.CHAOS || scenario == Scenario.MOVES) && seed % 7 == 3) {
+      finalizeMidway();
+    }
     world.hosts().forEach(cluster::start);
     try {
       switch (scenario) {
@@ -200,7 +204,20 @@ public final class Run {
         operator.completedMoves(),
         operator.finishedSplits(),
         cluster.count("skerry_log_fenced_total"),
+        cluster.count("skerry_storage_tables_restarted_total"),
         cluster.count("skerry_storage_settlings_total"));
+  }
+
+  /**
+   * Storage nodes begin at the format level before, and each hears of the finalize in its own time.
+   */
+  private void finalizeMidway() {
+    int millis = world.random().nextInt(1_000, 10_000);
+    for (SimHost host : world.hosts(Role.STORAGE)) {
+      host.setFormatLevel(Levels.OF_THIS_RELEASE.newest() - 1);
+      world.after(
+          Duration.ofMillis(millis + world.random().nextLong(5_000)), host::finalizeUpgrade);
+    }
   }
 
   private void checkHistory(List<Promise> checked) {

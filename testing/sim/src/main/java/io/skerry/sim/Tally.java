@@ -12,8 +12,9 @@ public record Tally(
     long moves,
     long splits,
     long fenced,
+    long newTables,
     long settlings) {
-  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   public Tally plus(Tally other) {
     return new Tally(
@@ -27,6 +28,7 @@ public record Tally(
         moves + other.moves,
         splits + other.splits,
         fenced + other.fenced,
+        newTables + other.newTables,
         settlings + other.settlings);
   }
 }

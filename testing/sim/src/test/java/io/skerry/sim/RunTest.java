@@ -24,6 +24,7 @@ final class RunTest {
     assertThat(tally.acknowledged()).isGreaterThan(10_000);
     assertThat(tally.reads()).isGreaterThan(2_000);
     assertThat(tally.fenced()).isPositive();
+    assertThat(tally.newTables()).isPositive();
     assertThat(tally.settlings()).isPositive();
   }
 

@@ -33,6 +33,7 @@ public final class SimHost {
   private boolean powered = true;
   private int callsUntilPowerLoss;
   private int formatLevel = Levels.OF_THIS_RELEASE.newest();
+  private FormatLevel formats = new FormatLevel(formatLevel);
 
   SimHost(SimWorld world, NodeInfo info, SimStore store) {
     this.world = world;
@@ -111,6 +112,12 @@ public final class SimHost {
     formatLevel = level;
   }
 
+  /** Has the running process, and all later ones, hear that an upgrade is finalized. */
+  public void finalizeUpgrade() {
+    formatLevel = Levels.OF_THIS_RELEASE.newest();
+    formats.raiseTo(formatLevel);
+  }
+
   /** Starts a process with a new incarnation, and returns what it built. */
   public <N> N start(Function<NodeContext, N> main) {
     Invariant.check(process == null, "a host runs one process");
@@ -118,6 +125,7 @@ public final class SimHost {
     powered = true;
     SimProcess started = new SimProcess(world, this);
     process = started;
+    formats = new FormatLevel(formatLevel);
     Incarnation incarnation = register();
     ObjectStore objects = store.openFor(started);
     IdentityCheck check =
@@ -132,7 +140,7 @@ public final class SimHost {
             check,
             disk.openFor(started),
             objects,
-            new FormatLevel(formatLevel),
+            formats,
             metrics,
             () -> 0));
   }
