@@ -202,7 +202,8 @@ public final class RegionData {
 
   /** Frees a table that can be loaded again, and the buffers with it. */
   public void unloadTable() {
-    if (!lacksTable && manifest.table().filter(table -> !table.segments().isEmpty()).isPresent()) {
+    if (tableBytes > 0
+        && manifest.table().filter(table -> !table.segments().isEmpty()).isPresent()) {
       forgetTable();
       dropBuffers();
     }
