@@ -55,6 +55,11 @@ public interface SeriesSnapshot extends AutoCloseable {
   interface Prefetch {
     /** Returns the jobs that it has found to be needed too. */
     List<Prefetch> run(ScanGuard guard);
+
+    /** How much of the cache it fills, from 0 to 1, if that is known. */
+    default double cacheShare() {
+      return 0;
+    }
   }
 
   /** Jobs, to be run side by side, after which these scans seldom wait for the object store. */

@@ -8,12 +8,13 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Reads from one file what some scans will, and drops it, so that it is cached. Of a scan with many
- * keys it reads only what selects them: that scan fetches whole segments, and could flush the
- * cache.
+ * Opens one file for some scans, and names the ranges that they will read. Where those cannot be
+ * known, it reads a few series itself and drops them, so that their pages are cached.
  */
 record FilePrefetch(OpenFiles opener, FileInfo file, List<Selection> selections)
     implements SeriesSnapshot.Prefetch {
@@ -37,6 +38,7 @@ record FilePrefetch(OpenFiles opener, FileInfo file, List<Selection> selections)
   @Override
   public List<SeriesSnapshot.Prefetch> run(ScanGuard guard) {
     Source source = opener.source(file);
+    List<SeriesSnapshot.Prefetch> ranges = new ArrayList<>();
     for (Selection selection : selections) {
       SourceScan scan =
           touches(selection, file) ? source.scan(selection, guard).orElse(null) : null;
@@ -45,14 +47,23 @@ record FilePrefetch(OpenFiles opener, FileInfo file, List<Selection> selections)
           && selection.matchers().isEmpty()) {
         // Such a look-up reads only the labels, which follow the keys.
         scan.key(scan.keyCount() - 1, "", new SeriesKey());
-      } else if (scan != null && scan.keyCount() <= KEYS_MAX) {
-        try (SeriesCursor cursor = MergingCursor.open(List.of(source), selection, guard)) {
-          for (int points = 0; points < POINTS_MAX && cursor.next(); ) {
-            points += 1 + cursor.points().size();
-          }
+      } else if (scan != null && !opener.isLocal(file)) {
+        Optional<List<SeriesSnapshot.Prefetch>> known =
+            opener.rangesOf(file, scan, selection, guard);
+        known.ifPresent(ranges::addAll);
+        if (known.isEmpty() && scan.keyCount() <= KEYS_MAX) {
+          readSome(source, selection, guard);
         }
       }
     }
-    return List.of();
+    return ranges;
+  }
+
+  private static void readSome(Source source, Selection selection, ScanGuard guard) {
+    try (SeriesCursor cursor = MergingCursor.open(List.of(source), selection, guard)) {
+      for (int points = 0; points < POINTS_MAX && cursor.next(); ) {
+        points += 1 + cursor.pointCount();
+      }
+    }
   }
 }

@@ -10,6 +10,7 @@ import io.skerry.lsm.file.ChunkWalk;
 import io.skerry.lsm.file.FileIndex;
 import io.skerry.lsm.file.FileMerge;
 import io.skerry.lsm.file.FileScan;
+import io.skerry.lsm.file.NeededPages;
 import io.skerry.lsm.file.PageSource;
 import io.skerry.lsm.migration.OldFileIndexes;
 import io.skerry.lsm.migration.OversizedPage;
@@ -18,7 +19,9 @@ import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
+import io.skerry.series.SeriesSnapshot.Prefetch;
 import io.skerry.series.retention.Selector;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -112,6 +115,24 @@ final class OpenFiles {
 
   boolean isLocal(FileInfo file) {
     return objects.isLocal(file.name(), file.bytes());
+  }
+
+  /**
+   * Jobs that fetch all that a scan of the file will read, if that is {@link NeededPages known}.
+   */
+  Optional<List<Prefetch>> rangesOf(
+      FileInfo file, SourceScan scan, Selection selection, ScanGuard guard) {
+    if (objects.capacityBytes() < file.bytes()) {
+      return Optional.empty();
+    }
+    boolean allTimes =
+        selection.need() == Selection.Need.ALL_POINTS
+            && selection.minNanos() <= file.spans().getFirst().minNanos()
+            && selection.maxNanos() >= file.spans().getLast().maxNanos();
+    OpenFile opened = load(file, guard);
+    PageSource pages = opened.pages(guard, new ReadAhead()::wantsSegments);
+    return NeededPages.of(opened.index, pages, scan, selection, allTimes, guard)
+        .map(needed -> RangePrefetch.covering(needed, objects, file.name(), opened.index));
   }
 
   private static <T> @Nullable T cached(@Nullable Slot<T> slot) {

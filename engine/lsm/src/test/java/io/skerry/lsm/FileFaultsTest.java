@@ -13,6 +13,7 @@ import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -164,11 +165,28 @@ final class FileFaultsTest {
     assertThat(files.getFirst().bytes()).isGreaterThan(6 << 20);
     var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
     Selection selection = Selection.of(Matcher.equal("device", "d300"));
-    view.prefetches(List.of(selection)).forEach(job -> job.run(ScanGuard.NONE));
+    assertThat(roundsToPrefetch(view, selection)).isEqualTo(2);
     int fetched = fetches();
     assertThat(Model.read(view, selection)).hasSize(1);
-    assertThat(fetches()).isEqualTo(fetched).isLessThan(8);
+    assertThat(fetches()).isEqualTo(fetched).isEqualTo(2);
     assertThat(fixtures.metrics.sum("skerry_file_fetched_bytes_total")).isLessThan(150 << 10);
+  }
+
+  @Test
+  void aColdReadOfOneMetricFetchesTheFilesEndAndThatMetric() throws IOException {
+    BatchBuilder batch = new BatchBuilder();
+    for (int point = 0; point < 300_000; point++) {
+      batch.point("m" + point % 3, Map.of("device", "d" + point % 100), point, random.nextLong());
+    }
+    FileInfo file = fixtures.start(UNCACHED).flush(Fixtures.buffer(batch.build()), "a");
+    var view = fixtures.start(LsmSettings.defaults()).view(List.of(file), List.of(), 0, () -> {});
+    Selection selection = Selection.of(Matcher.metric("m1"));
+
+    assertThat(roundsToPrefetch(view, selection)).isEqualTo(2);
+    assertThat(Model.read(view, selection)).hasSize(100);
+    assertThat(fetches()).isEqualTo(2);
+    assertThat(fixtures.metrics.sum("skerry_file_fetched_bytes_total"))
+        .isLessThan(0.4 * file.bytes());
   }
 
   @Test
@@ -176,7 +194,7 @@ final class FileFaultsTest {
     List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 400, 1000));
     var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
     Selection all = Selection.of().withNeed(Selection.Need.LABELS);
-    view.prefetches(List.of(all)).forEach(job -> job.run(ScanGuard.NONE));
+    assertThat(roundsToPrefetch(view, all)).isOne();
     Set<String> devices = new HashSet<>();
     view.labelValues("device", all, ScanGuard.NONE, LabelSink.of(devices::add));
     assertThat(devices).hasSize(400);
@@ -191,6 +209,14 @@ final class FileFaultsTest {
     Compaction plan = new Compaction(files, Long.MIN_VALUE, Compaction.Coding.QUICK);
     assertThat(Fixtures.merge(fixtures.start(DISK_ONLY), plan, "merged")).hasSize(1);
     assertThat(fetches()).isEqualTo(files.size());
+  }
+
+  private static int roundsToPrefetch(SeriesSnapshot view, Selection selection) {
+    int rounds = 0;
+    for (var jobs = view.prefetches(List.of(selection)); !jobs.isEmpty(); rounds++) {
+      jobs = jobs.stream().flatMap(job -> job.run(ScanGuard.NONE).stream()).toList();
+    }
+    return rounds;
   }
 
   private int fetches() {

@@ -16,7 +16,13 @@ import java.util.function.Function;
 /** Immutable objects in the store, read through the disk cache. Calls block. */
 public final class CachedObjects {
   /** A request to S3 takes about as long for any size up to this. */
-  private static final int SEGMENT_BYTES = 1 << 20;
+  public static final int SEGMENT_BYTES = 1 << 20;
+
+  /** A smaller object is always fetched whole. */
+  private static final int SMALL_BYTES = 128 << 10;
+
+  /** So much more comes with an object's end, since a file's keys lie just before its index. */
+  private static final int TAIL_BYTES = 48 << 10;
 
   /** A reader's part in a miss. */
   @FunctionalInterface
@@ -67,15 +73,28 @@ public final class CachedObjects {
     return readLocally(object, offset, bytes, check)
         .orElseGet(
             () -> {
-              int unit = miss.wantsSegments() ? SEGMENT_BYTES : 1;
-              int end = (int) Math.min(size, Math.ceilDiv((long) offset + length, unit) * unit);
-              Fetch fetch = new Fetch(object, offset - offset % unit, end);
+              Fetch fetch = around(object, size, offset, offset + length, miss.wantsSegments());
               return fetches.inTurn(
                   fetch,
                   () ->
                       readLocally(object, offset, bytes, check)
                           .orElseGet(() -> fetch(fetch, offset, bytes, check)));
             });
+  }
+
+  private static Fetch around(String object, int size, int start, int end, boolean inSegments) {
+    if (inSegments || size <= SMALL_BYTES) {
+      long segmentsEnd = Math.ceilDiv((long) end, SEGMENT_BYTES) * SEGMENT_BYTES;
+      return new Fetch(object, start - start % SEGMENT_BYTES, (int) Math.min(size, segmentsEnd));
+    }
+    return new Fetch(object, end == size ? Math.max(0, start - TAIL_BYTES) : start, end);
+  }
+
+  /** Copies a range to the disk, where its readers will check it. */
+  public void prefetch(String object, int start, int end) {
+    Fetch range = new Fetch(object, start, end);
+    fetches.inTurn(
+        range, () -> isLocal(object, start, end) || fetch(range, start, new byte[0], _ -> true));
   }
 
   private <T> Optional<T> readLocally(
@@ -115,7 +134,15 @@ public final class CachedObjects {
   }
 
   public boolean isLocal(String object, long size) {
-    return disk.hasWhole(object, size);
+    return isLocal(object, 0, size);
+  }
+
+  public boolean isLocal(String object, long start, long end) {
+    return disk.has(object, start, end);
+  }
+
+  public long capacityBytes() {
+    return disk.capacityBytes();
   }
 
   /** See {@link DiskCache#sweep}. */

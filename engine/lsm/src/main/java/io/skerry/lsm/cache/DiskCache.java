@@ -128,13 +128,20 @@ public final class DiskCache {
     publish(range).forEach(this::delete);
   }
 
-  /** Whether all of an object of this size is here. */
-  public synchronized boolean hasWhole(String object, long size) {
-    long end = 0;
-    for (Range range = holder(object, 0); range != null; range = holder(object, end)) {
-      end = range.end();
+  /** Whether all of these bytes of an object are here. */
+  public synchronized boolean has(String object, long from, long to) {
+    for (long at = from; at < to; ) {
+      Range range = holder(object, at);
+      if (range == null) {
+        return false;
+      }
+      at = range.end();
     }
-    return end >= size;
+    return true;
+  }
+
+  long capacityBytes() {
+    return capacityBytes;
   }
 
   public void forget(String object) {

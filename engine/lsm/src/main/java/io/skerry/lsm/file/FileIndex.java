@@ -215,6 +215,10 @@ public final class FileIndex {
     };
   }
 
+  int chunksEndOffset() {
+    return chunksEndOffset;
+  }
+
   int keyCount() {
     return keys.keys().count();
   }

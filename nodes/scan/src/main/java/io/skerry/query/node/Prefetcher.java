@@ -17,6 +17,9 @@ final class Prefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(Prefetcher.class);
   private static final int RUNNING_MAX = 64;
 
+  /** Beyond this, a scan would push out what it has fetched before it has read it. */
+  private static final double CACHE_SHARE_MAX = 0.5;
+
   /** One scan's jobs. */
   private static final class Batch {
     final Iterator<SeriesSnapshot> regions;
@@ -27,6 +30,8 @@ final class Prefetcher {
 
     /** The jobs that run, and one for those that are yet to start. */
     int unfinished = 1;
+
+    double cacheShare;
 
     Batch(
         List<SeriesSnapshot> regions,
@@ -40,10 +45,13 @@ final class Prefetcher {
     }
 
     boolean hasNext() {
-      while (!budget.isStopped() && waiting.isEmpty() && regions.hasNext()) {
+      if (budget.isStopped() || cacheShare > CACHE_SHARE_MAX) {
+        return false;
+      }
+      while (waiting.isEmpty() && regions.hasNext()) {
         waiting.addAll(regions.next().prefetches(selections));
       }
-      return !budget.isStopped() && !waiting.isEmpty();
+      return !waiting.isEmpty();
     }
 
     void finishOne() {
@@ -85,6 +93,7 @@ final class Prefetcher {
 
   private void run(Batch batch, Prefetch job) {
     running++;
+    batch.cacheShare += job.cacheShare();
     batch.unfinished++;
     loop.offload(
         Loop.Pool.FETCH,
