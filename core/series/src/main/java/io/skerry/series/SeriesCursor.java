@@ -1,6 +1,7 @@
 package io.skerry.series;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,19 @@ import org.jspecify.annotations.Nullable;
 public interface SeriesCursor extends AutoCloseable {
   /** Moves to the next series, or returns false at the end. */
   boolean next();
+
+  /**
+   * The same, but it passes over the series that are not wanted, if it can without reading them.
+   * Not for a selection that tells an HA pair's copies apart.
+   */
+  default boolean next(Predicate<SeriesKey> wanted) {
+    while (next()) {
+      if (wanted.test(key())) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   /** The current series' identity. Valid until the next call of {@link #next}. */
   SeriesKey key();

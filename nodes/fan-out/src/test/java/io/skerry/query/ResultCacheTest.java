@@ -15,13 +15,16 @@ import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Labels;
+import io.skerry.series.ScanGuard;
 import io.skerry.testkit.RandomPromql;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -113,6 +116,31 @@ class ResultCacheTest {
       hits += steps("hit");
     }
     assertThat(hits).isGreaterThan(10_000);
+  }
+
+  @Test
+  void workersThatShareARegionCountEachSeriesOnce() {
+    var all = QueryTimes.instant(100_000);
+    for (long seed = 0; seed < 5; seed++) {
+      test = new ReadWorld(seed);
+      for (int id = 1; id <= 100; id++) {
+        for (String metric : List.of("a", "b")) {
+          test.write(
+              Labels.of("__name__", metric, "site", "s1", "id", "" + id), Map.of(SECOND, 1.0 * id));
+        }
+      }
+      Set<ScanGuard> workers = new HashSet<>();
+      test.onOpen = (_, worker) -> workers.add(worker);
+      String squares = "sum(sum_over_time(a{site='s1'}[1h]) * sum_over_time(b{site='s1'}[1h]))";
+      List<Object> right = List.of(Labels.EMPTY, 100_000L, 338_350.1f);
+      for (boolean cached : List.of(false, true)) {
+        workers.clear();
+        assertThat(new Asked(squares, all, cached).answer()).isEqualTo(right);
+        assertThat(workers).hasSize(2);
+      }
+      assertThat(missed(squares, all)).isZero();
+      assertThat(test.openSnapshots()).isZero();
+    }
   }
 
   private void writeSome(Random random, int count) {

@@ -46,6 +46,11 @@ public record ReadSettings(
     return Math.max(GLANCE_WORK_MIN, shortScanWork() / 32);
   }
 
+  /** From this range of time on, which is over four hours, threads may share a region's scan. */
+  public long sharedRangeMillis() {
+    return 4L * sliceWork;
+  }
+
   /** How large one scan thread's aggregates may grow before it hands them on. */
   public long workerAggregateBytes() {
     return Math.min(memoryBytes / 8 / parallelism, 64L * pageBytes);

@@ -222,10 +222,26 @@ public final class MergingCursor implements SeriesCursor {
 
   @Override
   public boolean next() {
+    return moveToNext(null);
+  }
+
+  @Override
+  public boolean next(Predicate<SeriesKey> wanted) {
+    return moveToNext(wanted);
+  }
+
+  private boolean moveToNext(@Nullable Predicate<SeriesKey> wanted) {
     onlyInColumn = false;
     do {
       while (nextSeries < pieces.series().size()) {
         int series = pieces.series().get(nextSeries);
+        if (wanted != null) {
+          batches.key(series, metric, key);
+          if (!wanted.test(key)) {
+            nextSeries++;
+            continue;
+          }
+        }
         if (apart != null && loadNextCopy(series, apart)) {
           return true;
         }

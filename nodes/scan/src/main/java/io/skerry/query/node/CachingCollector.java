@@ -1,12 +1,9 @@
 package io.skerry.query.node;
 
-import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.Pipeline;
-import io.skerry.query.cache.CachedRegion;
 import io.skerry.query.cache.CachedTask;
-import io.skerry.series.ChangeLog;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
@@ -19,7 +16,7 @@ final class CachingCollector implements Collector {
   /** How many of a partial's numbers cost as much to pass on as a point does to read. */
   private static final int NUMBERS_PER_POINT = 8;
 
-  private record Current(CachedRegion cached, Evaluating missing, QueryBudget budget) {}
+  private record Current(RegionResult result, Evaluating missing) {}
 
   private final CachedTask task;
   private final List<Pipeline> pipelines;
@@ -39,19 +36,22 @@ final class CachingCollector implements Collector {
   }
 
   @Override
-  public List<Selection> beginRegion(RegionSource.Pinned region, List<Selection> selections) {
-    QueryBudget budget = whole.job().budget.newPart();
-    ChangeLog.Version version = region.snapshot().version();
-    var cached = new CachedRegion(task, region.region(), version, budget, this::passOn);
-    var runner = new FragmentRunner(cached.pipelines(), budget, guard);
-    current = new Current(cached, new Evaluating(whole.job(), runner, cached), budget);
-    return cached.selections();
+  public BegunRegion beginRegion(RegionSource.Pinned region, List<Selection> selections) {
+    var result = new RegionResult(task, region, whole.job().budget);
+    return new BegunRegion(region, result.selections(), result);
+  }
+
+  @Override
+  public void enterRegion(BegunRegion region) {
+    RegionResult result = Objects.requireNonNull(region.result);
+    Partial.Sink sink = (fragment, partial) -> result.accept(fragment, partial, this::passOn);
+    current = new Current(result, new Evaluating(whole.job(), result.newRunner(guard), sink));
   }
 
   @Override
   public SeriesCursor open(SeriesSnapshot region, Selection selection, ScanWorker worker) {
     SeriesCursor cursor = region.open(selection, worker);
-    current().cached.onOpened(cursor);
+    current().result.onOpened(cursor);
     return cursor;
   }
 
@@ -69,20 +69,23 @@ final class CachingCollector implements Collector {
   public void limitMemory() {
     FragmentRunner runner = current().missing.runner();
     if (runner.aggregateBytes() > whole.job().settings.workerAggregateBytes()) {
-      runner.drain(current().cached);
+      runner.drain(current().missing.sink());
       whole.limitMemory();
     }
   }
 
   @Override
-  public void endRegion() {
-    Current ended = current();
-    ended.missing.endRegion();
-    ended.missing.runner().drain(ended.cached);
-    ended.cached.finish();
-    ended.budget.close();
+  public void leaveRegion() {
+    Current left = current();
+    left.missing.leaveRegion();
     earlierWork = work();
     current = null;
+    left.result.end(left.missing.runner());
+  }
+
+  @Override
+  public void endRegion(BegunRegion region) {
+    Objects.requireNonNull(region.result).finish(this::passOn);
     whole.limitMemory();
   }
 

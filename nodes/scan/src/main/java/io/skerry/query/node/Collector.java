@@ -43,10 +43,13 @@ interface Collector {
     };
   }
 
-  /** Returns what is to be scanned of a region, in place of the task's selections. */
-  default List<Selection> beginRegion(RegionSource.Pinned region, List<Selection> selections) {
-    return selections;
+  /** Decides what is to be scanned of a region. Called for the first of its workers. */
+  default BegunRegion beginRegion(RegionSource.Pinned region, List<Selection> selections) {
+    return new BegunRegion(region, selections, null);
   }
+
+  /** Called for each of a region's workers, like {@link #leaveRegion}. */
+  default void enterRegion(BegunRegion region) {}
 
   /** Starts on one region for one filter. Null means that there is nothing more to do for them. */
   default @Nullable SeriesCursor open(
@@ -87,7 +90,10 @@ interface Collector {
   /** Called after every few series. */
   default void limitMemory() {}
 
-  default void endRegion() {}
+  default void leaveRegion() {}
+
+  /** Called for the last worker that has left the region. */
+  default void endRegion(BegunRegion region) {}
 
   default void finish() {}
 
@@ -118,7 +124,7 @@ interface Collector {
     }
 
     @Override
-    public void endRegion() {
+    public void leaveRegion() {
       runner.endRegion(sink);
     }
 

@@ -258,12 +258,19 @@ final class ScanAttempt {
   private void addHelpers() {
     if (job.admitted || (job.heavy && job.streamsPoints())) {
       helperSource = job.streamsPoints() ? services.exportHelpers() : services.helpers();
-      int added = helperSource.takeUpTo(Math.max(0, snapshots.size() - workers.size()));
+      int added = helperSource.takeUpTo(Math.max(0, usefulWorkers() - workers.size()));
       helpers += added;
       for (int i = 0; i < added; i++) {
         schedule(newWorker());
       }
     }
+  }
+
+  /** Workers that share a region each hold a series and its aggregates, so there must be room. */
+  private int usefulWorkers() {
+    int threads = job.settings.parallelism();
+    boolean hasRoom = job.budget.reservedBytes() < job.budget.bytesMax() / (2L * threads);
+    return job.shared.isEmpty() || !hasRoom ? snapshots.size() : threads;
   }
 
   private void giveBackPlaces() {

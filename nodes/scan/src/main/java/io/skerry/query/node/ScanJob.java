@@ -1,6 +1,7 @@
 package io.skerry.query.node;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
@@ -11,11 +12,14 @@ import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Holdings;
+import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -31,6 +35,10 @@ final class ScanJob {
   record Decoded(ReadTask task, List<Selection> selections, @Nullable CachedTask cached) {}
 
   final Queue<Pinned> unscanned = new ConcurrentLinkedQueue<>();
+
+  /** The regions that more workers may join. */
+  final Deque<BegunRegion> shared = new ConcurrentLinkedDeque<>();
+
   final ReadClient client;
   final QueryBudget budget;
   final ReadSettings settings;
@@ -184,6 +192,24 @@ final class ScanJob {
   /** Whether this is an export of points. Cheap once a worker has started. */
   boolean streamsPoints() {
     return decoded().task() instanceof ReadTask.StreamPoints;
+  }
+
+  /** Whether several workers can share a region's series, and each series may be long. */
+  boolean isWorthSharing(List<Selection> selections) {
+    return settings.parallelism() > 1
+        && decoded().task() instanceof ReadTask.Evaluate evaluate
+        && selections.stream().anyMatch(this::isLong)
+        && evaluate.splitsByKey()
+        // A replica's copy gains a label, and so may have its partner under another stored key.
+        && selections.stream()
+            .flatMap(each -> each.matchers().stream())
+            .noneMatch(Matcher::onReplica);
+  }
+
+  private boolean isLong(Selection selection) {
+    return selection.need() == Selection.Need.ALL_POINTS
+        && Grid.toMillis(selection.maxNanos()) - Grid.toMillis(selection.minNanos())
+            >= settings.sharedRangeMillis();
   }
 
   /** Takes over a worker's aggregates. Those that merging would not shrink go to its sink. */

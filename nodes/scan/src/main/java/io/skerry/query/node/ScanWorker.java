@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +67,11 @@ final class ScanWorker implements ScanGuard {
 
   private List<Selection> selections = List.of();
   private @Nullable Collector collector;
-  private @Nullable Pinned region;
+  private @Nullable BegunRegion region;
+
+  /** Which of the region's series are this worker's, or null for all. */
+  private @Nullable Predicate<SeriesKey> share;
+
   private int filter;
 
   /** The work so far, without the collector's arithmetic. */
@@ -133,22 +138,24 @@ final class ScanWorker implements ScanGuard {
     do {
       check();
       if (region == null) {
-        region = regions.poll();
-        regionsBegun++;
-        filter = 0;
-        selections =
-            region == null ? List.of() : into.beginRegion(region, job.decoded().selections());
+        enterNextRegion(into);
       }
       if (region == null) {
         into.finish();
         return endChunk(released, true);
       }
-      work += selections.isEmpty() ? 0 : advance(into, region.snapshot());
+      work += selections.isEmpty() ? 0 : advance(into, region.pinned.snapshot());
       into.limitMemory();
       if (filter == selections.size()) {
-        into.endRegion();
-        released.add(region.region());
-        finishedInChunk.add(region.region());
+        into.leaveRegion();
+        if (share != null) {
+          job.shared.remove(region);
+        }
+        if (region.leave()) {
+          into.endRegion(region);
+          released.add(region.pinned.region());
+          finishedInChunk.add(region.pinned.region());
+        }
         region = null;
       }
       if (chunkIsComplete(into)) {
@@ -157,6 +164,43 @@ final class ScanWorker implements ScanGuard {
     } while ((work < settings.sliceWork() && !yielding && clock.getAsLong() < deadline)
         || (region == null && regions.isEmpty()));
     return new Step(released, null, Progress.NONE, false, false);
+  }
+
+  /** Begins a region if one is left, and otherwise joins one that others are at. */
+  private void enterNextRegion(Collector into) {
+    Pinned next = regions.poll();
+    regionsBegun++;
+    filter = 0;
+    share = null;
+    region = next != null ? begin(next, into) : join();
+    if (region != null) {
+      selections = region.selections;
+      into.enterRegion(region);
+    }
+  }
+
+  private BegunRegion begin(Pinned next, Collector into) {
+    BegunRegion begun = into.beginRegion(next, job.decoded().selections());
+    if (job.isWorthSharing(begun.selections)) {
+      share = begun.firstShare();
+      job.shared.add(begun);
+    }
+    return begun;
+  }
+
+  /** The latest to be begun should have most left. */
+  private @Nullable BegunRegion join() {
+    for (BegunRegion other : job.shared.reversed()) {
+      share = other.join();
+      if (share != null) {
+        return other;
+      }
+    }
+    return null;
+  }
+
+  private boolean nextOf(SeriesCursor series) {
+    return share == null ? series.next() : series.next(share);
   }
 
   private boolean chunkIsComplete(Collector into) {
@@ -300,7 +344,7 @@ final class ScanWorker implements ScanGuard {
     SeriesCursor series = cursor;
     long work = SERIES_WORK - into.work();
     int workMax = Math.min(WORK_BETWEEN_CLOCK_READS, settings.sliceWork());
-    while (series != null && (into.insideSeries() || series.next())) {
+    while (series != null && (into.insideSeries() || nextOf(series))) {
       long seriesWork =
           SERIES_WORK + series.pointCount() + (long) BUCKET_WORK * series.buckets().size();
       work += seriesWork;
@@ -333,7 +377,9 @@ final class ScanWorker implements ScanGuard {
     Slice chunk = done ? out.slice() : Slice.of(out.toArray());
     out.reset();
     var progress =
-        new Progress(List.copyOf(finishedInChunk), Optional.ofNullable(region).map(Pinned::region));
+        new Progress(
+            List.copyOf(finishedInChunk),
+            Optional.ofNullable(region).map(begun -> begun.pinned.region()));
     finishedInChunk.clear();
     return new Step(released, chunk, progress, chunkBeganInsideSeries, done);
   }

@@ -2,6 +2,7 @@ package io.skerry.storage.data;
 
 import io.skerry.series.Bucket;
 import io.skerry.series.ChangeLog;
+import io.skerry.series.Floats;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
@@ -12,6 +13,7 @@ import io.skerry.series.SeriesSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +100,21 @@ final class RevocableSnapshot implements SeriesSnapshot {
     @Override
     public boolean next() {
       return valid(cursor).next();
+    }
+
+    @Override
+    public boolean next(Predicate<SeriesKey> wanted) {
+      return valid(cursor).next(wanted);
+    }
+
+    @Override
+    public int pointCount() {
+      return valid(cursor).pointCount();
+    }
+
+    @Override
+    public @Nullable Floats floats() {
+      return valid(cursor).floats();
     }
 
     @Override
