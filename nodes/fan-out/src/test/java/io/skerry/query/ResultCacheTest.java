@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -56,11 +57,14 @@ class ResultCacheTest {
     }
 
     Asked(String text, QueryTimes times, boolean cached, ReadClient client) {
+      this(text, times, request -> (cached ? request : request.withoutCache()).by(client, 0));
+    }
+
+    Asked(String text, QueryTimes times, UnaryOperator<ReadRequest> how) {
       var pushDown = new PushDown(true, true, List.of("site"), "");
       query = Query.plan(text, times, 100_000, pushDown, budget);
       var task = ReadTask.Evaluate.of(query.fragments());
-      var request = ReadRequest.of(task, test.world.cluster(), false).by(client, 0);
-      outcome = test.read(cached ? request : request.withoutCache());
+      outcome = test.read(how.apply(ReadRequest.of(task, test.world.cluster(), false)));
     }
 
     /** Values are rounded, since sums are taken in any order. */
@@ -141,6 +145,25 @@ class ResultCacheTest {
       assertThat(missed(squares, all)).isZero();
       assertThat(test.openSnapshots()).isZero();
     }
+  }
+
+  @Test
+  void aStreamedQueryThatLosesANodeKeepsTheAggregatesOfItsFinishedRegionsOrFails() {
+    String query = "sum(m) or m";
+    int answered = 0;
+    for (long seed = 0; seed < 30; seed++) {
+      test = new ReadWorld(seed);
+      List<Object> right = new Asked(query, QueryTimes.instant(50_000), false).answer();
+      var streamed = new Asked(query, QueryTimes.instant(50_000), ReadRequest::streamed);
+      test.world.await("a chunk", Duration.ofSeconds(5), () -> !streamed.outcome.chunks.isEmpty());
+      for (var node : test.nodes) {
+        node.kill();
+        test.start(node);
+      }
+      assertThat(streamed.answer()).isIn(right, List.of(QueryException.Kind.UNAVAILABLE));
+      answered += streamed.outcome.complete ? 1 : 0;
+    }
+    assertThat(answered).isPositive();
   }
 
   private void writeSome(Random random, int count) {

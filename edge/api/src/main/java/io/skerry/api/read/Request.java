@@ -1,6 +1,5 @@
 package io.skerry.api.read;
 
-import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.promql.model.QueryBudget;
@@ -230,9 +229,6 @@ final class Request implements AutoCloseable {
 
   /** The same, for a task whose chunks would otherwise be held until each node has finished. */
   void streamAsItComes(ReadTask task, ChunkHandler handler) throws IOException {
-    Invariant.check(
-        !(task instanceof ReadTask.Evaluate evaluate && evaluate.splitsByKey()),
-        "a streamed chunk says which regions are whole");
     run(requestFor(replicas.translate(task)).streamed(), handler);
   }
 

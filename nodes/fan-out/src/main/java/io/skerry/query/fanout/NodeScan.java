@@ -91,7 +91,8 @@ final class NodeScan {
             Optional.of(read.request.client()),
             Optional.of(read.indexOf(regions)),
             read.request.cached(),
-            read.request.sought());
+            read.request.sought(),
+            read.request.streaming());
     sendingTicks = open.task().length() / TASK_BYTES_PER_TICK;
     read.reader.register(id, this);
     read.reader.send(node, open);

@@ -119,13 +119,24 @@ interface Collector {
     @Override
     public void limitMemory() {
       if (runner.aggregateBytes() > job.settings.workerAggregateBytes()) {
-        job.absorb(runner, sink);
+        handOnAggregates();
       }
     }
 
     @Override
     public void leaveRegion() {
       runner.endRegion(sink);
+      if (job.streamed) {
+        handOnAggregates();
+      }
+    }
+
+    private void handOnAggregates() {
+      if (job.streamed) {
+        runner.drain(sink);
+      } else {
+        job.absorb(runner, sink);
+      }
     }
 
     @Override

@@ -6,10 +6,12 @@ import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.promql.pipeline.Stage;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.cache.CachedTask;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadClient;
+import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Holdings;
 import io.skerry.series.Matcher;
@@ -42,6 +44,9 @@ final class ScanJob {
   final ReadClient client;
   final QueryBudget budget;
   final ReadSettings settings;
+
+  /** Whether a chunk that calls a region finished must leave nothing of it unsent. */
+  final boolean streamed;
 
   private final Slice codedTask;
   private final boolean usesCache;
@@ -76,12 +81,13 @@ final class ScanJob {
 
   /** Takes over the place in which a queue has admitted the scan, if one has. */
   ScanJob(
-      Slice codedTask,
+      ReadMessage.Open request,
       boolean usesCache,
       ReadClient client,
       ScanServices services,
       @Nullable ScanQueue admittedBy) {
-    this.codedTask = codedTask;
+    codedTask = request.task();
+    streamed = request.streamed();
     this.usesCache = usesCache;
     this.client = client;
     this.services = services;
@@ -197,9 +203,12 @@ final class ScanJob {
   /** Whether several workers can share a region's series, and each series may be long. */
   boolean isWorthSharing(List<Selection> selections) {
     return settings.parallelism() > 1
+        && !streamed
         && decoded().task() instanceof ReadTask.Evaluate evaluate
         && selections.stream().anyMatch(this::isLong)
-        && evaluate.splitsByKey()
+        && evaluate.pipelines().stream()
+            .flatMap(pipeline -> pipeline.stages().stream())
+            .noneMatch(Stage.Joined.class::isInstance)
         // A replica's copy gains a label, and so may have its partner under another stored key.
         && selections.stream()
             .flatMap(each -> each.matchers().stream())

@@ -128,7 +128,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
       endEmpty(refused, admittedBy);
       return;
     }
-    var job = new ScanJob(request.task(), cached, client, services, admittedBy);
+    var job = new ScanJob(request, cached, client, services, admittedBy);
     job.prefetched = prefetched;
     attempt = new ScanAttempt(services, job, pinned, this);
     if (ended) {

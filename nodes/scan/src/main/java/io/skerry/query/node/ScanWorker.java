@@ -11,6 +11,7 @@ import io.skerry.series.Holdings;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import java.util.ArrayList;
 import java.util.List;

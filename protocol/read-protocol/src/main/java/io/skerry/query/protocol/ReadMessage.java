@@ -30,6 +30,8 @@ public sealed interface ReadMessage {
    * repeat may leave it empty, and then fails if the node does not have the scan.
    *
    * @param cached whether the node is to use its result cache
+   * @param streamed whether the gateway uses chunks as they come, and relies on their {@link
+   *     Progress}. That of 0.6.0 does not say, and never does so for PromQL
    */
   @Tag(1)
   record Open(
@@ -40,11 +42,20 @@ public sealed interface ReadMessage {
       Optional<ReadClient> client,
       Optional<ReadIndex> index,
       boolean cached,
-      List<Sought> sought)
+      List<Sought> sought,
+      boolean streamed)
       implements ReadMessage {
     public Open withoutTask() {
       return new Open(
-          scan, regions, followerWillDo, Slice.of(new byte[0]), client, index, cached, sought);
+          scan,
+          regions,
+          followerWillDo,
+          Slice.of(new byte[0]),
+          client,
+          index,
+          cached,
+          sought,
+          streamed);
     }
   }
 

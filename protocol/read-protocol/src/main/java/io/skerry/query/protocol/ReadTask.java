@@ -6,7 +6,6 @@ import io.skerry.promql.function.RangeCall;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Pipeline;
-import io.skerry.promql.pipeline.Stage;
 import io.skerry.series.Condition;
 import io.skerry.series.Selection;
 import java.time.Duration;
@@ -48,18 +47,6 @@ public sealed interface ReadTask {
   /** Runs each pipeline on the series that pass the filter at the same index. */
   @Tag(1)
   record Evaluate(List<Filter> filters, List<Pipeline> pipelines) implements ReadTask {
-    /**
-     * Whether a node may share a region's label keys among threads. Its chunks then do not end with
-     * regions, so they cannot be passed on as they come, as raw points may be.
-     */
-    public boolean splitsByKey() {
-      return pipelines.stream()
-          .noneMatch(
-              pipeline ->
-                  pipeline.output() instanceof Pipeline.RawPoints
-                      || pipeline.stages().stream().anyMatch(Stage.Joined.class::isInstance));
-    }
-
     public static Evaluate of(List<Fragment> fragments) {
       return new Evaluate(
           fragments.stream().map(fragment -> Filter.of(fragment.selection())).toList(),
