@@ -118,7 +118,8 @@ interface Collector {
 
     @Override
     public void limitMemory() {
-      if (runner.aggregateBytes() > job.settings.workerAggregateBytes()) {
+      long bytesMax = job.streamed ? job.settings.pageBytes() : job.settings.workerAggregateBytes();
+      if (runner.aggregateBytes() > bytesMax) {
         handOnAggregates();
       }
     }
