@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,8 @@ import tools.jackson.core.JacksonException;
     mixinStandardHelpOptions = true,
     sortOptions = false)
 public final class HistoryCommand implements Callable<Integer> {
+  private static final Duration MERGES_ENDED_AFTER = Duration.ofSeconds(20);
+
   @Spec private @Nullable CommandSpec spec;
   @Mixin private StoreOptions options = new StoreOptions();
 
@@ -70,7 +74,7 @@ public final class HistoryCommand implements Callable<Integer> {
   @Option(
       names = "--first",
       paramLabel = "N",
-      description = "Times to ask each question with nocache=1 (default: 9).")
+      description = "Times to ask each question for the first time (default: 9).")
   private int first = 9;
 
   @Option(
@@ -145,10 +149,17 @@ public final class HistoryCommand implements Callable<Integer> {
     store.meter().reset();
     long points = loader.load(flushDays, HistoryCommand::printProgress);
     double seconds = (System.nanoTime() - start) / 1e9;
+    Map<String, Long> files = new TreeMap<>();
+    for (var more = store.files().takeCounts();
+        more.values().stream().anyMatch(count -> count > 0);
+        more = store.files().takeCounts()) {
+      more.forEach((cause, count) -> files.merge(cause, count, Long::sum));
+      Thread.sleep(MERGES_ENDED_AFTER);
+    }
     store.meter().awaitIdle();
     System.err.printf(
         "Loaded %,d points in %.0f s. CPU seconds: %s. Files written: %s%n",
-        points, seconds, store.meter().cpuSecondsByRole(), store.files().takeCounts());
+        points, seconds, store.meter().cpuSecondsByRole(), files);
   }
 
   private static void printProgress(int day) {

@@ -53,7 +53,8 @@ sealed interface Question {
 
   String name();
 
-  String path(History history, int meter, Loaded.Days days);
+  /** Queries that differ in their {@code variant} have one answer, but no cache can know that. */
+  String path(History history, int meter, Loaded.Days days, long variant);
 
   void check(InputStream answer, Model model, int meter, Loaded.Days days, Checks checks)
       throws IOException;
@@ -61,8 +62,10 @@ sealed interface Question {
   /** A range query. */
   record Graph(String name, Scope scope, Measure measure) implements Question {
     @Override
-    public String path(History history, int meter, Loaded.Days days) {
-      String query = scope.aggregate(measure.text(scope.matchers(history, meter)));
+    public String path(History history, int meter, Loaded.Days days, long variant) {
+      String matchers = scope.matchers(history, meter);
+      matchers += (matchers.isEmpty() ? "" : ",") + "variant!=\"" + variant + "\"";
+      String query = scope.aggregate(measure.text(matchers));
       return "/api/v1/query_range?query=%s&start=%d&end=%d&step=%d"
           .formatted(
               StoreClient.escape(query),
@@ -97,7 +100,7 @@ sealed interface Question {
       String name, String endpoint, Scope scope, BiFunction<Model, Integer, Stream<String>> items)
       implements Question {
     @Override
-    public String path(History history, int meter, Loaded.Days days) {
+    public String path(History history, int meter, Loaded.Days days, long variant) {
       String matchers = scope.matchers(history, meter);
       return "/api/v1/%s?start=%d&end=%d"
               .formatted(endpoint, days.startSeconds(), days.endSeconds())

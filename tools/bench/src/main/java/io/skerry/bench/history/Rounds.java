@@ -26,6 +26,9 @@ public final class Rounds {
   private final List<Question> questions;
   private final Map<Case, Samples> samples = new LinkedHashMap<>();
 
+  /** Starts from the time, so that no earlier run has asked the same. */
+  private long variant = System.currentTimeMillis() * 1000;
+
   private record Case(String question, Asked asked) {}
 
   private static final class Samples {
@@ -58,21 +61,23 @@ public final class Rounds {
     for (Question question : questions) {
       long end = System.nanoTime() + time.toNanos() / questions.size();
       for (int turn = -1; System.nanoTime() < end; turn--) {
-        send(question.path(model.history(), loaded().meterOf(turn), days), Asked.FIRST);
+        send(question.path(model.history(), loaded().meterOf(turn), days, ++variant));
       }
     }
   }
 
   /** Asks each question about the meter of the round that is so many ahead. */
   public void askFirst(int ahead) throws IOException {
+    variant++;
     askAll(loaded().meterOf(loaded().rounds() + ahead), Asked.FIRST);
   }
 
   /** Asks each question so that it is cached, then again, and then after a correction. */
   public void askAgainAndCorrect() throws IOException, InterruptedException {
+    variant++;
     int meter = loaded().meterOf(loaded().rounds());
     for (Question question : questions) {
-      send(question.path(model.history(), meter, loaded().lastYear()), Asked.AGAIN);
+      send(question.path(model.history(), meter, loaded().lastYear(), variant));
     }
     askAll(meter, Asked.AGAIN);
     new Loader(model.history(), store, connections).send(List.of(model.correct()));
@@ -86,10 +91,10 @@ public final class Rounds {
   private void askAll(int meter, Asked asked) throws IOException {
     for (Question question : questions) {
       Samples own = samples.computeIfAbsent(new Case(question.name(), asked), _ -> new Samples());
-      String path = question.path(model.history(), meter, loaded().lastYear());
+      String path = question.path(model.history(), meter, loaded().lastYear(), variant);
       store.meter().reset();
       long start = System.nanoTime();
-      Connection.Reply reply = send(path, asked);
+      Connection.Reply reply = send(path);
       own.millis.add((System.nanoTime() - start) / 1e6);
       store.meter().sample();
       store.meter().cpuSecondsByRole().values().forEach(seconds -> own.cpuSeconds += seconds);
@@ -101,9 +106,8 @@ public final class Rounds {
     }
   }
 
-  private Connection.Reply send(String path, Asked asked) throws IOException {
-    String target = asked == Asked.FIRST ? path + "&nocache=1" : path;
-    return connections.post(target, "Accept-Encoding: gzip\r\n", new byte[0], 0);
+  private Connection.Reply send(String path) throws IOException {
+    return connections.post(path, "Accept-Encoding: gzip\r\n", new byte[0], 0);
   }
 
   public List<Timing> timings() {

@@ -22,7 +22,7 @@ public record Timing(
       "question                asked      median ms     least      most    CPU ms    values  "
           + " wrong";
 
-  /** When a question is asked. Only {@code FIRST} forbids a cached result. */
+  /** When a question is asked. */
   public enum Asked {
     FIRST,
     AGAIN,
