@@ -1,5 +1,7 @@
 # Cold reads behind a slow store
 
+How a file is fetched is superseded by [a year of meters](long-scans.md#cold-files).
+
 ## Problem
 
 After a restart, one device's 90 days were fetched file after file, 1 MiB for each page, by a thread that held

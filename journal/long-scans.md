@@ -1,0 +1,63 @@
+# A year of meters, from the bytes to the answer
+
+## The problem
+
+A year of the fleet took 1.5 to 1.8 times as long as in VictoriaMetrics 1.79.5, and a site's year 2.5 times. That is
+`skerry bench history` on 1,000 meters and six cores; the [manual](../docs/benchmarks.md#years-of-history) has the method. The fleet's daily
+means cost 19 ns of CPU a point, and the peer's 22. So the work was alike, but Skerry used half of the cores, and for a site only one.
+
+## The roofline
+
+A point is 1.3 bytes, so neither memory nor the page cache is a limit. A core runs at 3.45 GHz, and a Rice code must be read before the next one can be found.
+
+| Stage | Cycles a point, at best | Bound by |
+| --- | --: | --- |
+| Values | 6 | The chain from one code's length to the next, and 5% of escapes that no branch predictor foresees |
+| Times, and seeing that they ascend | 2 | A store and a compare |
+| To doubles | 0.5 | Vector division |
+| A compensated sum | 3.5 | Seven additions on two ports |
+| All | 12, or 3.5 ns | |
+
+## Each change to the work
+
+Nanoseconds a point on one thread: 150 meters' year in twelve files and twelve of corrections, the median of 13 passes. Each row is on top of the last, and is one run
+on a core of a busy machine, where runs differ by up to a tenth. Every row gave the same sums to the last bit.
+
+| Change | Reading alone | Daily means | Daily `increase` | Hourly means |
+| --- | --: | --: | --: | --: |
+| Before | 9.9 | 13.0 | 11.0 | 19.2 |
+| The last writes are chosen a range at a time, not by a sort (8729c665) | 7.8 | 11.1 | 10.1 | 17.5 |
+| Sums are compensated without a branch (8a148987) | 8.2 | 11.9 | 10.1 | 15.8 |
+| Decimals are converted in a loop without branches (8bc2c566, removed) | 7.9 | 11.0 | 9.8 | 14.3 |
+| A window's ends are guessed from the last step (1064bcfa) | 7.9 | 10.2 | 9.3 | 13.4 |
+| Doubles move by block copies (7d616f95, removed) | 8.5 | 11.0 | 9.4 | 15.2 |
+| The divisor is loaded outside its loop | 7.1 | 9.5 | 7.6 | 13.3 |
+| Decoding loops call nothing, and sum as they go (47709fe5) | 6.5 | 8.8 | 7.3 | 11.1 |
+| PromQL borrows the decoded column (5fa3124d) | 5.2 | 6.6 | 5.3 | 9.1 |
+
+That is within twice the roofline. We twice guessed wrong why the conversion was not vectorized. A test of that loop alone found it:
+with `POWERS[scale]` inside, it took 1.17 ns, and with the same number in a local, 0.15.
+
+**The dense coding** reads at 8.4 ns, down from 14.3, and takes 9.75 bits a point here against 10.27. So months use the thrifty coding, which is dense only where that saves a bit.
+
+**Stored summaries were not built.** A chunk of 256 readings spans 2.7 days, so no daily or hourly window holds a whole one. A stored sum would also round differently from the raw points'.
+
+## One region on several threads
+
+A worker with no region left joins one that others are at. It opens its own cursors, and reads only the series whose label keys hash to a *lot* that it was first to come to.
+
+| Other ways | Why not |
+| --- | --- |
+| Cut the steps into ranges | A bill is one step over a year, and long windows would be read twice |
+| Fixed shares of the keys | A scan proves long only after it has begun, and threads come free at any time |
+| Take series by their number | It needs every cursor to have one order, which a buffer does not promise |
+| Decode ahead on other threads | A third to a half of the work would stay on one, and the simulator could not run it |
+
+A join inside a region, a matcher on the replica and a streamed read keep one worker, since they need a region's series together. Looking at that found a wrong answer:
+a streamed query called regions finished while their aggregates were still on the node. The node is now told that a read is streamed.
+
+## Cold files
+
+0.6.0 fetched a file's index, then its keys, chunks and times, a page at a time until it guessed that the scan was sequential. Now 48 KiB come with the index, which mostly has the keys.
+The directories then tell which pages the scan needs, and those are fetched side by side in ranges of up to 1 MiB. So a file takes two rounds, and one of up to 128 KiB takes one request.
+The old way remains for a short time of a long series, which only the chunks can place. A scan stops fetching ahead at half of the disk cache.
