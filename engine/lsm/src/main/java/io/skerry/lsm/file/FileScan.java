@@ -34,6 +34,9 @@ public final class FileScan implements SourceScan {
 
   private static final int CHUNKS_BEFORE_TAIL = 8;
 
+  /** With more keys than this to a block, one walk over its headers beats a search for each. */
+  private static final int KEYS_PER_BLOCK_MAX = 4;
+
   private static final int TAIL_HEAP_BYTES = 48;
 
   /** The readers' own arrays, and the pages that they hold on to. */
@@ -207,15 +210,35 @@ public final class FileScan implements SourceScan {
       cursor.seek(key, selection.minNanos());
       for (int listed = 0; isAt(cursor, key, selection.maxNanos()); listed++) {
         if (listed == chunksMax) {
-          tailMemory.growTo(TAIL_HEAP_BYTES * (tails.size() + 1L));
-          sink.accept(number, ~tails.size(), selection.maxNanos());
-          tails.add(new Tail(name, key, cursor.times().minNanos()));
+          listTail(number, cursor.times().minNanos(), sink);
           break;
         }
         sink.accept(number, handle(cursor), cursor.times().maxNanos());
         cursor.nextUpTo(key);
       }
     }
+  }
+
+  /** Where series are long, each is one tail, so that their pages are visited only once. */
+  @Override
+  public void listLikelyPieces(PieceSink sink) {
+    Readers open = readers();
+    Blocks blocks = open.metrics().blocks();
+    if ((long) KEYS_PER_BLOCK_MAX * blocks.count() < storedKeyCount) {
+      listPieces(sink);
+      return;
+    }
+    open.listed = blocks;
+    tails.clear();
+    for (int number = batchStart; number < batchEnd; number++) {
+      listTail(number, selection.minNanos(), sink);
+    }
+  }
+
+  private void listTail(int number, long minNanos, PieceSink sink) {
+    tailMemory.growTo(TAIL_HEAP_BYTES * (tails.size() + 1L));
+    sink.accept(number, ~tails.size(), selection.maxNanos());
+    tails.add(new Tail(requireNonNull(metric), storedNumber(number), minNanos));
   }
 
   /** The first number from this one on whose key is not below the given key. */
@@ -333,7 +356,7 @@ public final class FileScan implements SourceScan {
       ChunkCursor cursor = readers().listedChunks(name);
       cursor.seek(key, minNanos);
       while (isAt(cursor, key, maxNanos)) {
-        long first = cursor.times().minNanos();
+        long first = Math.max(minNanos, cursor.times().minNanos());
         long last = first;
         for (int count = 0; count < points && isAt(cursor, key, maxNanos); cursor.nextUpTo(key)) {
           count += cursor.times().count();

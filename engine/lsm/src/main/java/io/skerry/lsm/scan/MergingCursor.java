@@ -301,14 +301,21 @@ public final class MergingCursor implements SeriesCursor {
   private void listPieces(int source) {
     guard.check();
     SourceScan scan = scans.get(source);
-    scan.listPieces(
+    SourceScan.PieceSink sink =
         (key, handle, maxNanos) -> {
           pieces.add(batches.number(source, key), source, handle, maxNanos);
           if (hasCopies) {
             markMemory.growTo(IntList.heapBytesToHold(pieceMarks.size() + 1L));
             pieceMarks.add(batches.markNumber(source, key));
           }
-        });
+        };
+    if (need == Selection.Need.ALL_POINTS
+        && !hasCopies
+        && guard.partPoints() == Integer.MAX_VALUE) {
+      scan.listLikelyPieces(sink);
+    } else {
+      scan.listPieces(sink);
+    }
     nextMetrics[source] = scan.nextMetric();
   }
 

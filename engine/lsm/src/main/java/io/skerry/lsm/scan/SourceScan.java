@@ -65,6 +65,11 @@ public interface SourceScan {
    */
   void listPieces(PieceSink sink);
 
+  /** The same, but it may add pieces of series that the source lacks, if that saves a look. */
+  default void listLikelyPieces(PieceSink sink) {
+    listPieces(sink);
+  }
+
   /**
    * Appends a piece's points in the time range, so that of equal times the last write is last.
    * Returns false if it left some out, which it does to keep the column near this {@link
