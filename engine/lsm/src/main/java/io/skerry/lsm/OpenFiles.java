@@ -73,7 +73,7 @@ final class OpenFiles {
               OpenFile cached = cached(open.get(file.name()));
               OpenFile opened = cached != null ? cached : load(file, guard);
               return new FileScan.Opened(
-                  opened.index, opened.pages(guard, readAhead::wantsSegments), cached == null);
+                  opened.index, opened.scannedPages(guard, readAhead), cached == null);
             },
             selection,
             guard);
@@ -261,6 +261,24 @@ final class OpenFiles {
 
     Source source(ScanGuard guard) {
       return index.source(pages(guard, new ReadAhead()::wantsSegments));
+    }
+
+    PageSource scannedPages(ScanGuard guard, ReadAhead readAhead) {
+      PageSource single = pages(guard, readAhead::wantsSegments);
+      PageRuns runs = new PageRuns(objects, info.name(), index, guard);
+      return new PageSource() {
+        @Override
+        public Slice page(int number) {
+          Slice page = cached(pages.get(number));
+          page = page != null ? page : runs.page(number);
+          return page != null ? page : single.page(number);
+        }
+
+        @Override
+        public Slice range(int number, int offset, int length) {
+          return single.range(number, offset, length);
+        }
+      };
     }
 
     PageSource pages(ScanGuard guard, IntPredicate wantsSegments) {

@@ -190,6 +190,20 @@ final class FileFaultsTest {
   }
 
   @Test
+  void aLongScanLeavesMostOfItsPagesOutOfTheMemoryCacheAndStillChecksThem() throws IOException {
+    FileStore store = fixtures.start(LsmSettings.defaults());
+    List<FileInfo> files = List.of(write(store, "a", 100, 1000));
+    var expected = readAll(store, files);
+    assertThat(fixtures.metrics.sum("skerry_file_cache_bytes") - fixtures.diskBytes())
+        .isLessThan(files.getFirst().bytes() / 5.0);
+
+    fixtures.diskFiles.values().forEach(bytes -> bytes[bytes.length / 2]++);
+    assertThat(readAll(store, files)).isEqualTo(expected);
+    assertThat(fetches()).isPositive();
+    assertThat(readAll(fixtures.start(UNCACHED), files)).isEqualTo(expected);
+  }
+
+  @Test
   void aColdListOfLabelsFetchesNoChunks() throws IOException {
     List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 400, 1000));
     var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});

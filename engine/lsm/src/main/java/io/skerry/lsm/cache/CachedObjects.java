@@ -97,7 +97,8 @@ public final class CachedObjects {
         range, () -> isLocal(object, start, end) || fetch(range, start, new byte[0], _ -> true));
   }
 
-  private <T> Optional<T> readLocally(
+  /** Like {@link #read}, but empty where that would ask the store. */
+  public <T> Optional<T> readLocally(
       String object, int offset, byte[] into, Function<Slice, T> check) {
     if (disk.read(object, offset, into)) {
       try {

@@ -178,6 +178,11 @@ public final class FileIndex {
     return pageLength(page) > OVERSIZED_PAGE_BYTES && pageOffsets[page + 1] <= chunksEndOffset;
   }
 
+  /** Whether there is such a page, with chunks alone, and it is not {@link #isOversized}. */
+  public boolean holdsSmallChunks(int page) {
+    return page < pageCount() && pageOffsets[page + 1] <= chunksEndOffset && !isOversized(page);
+  }
+
   /** Returns the bytes if they are this page's, or throws {@link MalformedException}. */
   public Slice checkPage(int page, Slice bytes) {
     if (Bytes.crc32c(bytes.array(), bytes.offset(), bytes.length()) != pageChecksums[page]) {

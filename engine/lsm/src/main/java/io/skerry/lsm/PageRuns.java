@@ -1,0 +1,102 @@
+package io.skerry.lsm;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.cache.CachedObjects;
+import io.skerry.lsm.file.FileIndex;
+import io.skerry.series.ScanGuard;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads several pages at once from the disk cache, for one scan that goes through a file's chunks
+ * in order. They bypass the memory cache, where they would push out what small reads need.
+ */
+final class PageRuns {
+  private static final int RUN_BYTES = 128 << 10;
+  private static final int MISSES_BEFORE_RUN = 2;
+
+  /** A scan that passes over fewer pages still goes in order. */
+  private static final int STRIDE_MAX = 3;
+
+  private record Run(int firstPage, int endPage, Slice bytes) {}
+
+  private final CachedObjects objects;
+  private final String file;
+  private final FileIndex index;
+  private final ScanGuard guard;
+
+  /** Null unless the guard has been asked for its memory. Any thread may let it go. */
+  private volatile @Nullable Run run;
+
+  private int lastPage = -1;
+  private int missesInOrder;
+
+  PageRuns(CachedObjects objects, String file, FileIndex index, ScanGuard guard) {
+    this.objects = objects;
+    this.file = file;
+    this.index = index;
+    this.guard = guard;
+  }
+
+  /** A checked page that is not in the memory cache, or null if it is to be read by itself. */
+  @Nullable Slice page(int number) {
+    Run held = run;
+    if (held == null || number < held.firstPage || number >= held.endPage) {
+      held = index.holdsSmallChunks(number) && goesInOrder(number) ? read(number) : null;
+    }
+    return held == null ? null : pageOf(held, number);
+  }
+
+  private boolean goesInOrder(int number) {
+    missesInOrder = number > lastPage && number - lastPage <= STRIDE_MAX ? missesInOrder + 1 : 1;
+    lastPage = number;
+    return missesInOrder > MISSES_BEFORE_RUN;
+  }
+
+  private @Nullable Run read(int first) {
+    int start = index.pageOffset(first);
+    int end = endOfRun(first);
+    if (end - first < 2) {
+      return null;
+    }
+    guard.check();
+    Run read =
+        objects
+            .readLocally(
+                file,
+                start,
+                new byte[index.pageOffset(end) - start],
+                bytes -> checked(new Run(first, end, bytes)))
+            .orElse(null);
+    if (read != null) {
+      if (run == null) {
+        guard.hold(RUN_BYTES, 0, () -> run = null);
+      }
+      run = read;
+      lastPage = end - 1;
+    }
+    return read;
+  }
+
+  private int endOfRun(int first) {
+    int end = first;
+    while (index.holdsSmallChunks(end)
+        && index.pageOffset(end + 1) - index.pageOffset(first) <= RUN_BYTES) {
+      end++;
+    }
+    return objects.isLocal(file, index.pageOffset(first), index.pageOffset(end)) ? end : first;
+  }
+
+  /** Throws {@link MalformedException} for a damaged copy, which the cache then drops. */
+  private Run checked(Run read) {
+    for (int number = read.firstPage; number < read.endPage; number++) {
+      index.checkPage(number, pageOf(read, number));
+    }
+    return read;
+  }
+
+  private Slice pageOf(Run held, int number) {
+    return held.bytes.slice(
+        index.pageOffset(number) - index.pageOffset(held.firstPage), index.pageLength(number));
+  }
+}
