@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A scan of one source, without the points that its {@link Erasure} covers. */
@@ -121,12 +122,21 @@ final class ErasingScan implements SourceScan {
 
   @Override
   public void listPieces(PieceSink sink) {
+    list(scan::listPieces, sink);
+  }
+
+  @Override
+  public void listLikelyPieces(PieceSink sink) {
+    list(scan::listLikelyPieces, sink);
+  }
+
+  private void list(Consumer<PieceSink> stored, PieceSink sink) {
     partlyGone.clear();
     lastKeyNumber = -1;
     // A listing of labels reads no points, but must not name a series whose points were deleted.
     boolean mustLook = selection.need() == Selection.Need.LABELS && erasure.deleted() != null;
     List<Piece> doubtful = new ArrayList<>();
-    scan.listPieces(
+    stored.accept(
         (keyNumber, handle, maxNanos) -> {
           TimeRanges gone = goneOf(keyNumber);
           long last = Math.min(maxNanos, selection.maxNanos());
