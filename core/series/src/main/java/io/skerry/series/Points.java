@@ -126,8 +126,14 @@ public final class Points {
   /** Appends all of another series' points. */
   public void addAll(Points other) {
     reserve(size + other.size);
-    for (int index = 0; index < other.size; index++) {
-      addFrom(other, index);
+    System.arraycopy(other.timestamps, 0, timestamps, size, other.size);
+    System.arraycopy(other.values, 0, values, size, other.size);
+    System.arraycopy(other.kinds, 0, kinds, size, other.size);
+    for (int index = 0; index < Math.min(other.size, other.strings.length); index++) {
+      if (other.kinds[index] == STRING) {
+        setString(size + index, other.string(index));
+      }
     }
+    size += other.size;
   }
 }

@@ -26,8 +26,10 @@ public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Ne
    * what it needs of {@linkplain SeriesCursor#buckets rollups}.
    */
   public enum Use {
-    /** It may show them as they are. It alone gets no buckets, but the last point of each. */
+    /** It may show them as they are. It gets no buckets, but the last point of each. */
     POINTS,
+    /** It counts what a delete would take: the same, and a bucket that the range's end cuts. */
+    REMOVAL,
     /** It takes every fall of a value for a reset. */
     COUNTERS,
     /** It wants the value in force at some times, and a stale marker only ends that. */

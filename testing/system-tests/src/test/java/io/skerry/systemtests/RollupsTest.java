@@ -32,7 +32,8 @@ class RollupsTest {
   @Test
   void dashboardsOutliveTheRawPoints(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster =
-        LocalCluster.start(dir, "--small --storage 1 --regions 2 --deletion-delay 1s")) {
+        LocalCluster.start(
+            dir, "--small --storage 1 --regions 2 --deletion-delay 1s --replica-label replica")) {
       StringBuilder lines = new StringBuilder();
       for (long minute = 1; minute <= 12 * 60; minute++) {
         for (int meter = 0; meter < 3; meter++) {
@@ -87,6 +88,19 @@ class RollupsTest {
               Programs.run(
                   Programs.skerry(), "export", "m_kwh", "-o", dir.resolve("out").toString(), url))
           .contains("may be rolled up");
+
+      String inside = "match=m_kwh&start=%d&end=%d".formatted(start + 600, start + 1200);
+      assertThat(cluster.client().get("/api/v1/series?" + inside).path("data")).hasSize(3);
+      assertThat(cluster.client().post("/admin/deletes/dry-run?" + inside).path("series").asInt())
+          .isEqualTo(3);
+      assertThat(range(cluster, "m_kwh{replica='a'}", HOUR).path("warnings").toString())
+          .contains("no label replica");
+      assertThatThrownBy(
+              () ->
+                  cluster
+                      .client()
+                      .post("/api/v1/admin/tsdb/delete_series?match=%7Bmeter='0',replica!='a'%7D"))
+          .hasMessageContaining("no one replica");
 
       cluster.client().post("/admin/retention?match=m_kwh&remove=true&confirm=true");
       String resent = line(0, 7, start + 7 * 60);

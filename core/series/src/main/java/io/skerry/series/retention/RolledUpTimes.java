@@ -39,6 +39,15 @@ public final class RolledUpTimes {
     return latestNanos;
   }
 
+  /** The end of any bucket that a time may lie in, or else that time. */
+  public long throughBucket(long nanos) {
+    return all.stream()
+        .filter(cutoffs -> nanos < cutoffs.latestNanos())
+        .mapToLong(
+            cutoffs -> Rollup.bucketEnd(nanos, cutoffs.levels().getLast().resolutionMillis()))
+        .reduce(nanos, Math::max);
+  }
+
   /** For a reader of stored points. */
   public String warningForPoints() {
     return "points before %s may be rolled up, and a rollup then shows as its last point"

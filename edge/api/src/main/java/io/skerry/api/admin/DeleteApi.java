@@ -21,6 +21,7 @@ import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.AuditSearch;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.time.Instant;
@@ -144,6 +145,16 @@ record DeleteApi(
           400,
           "a delete by the replica label needs format level 4; run 'skerry upgrade --finalize'"
               + " first");
+    }
+    var rolledUp = new RolledUpTimes(inForce);
+    if (asked.stream()
+        .anyMatch(
+            each ->
+                replicas.isNamedBy(List.of(each)) && !rolledUp.within(each.compile()).isEmpty())) {
+      throw new HttpException(
+          400,
+          "points before %s may be rolled up, and a rollup is of no one replica; give a later start, or no matcher on %s"
+              .formatted(time(rolledUp.latestNanos()), replicas.label()));
     }
     List<ReadTask.Filter> filters = replicas.each(asked);
     Deletion deletion =

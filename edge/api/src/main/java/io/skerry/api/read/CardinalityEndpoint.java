@@ -33,7 +33,9 @@ final class CardinalityEndpoint {
     var counts = new Cardinality(request.budget());
     request.stream(
         new ReadTask.CountSeries(
-            parameters.filters(Grid.firstNano(startMillis), lastNano, Selection.Need.LABELS, true)),
+            request.throughBuckets(
+                parameters.filters(
+                    Grid.firstNano(startMillis), lastNano, Selection.Need.LABELS, true))),
         chunk -> {
           counts.merge(chunk);
           return true;

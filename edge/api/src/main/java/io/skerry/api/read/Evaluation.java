@@ -151,7 +151,8 @@ final class Evaluation implements AutoCloseable {
     for (Fragment fragment : query.fragments()) {
       Selection read = fragment.selection();
       request.gaps().warningFor(read.minNanos(), read.maxNanos()).ifPresent(query.notes()::warn);
-      RollupWarnings.of(fragment, request.rolledUp()).forEach(query.notes()::warn);
+      RollupWarnings.of(fragment, request.rolledUp(), request.replicas().label())
+          .forEach(query.notes()::warn);
     }
     return query;
   }

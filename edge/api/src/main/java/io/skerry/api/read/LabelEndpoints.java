@@ -25,7 +25,7 @@ final class LabelEndpoints {
     int limit = request.parameters().limit();
     List<Labels> found = new ArrayList<>();
     request.stream(
-        new ReadTask.ListSeries(filters),
+        new ReadTask.ListSeries(request.throughBuckets(filters)),
         chunk -> {
           for (Labels series : Chunks.readLabels(chunk)) {
             if (found.size() <= limit) {
@@ -67,7 +67,9 @@ final class LabelEndpoints {
     int limit = request.parameters().limit();
     // One more than the limit shows whether the answer is cut short.
     int needed = limit == Integer.MAX_VALUE ? 0 : limit + 1;
-    var task = new ReadTask.ListLabels(filters(request.parameters(), true), label, needed);
+    var task =
+        new ReadTask.ListLabels(
+            request.throughBuckets(filters(request.parameters(), true)), label, needed);
     return Chunks.readTexts(request.fetch(task), request.budget());
   }
 

@@ -137,6 +137,19 @@ final class Request implements AutoCloseable {
     return rolledUp;
   }
 
+  /** For a look-up. A series may have had a point at any time within one of its buckets. */
+  List<ReadTask.Filter> throughBuckets(List<ReadTask.Filter> filters) {
+    return filters.stream()
+        .map(
+            each ->
+                new ReadTask.Filter(
+                    each.conditions(),
+                    each.minNanos(),
+                    rolledUp.throughBucket(each.maxNanos()),
+                    each.need()))
+        .toList();
+  }
+
   /** Whether some of these points may be stored only as rollups. */
   boolean mayMeetRollups(List<ReadTask.Filter> filters) {
     return filters.stream()

@@ -13,8 +13,15 @@ import java.util.List;
 final class RollupWarnings {
   private RollupWarnings() {}
 
-  static List<String> of(Fragment fragment, RolledUpTimes rolledUp) {
-    return rolledUp.within(fragment.selection()).stream()
+  static List<String> of(Fragment fragment, RolledUpTimes rolledUp, String replicaLabel) {
+    List<RolledUpTimes.Reach> met = rolledUp.within(fragment.selection());
+    if (!met.isEmpty()
+        && fragment.matchers().stream().anyMatch(each -> each.name().equals(replicaLabel))) {
+      return List.of(
+          "points before %s may be rolled up, and rollups have no label %s"
+              .formatted(Instant.EPOCH.plusNanos(rolledUp.latestNanos()), replicaLabel));
+    }
+    return met.stream()
         .filter(reach -> !isExact(fragment.pipeline(), reach))
         .map(RollupWarnings::textOf)
         .toList();

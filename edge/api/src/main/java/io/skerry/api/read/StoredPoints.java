@@ -48,7 +48,7 @@ public final class StoredPoints {
     var reader = new SeriesStreamReader(counter);
     try {
       request.stream(
-          new ReadTask.StreamPoints(filters, true),
+          new ReadTask.StreamPoints(filters, true, true),
           chunk -> {
             for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
               reader.readEntry(in);
@@ -71,7 +71,8 @@ public final class StoredPoints {
    */
   public SortedSet<String> values(List<ReadTask.Filter> filters, String label, int limit)
       throws IOException {
-    var listing = new ReadTask.ListLabels(filters, Optional.of(label), limit);
+    var listing =
+        new ReadTask.ListLabels(request.throughBuckets(filters), Optional.of(label), limit);
     SortedSet<String> values = Chunks.readTexts(request.fetch(listing), request.budget());
     // A listing goes by each series' first and last time, so it may name one with a gap here.
     return values.isEmpty() || hasPoint(filters) ? values : new TreeSet<>();
@@ -80,7 +81,7 @@ public final class StoredPoints {
   private boolean hasPoint(List<ReadTask.Filter> filters) throws IOException {
     boolean[] found = {false};
     request.stream(
-        new ReadTask.StreamPoints(filters, true),
+        new ReadTask.StreamPoints(filters, true, true),
         chunk -> {
           found[0] = chunk.length() > 0;
           return !found[0];

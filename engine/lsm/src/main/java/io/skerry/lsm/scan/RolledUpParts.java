@@ -89,10 +89,16 @@ final class RolledUpParts implements Parts {
                     Rollup.bucketStart(fromNanos, coarsest), Rollup.bucketEnd(toNanos, coarsest))));
     guard.admitPoints(
         Math.clamp((long) BUCKET_WEIGHT * held.size() + 2L * kept.size(), 0, Integer.MAX_VALUE));
-    held.removeIf(bucket -> bucket.lastNanos() < fromNanos || bucket.firstNanos() > toNanos);
+    held.removeIf(bucket -> bucket.lastNanos() < fromNanos || countsFrom(bucket) > toNanos);
     nextBucket = 0;
     nextKept = 0;
     return rawParts.apply(times);
+  }
+
+  private long countsFrom(Bucket bucket) {
+    return asked.use() == Selection.Use.REMOVAL
+        ? Rollup.bucketStart(bucket.lastNanos(), bucket.resolutionMillis())
+        : bucket.firstNanos();
   }
 
   private List<Bucket> withoutReplaced(List<Bucket> all) {
@@ -155,13 +161,17 @@ final class RolledUpParts implements Parts {
     nextKept =
         throughNanos == Long.MAX_VALUE ? kept.size() : Timelines.firstFrom(kept, throughNanos + 1);
     Points points =
-        Timelines.union(rawPart, Timelines.only(kept, at -> at >= firstKept && at < nextKept));
-    if (asked.use() != Selection.Use.POINTS) {
+        Timelines.union(
+            rawPart,
+            nextKept - firstKept == kept.size()
+                ? kept
+                : Timelines.only(kept, at -> at >= firstKept && at < nextKept));
+    if (asked.use() != Selection.Use.POINTS && asked.use() != Selection.Use.REMOVAL) {
       buckets = held.subList(firstBucket, nextBucket);
     } else {
       Points lasts = new Points();
       for (Bucket bucket : held.subList(firstBucket, nextBucket)) {
-        if (bucket.lastNanos() <= asked.maxNanos()) {
+        if (bucket.lastNanos() <= asked.maxNanos() || asked.use() == Selection.Use.REMOVAL) {
           lasts.addFloat(bucket.lastNanos(), bucket.last());
         }
       }

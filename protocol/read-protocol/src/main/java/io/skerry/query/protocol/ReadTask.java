@@ -90,9 +90,21 @@ public sealed interface ReadTask {
    * one time range.
    *
    * @param timestampsFirst whether each part's timestamps come just before its values
+   * @param forRemoval see {@link Selection.Use#REMOVAL}
    */
   @Tag(4)
-  record StreamPoints(List<Filter> filters, boolean timestampsFirst) implements ReadTask {
+  record StreamPoints(List<Filter> filters, boolean timestampsFirst, boolean forRemoval)
+      implements ReadTask {
+    public StreamPoints(List<Filter> filters, boolean timestampsFirst) {
+      this(filters, timestampsFirst, false);
+    }
+
+    @Override
+    public List<Selection> selections() {
+      Selection.Use use = forRemoval ? Selection.Use.REMOVAL : Selection.Use.POINTS;
+      return filters.stream().map(filter -> filter.compile().withUse(use)).toList();
+    }
+
     public static StreamPoints of(Selection... selections) {
       return new StreamPoints(Stream.of(selections).map(Filter::of).toList(), false);
     }

@@ -56,8 +56,8 @@ public record ReplicaFilters(String label) {
           isNamedBy(filters) ? new ReadTask.Evaluate(each(filters), pipelines) : task;
       case ReadTask.ListSeries(var filters) -> new ReadTask.ListSeries(together(filters));
       case ReadTask.CountSeries(var filters) -> new ReadTask.CountSeries(together(filters));
-      case ReadTask.StreamPoints(var filters, boolean timestampsFirst) ->
-          new ReadTask.StreamPoints(together(filters), timestampsFirst);
+      case ReadTask.StreamPoints(var filters, boolean timestampsFirst, boolean forRemoval) ->
+          new ReadTask.StreamPoints(together(filters), timestampsFirst, forRemoval);
     };
   }
 
