@@ -41,7 +41,7 @@ class RollupsTest {
         }
       }
       assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
-      cluster.client().post("/admin/flush");
+
       List<JsonNode> raw = answers(cluster);
 
       String url = "--url=" + cluster.url();

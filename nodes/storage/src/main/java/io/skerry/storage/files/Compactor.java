@@ -79,7 +79,9 @@ public final class Compactor {
 
   /** Has the region's files looked at, since they have changed or time has passed. */
   public void offer(Checkpointer region) {
-    if (!region.closed() && !region.data().manifest().objects().isEmpty()) {
+    boolean mayRollUpBuffers =
+        region.data().bytes() > 0 && services.removals().rollups().latestNanos() != Cutoffs.NEVER;
+    if (!region.closed() && (mayRollUpBuffers || !region.data().manifest().objects().isEmpty())) {
       queue.put(region.region(), region);
       fillSlots();
     }
