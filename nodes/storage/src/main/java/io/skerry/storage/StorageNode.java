@@ -209,8 +209,10 @@ public final class StorageNode implements Node {
   private void lookOverFiles() {
     for (Region region : regions.all()) {
       Leader leader = region.openLeader();
-      if (leader != null && region.data().checkpoint().version() > 0) {
+      if (leader != null) {
         workers.files().compactor().offer(leader.checkpointer());
+      }
+      if (leader != null && region.data().checkpoint().version() > 0) {
         workers.files().janitor().sweepLater(leader.checkpointer());
       }
     }

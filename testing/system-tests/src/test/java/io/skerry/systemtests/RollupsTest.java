@@ -105,9 +105,7 @@ class RollupsTest {
       cluster.client().post("/admin/retention?match=m_kwh&remove=true&confirm=true");
       String resent = line(0, 7, start + 7 * 60);
       assertThat(cluster.write(resent).statusCode()).isEqualTo(400);
-      assertThat(Programs.run(Programs.skerry(), "retention", url)).contains("--reopen");
-      Programs.run(Programs.skerry(), "retention", "--reopen", "--yes", url);
-      assertThat(cluster.write(resent).statusCode()).isEqualTo(204);
+      assertThat(Programs.run(Programs.skerry(), "retention", url)).contains("takes no writes");
       assertThat(answers(cluster)).isEqualTo(raw);
       assertThat(range(cluster, "m_kwh", 60).has("warnings")).isTrue();
     }

@@ -80,6 +80,14 @@ public record Deletes(
         .toList();
   }
 
+  /** The id of the latest delete of {@link Lapses}, or zero. */
+  public long lastLapse() {
+    return list.stream()
+        .filter(each -> !each.deletion.lapses().isEmpty())
+        .mapToLong(Delete::id)
+        .reduce(forgottenLapse, Math::max);
+  }
+
   /** The deletes after an id. */
   public List<Delete> after(long id) {
     return list.stream().filter(delete -> delete.id > id).toList();

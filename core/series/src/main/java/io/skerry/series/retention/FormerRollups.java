@@ -21,12 +21,8 @@ public record FormerRollups(List<Former> list) {
 
   private static final int KEPT_MAX = 32;
 
-  /**
-   * The cutoffs by which files were rolled up, until one change.
-   *
-   * @param reopened whether an operator has let writes into its times again
-   */
-  public record Former(List<Policy> policies, long clockMillis, boolean reopened) {
+  /** The cutoffs by which files were rolled up, until one change. */
+  public record Former(List<Policy> policies, long clockMillis) {
     public RollupCutoffs cutoffs() {
       return new RollupCutoffs(new Cutoffs(policies, clockMillis));
     }
@@ -34,17 +30,7 @@ public record FormerRollups(List<Former> list) {
 
   /** The cutoffs before which writes are refused, whatever retention says now. */
   public List<RollupCutoffs> closed() {
-    return list.stream().filter(each -> !each.reopened).map(Former::cutoffs).toList();
-  }
-
-  /** By retention's clock, or zero. */
-  public long lastChangeMillis() {
-    return list.isEmpty() ? 0 : list.getLast().clockMillis;
-  }
-
-  public FormerRollups reopened() {
-    return new FormerRollups(
-        list.stream().map(each -> new Former(each.policies, each.clockMillis, true)).toList());
+    return list.stream().map(Former::cutoffs).toList();
   }
 
   /** Follows a change of the cutoffs that compaction goes by. */
@@ -55,7 +41,7 @@ public record FormerRollups(List<Former> list) {
     kept.removeIf(each -> ended.cover(each.cutoffs()));
     if (!inForce.cover(ended)
         && closed().stream().noneMatch(each -> each.expiry().followFrom(old))) {
-      kept.add(new Former(old.policies(), old.clockMillis(), false));
+      kept.add(new Former(old.policies(), old.clockMillis()));
     }
     if (kept.size() > KEPT_MAX) {
       kept.addFirst(forEverySeries(kept.removeFirst().cutoffs(), kept.removeFirst().cutoffs()));
@@ -71,6 +57,6 @@ public record FormerRollups(List<Former> list) {
             second.levels().getLast().resolutionMillis());
     long untilNanos = Math.max(first.latestNanos(), second.latestNanos());
     var policy = new Policy(Policy.FOREVER, List.of(), List.of(new Rollup(coarsest, 0)));
-    return new Former(List.of(policy), Duration.ofNanos(untilNanos).toMillis(), false);
+    return new Former(List.of(policy), Duration.ofNanos(untilNanos).toMillis());
   }
 }

@@ -10,7 +10,6 @@ import java.util.Optional;
  * @param removeRule whether the selector's rule is to go
  * @param acceptClock whether the wall clocks are right, however far ahead they are
  * @param rollups what follows the period; if empty, the rule's rollups stay
- * @param reopen whether writes are let into what {@link FormerRollups} have closed
  */
 public record RetentionChange(
     Optional<Selector> selector,
@@ -18,8 +17,7 @@ public record RetentionChange(
     boolean removeRule,
     Optional<Long> graceMillis,
     boolean acceptClock,
-    @Since(4) Optional<RollupPeriods> rollups,
-    @Since(4) boolean reopen) {
+    @Since(4) Optional<RollupPeriods> rollups) {
 
   public static final RetentionChange NONE =
       new RetentionChange(Optional.empty(), Optional.empty(), false, Optional.empty(), false);
@@ -30,7 +28,7 @@ public record RetentionChange(
       boolean removeRule,
       Optional<Long> graceMillis,
       boolean acceptClock) {
-    this(selector, periodMillis, removeRule, graceMillis, acceptClock, Optional.empty(), false);
+    this(selector, periodMillis, removeRule, graceMillis, acceptClock, Optional.empty());
   }
 
   public static RetentionChange period(long millis) {
@@ -60,7 +58,6 @@ public record RetentionChange(
   /** Whether it can remove points sooner than they would have gone. */
   public boolean needsConfirming(Retention old, Retention next) {
     return next.policy().keepsLessThan(old.policy())
-        || reopen
         || next.graceMillis() < old.graceMillis()
         || (acceptClock && old.clock().started());
   }

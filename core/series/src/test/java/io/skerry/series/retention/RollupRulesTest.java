@@ -45,7 +45,7 @@ class RollupRulesTest {
   private void set(Selector rule, long raw, Optional<RollupPeriods> rollups) {
     store(
         new RetentionChange(
-                Optional.of(rule), Optional.of(raw), false, Optional.empty(), false, rollups, false)
+                Optional.of(rule), Optional.of(raw), false, Optional.empty(), false, rollups)
             .applyTo(retention(), now));
   }
 
@@ -130,8 +130,7 @@ class RollupRulesTest {
                 remove,
                 Optional.empty(),
                 false,
-                Optional.of(new RollupPeriods(kept)),
-                false)
+                Optional.of(new RollupPeriods(kept)))
             .applyTo(retention(), now));
   }
 
@@ -142,6 +141,19 @@ class RollupRulesTest {
     assertThat(closedBefore("a")).isEqualTo((now - DAY) * 1_000_000);
     assertThat(new RollupCutoffs(retention().purgeable()).latestNanos()).isEqualTo(Cutoffs.NEVER);
     set(SELECTORS.getFirst(), Policy.FOREVER, Optional.empty());
+    assertThat(closedBefore("a")).isEqualTo(Cutoffs.NEVER);
+  }
+
+  @Test
+  void rolledUpTimesOpenAgainOnlyOnceTheirRollupsHaveExpired() {
+    Selector rule = SELECTORS.getFirst();
+    set(rule, DAY, Optional.of(HOURLY));
+    run(2 * DAY);
+    set(rule, Policy.FOREVER, Optional.empty());
+    assertThat(closedBefore("a")).isEqualTo((NOW - DAY) * 1_000_000);
+    set(rule, DAY, Optional.of(RollupPeriods.NONE));
+    run(2 * DAY);
+    set(rule, Policy.FOREVER, Optional.empty());
     assertThat(closedBefore("a")).isEqualTo(Cutoffs.NEVER);
   }
 

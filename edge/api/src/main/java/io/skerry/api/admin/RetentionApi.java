@@ -40,7 +40,6 @@ final class RetentionApi {
         "period",
         "match",
         "rollup",
-        "reopen",
         "remove",
         "grace",
         "accept_clock",
@@ -58,9 +57,9 @@ final class RetentionApi {
       throw new HttpException(400, "match needs a period, or remove");
     }
     Optional<RollupPeriods> rollups = single(exchange, "rollup").map(text -> rollups(text, period));
-    boolean reopen = RemovalParameters.flag(exchange, "reopen");
-    var change = new RetentionChange(selector, period, remove, grace, acceptClock, rollups, reopen);
-    if ((rollups.isPresent() || reopen) && !formats.allows(FormerRollups.class)) {
+
+    var change = new RetentionChange(selector, period, remove, grace, acceptClock, rollups);
+    if (rollups.isPresent() && !formats.allows(FormerRollups.class)) {
       throw new HttpException(400, "rollups need format level 4; run 'skerry upgrade --finalize'");
     } else if (change.equals(RetentionChange.NONE)) {
       throw new HttpException(400, "give a period, a grace or accept_clock");

@@ -33,11 +33,6 @@ public final class RetentionCommand extends AdminCommand {
           "After PERIOD, keep these resolutions for so long, such as 15m:2y,1h:7y; or none.")
   @Nullable String rollup;
 
-  @Option(
-      names = "--reopen",
-      description = "Take writes again at the times that former rules have rolled up.")
-  boolean reopen;
-
   @Option(names = "--remove", description = "Remove the rule of --match.")
   boolean remove;
 
@@ -60,7 +55,7 @@ public final class RetentionCommand extends AdminCommand {
     ClusterClient.addParameter(query, "period", period);
     ClusterClient.addParameter(query, "match", match);
     ClusterClient.addParameter(query, "rollup", rollup);
-    ClusterClient.addParameter(query, "reopen", reopen ? "true" : null);
+
     ClusterClient.addParameter(query, "grace", grace);
     ClusterClient.addParameter(query, "remove", remove ? "true" : null);
     ClusterClient.addParameter(query, "accept_clock", acceptClock ? "true" : null);
@@ -78,7 +73,7 @@ public final class RetentionCommand extends AdminCommand {
     return new Result(view, describe(view));
   }
 
-  private String effect(JsonNode preview) {
+  private static String effect(JsonNode preview) {
     List<String> lines = new ArrayList<>();
     for (JsonNode drop : preview.path("drops")) {
       JsonNode count = drop.path("count");
@@ -88,11 +83,6 @@ public final class RetentionCommand extends AdminCommand {
       } else if (count.path("points").asLong() > 0) {
         lines.add(text + " That is " + count.path("text").asString() + ".");
       }
-    }
-    if (reopen) {
-      lines.add(
-          "Points that are written into a rolled-up bucket replace it once they are as many as it"
-              + " holds. Until then they do not count.");
     }
     if (preview.hasNonNull("count_error")) {
       lines.add("Warning: " + preview.path("count_error").asString() + ".");
@@ -125,7 +115,7 @@ public final class RetentionCommand extends AdminCommand {
     }
     if (view.hasNonNull("closed_before")) {
       lines.add(
-          "what former rules rolled up, all before %s, takes no writes; to back-fill it, --reopen"
+          "what former rules rolled up, all before %s, takes no writes until it expires"
               .formatted(view.path("closed_before").asString()));
     }
     if (view.hasNonNull("held_back")) {

@@ -5,7 +5,6 @@ import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.Rollup;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -14,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A series' raw points and rollups, read as one. Each point is in either, never both.
  *
- * <p>Raw points lie within a bucket only once an operator has reopened its time. They replace it if
- * they are as many as it holds, and otherwise do not count.
+ * <p>A raw point lies within a bucket only if a write that was given up has landed very late. It
+ * may repeat one that the bucket holds, so it does not count.
  */
 final class RolledUpParts implements Parts {
   /** The heap that a bucket takes, counted in points. */
@@ -83,10 +82,9 @@ final class RolledUpParts implements Parts {
     hiddenNanos = stored.hiddenNanos();
     long coarsest = stored.coarsestMillis();
     held =
-        withoutReplaced(
-            stored.buckets(
-                asked.between(
-                    Rollup.bucketStart(fromNanos, coarsest), Rollup.bucketEnd(toNanos, coarsest))));
+        stored.buckets(
+            asked.between(
+                Rollup.bucketStart(fromNanos, coarsest), Rollup.bucketEnd(toNanos, coarsest)));
     guard.admitPoints(
         Math.clamp((long) BUCKET_WEIGHT * held.size() + 2L * kept.size(), 0, Integer.MAX_VALUE));
     held.removeIf(bucket -> bucket.lastNanos() < fromNanos || countsFrom(bucket) > toNanos);
@@ -99,30 +97,6 @@ final class RolledUpParts implements Parts {
     return asked.use() == Selection.Use.REMOVAL
         ? Rollup.bucketStart(bucket.lastNanos(), bucket.resolutionMillis())
         : bucket.firstNanos();
-  }
-
-  private List<Bucket> withoutReplaced(List<Bucket> all) {
-    List<Bucket> standing = new ArrayList<>(all.size());
-    if (all.isEmpty()) {
-      return standing;
-    }
-    long[] written = new long[all.size()];
-    Parts among =
-        rawParts.apply(asked.between(all.getFirst().firstNanos(), all.getLast().lastNanos()));
-    while (among.next(raw)) {
-      for (int at = 0; at < raw.size(); at++) {
-        int bucket = covering(all, raw.timestamps()[at]);
-        if (bucket >= 0 && raw.kinds()[at] != Points.STRING && !raw.isStaleMarker(at)) {
-          written[bucket]++;
-        }
-      }
-    }
-    for (int bucket = 0; bucket < all.size(); bucket++) {
-      if (written[bucket] < all.get(bucket).count()) {
-        standing.add(all.get(bucket));
-      }
-    }
-    return standing;
   }
 
   /** The place of the bucket whose points lie around a time, or -1. */

@@ -172,9 +172,7 @@ public final class RetentionKeeper {
                   .mapToObj(millis -> millis / 1000 + "s")
                   .collect(Collectors.joining(", ")));
     }
-    return request.change().reopen()
-        ? changed.with(FormerRollups.SETTING, changed.get(FormerRollups.SETTING).reopened())
-        : changed;
+    return changed;
   }
 
   private Retention current() {

@@ -11,7 +11,6 @@ import io.skerry.lsm.SharedSelectors;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes;
-import io.skerry.series.retention.FormerRollups;
 import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
@@ -49,8 +48,7 @@ public final class Removals {
     visible = retention.visible();
     purgeable = retention.purgeable();
     rollups = new RollupCutoffs(purgeable);
-    rollupsFingerprint =
-        purgeable.fingerprint() ^ settings.get(FormerRollups.SETTING).lastChangeMillis();
+    rollupsFingerprint = purgeable.fingerprint() ^ deletes.lastLapse();
     coarsestMillis = LongStream.of(new RolledUpTimes(settings).resolutions()).max().orElse(0);
     stamp = settings.get(Lapses.SETTING).last();
     followersMayAnswer = Serving.followersMayAnswer(settings);

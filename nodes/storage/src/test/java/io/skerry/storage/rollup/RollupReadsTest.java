@@ -118,14 +118,15 @@ final class RollupReadsTest {
   }
 
   @Test
-  void aBackFillReplacesABucketOnceItIsWhole() throws IOException {
+  void aRepeatedWriteThatLandsLateIsNotCountedTwice() throws IOException {
     for (int minute = 1; minute <= 90; minute++) {
-      region.write("kwh", "m", "", START + minute * MINUTE, 1.0);
+      region.write("kwh", "m", "", START + minute * MINUTE, 60.0 * minute);
     }
     region.flush();
     for (int round = 0; round < 2; round++) {
       assertThat(hourly("count_over_time(kwh[1h])", "m")).containsExactly(60.0, 60.0, 60.0);
-      assertThat(hourly("min_over_time(kwh[1h])", "m")).containsExactly(1.0, 3660.0, 7260.0);
+      assertThat(hourly("sum_over_time(kwh[1h])", "m"))
+          .containsExactly(109_800.0, 325_800.0, 541_800.0);
       assertThat(region.rollUpOnce(HOURLY, START + 10 * HOUR)).isEqualTo(round == 0);
     }
   }

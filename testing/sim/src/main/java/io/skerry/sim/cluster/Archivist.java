@@ -190,8 +190,7 @@ public final class Archivist {
             false,
             Optional.of(1_000L),
             false,
-            Optional.of(RollupPeriods.after(DAY, kept)),
-            false));
+            Optional.of(RollupPeriods.after(DAY, kept))));
   }
 
   private void change(RetentionChange change) {
