@@ -221,6 +221,14 @@ class ResultCacheTest {
   }
 
   @Test
+  void manyStepsOfFewPointsAreNotKept() {
+    var fine = new QueryTimes(0, 100_000, 100);
+    compare("sum(m{site='s1'})", fine);
+
+    assertThat(sum("skerry_storage_result_cache_bytes")).isZero();
+  }
+
+  @Test
   void queriesThatAreAskedOnceStayWithinTheBoundAndLeaveAPanelCached() {
     compare(FLEET, TEN_STEPS);
     compare(FLEET, TEN_STEPS);

@@ -13,6 +13,8 @@ import java.time.Duration;
  *     collector gives an array regions of its own, which is slow
  * @param sliceWork about how many points a scan reads before it lets others run
  * @param resultCacheBytes for a storage node's cached results
+ * @param cachedBytesPerPoint a result that is larger, for each point that was read to get it, costs
+ *     more to keep than to compute again
  */
 public record ReadSettings(
     long memoryBytes,
@@ -20,7 +22,8 @@ public record ReadSettings(
     int spareLongScans,
     int pageBytes,
     int sliceWork,
-    long resultCacheBytes) {
+    long resultCacheBytes,
+    int cachedBytesPerPoint) {
   /** How long a region may stay unreadable before the read fails. */
   public static final Duration PATIENCE = Duration.ofSeconds(15);
 
@@ -28,7 +31,7 @@ public record ReadSettings(
   private static final long GLANCE_WORK_MIN = 20;
 
   public static ReadSettings defaults() {
-    return new ReadSettings(256 << 20, 4, 6, 120 << 10, 1 << 22, 128 << 20);
+    return new ReadSettings(256 << 20, 4, 6, 120 << 10, 1 << 22, 128 << 20, 4);
   }
 
   /** An export holds a series whole up to this many points, which is about a page of values. */
@@ -58,20 +61,33 @@ public record ReadSettings(
 
   public ReadSettings withMemoryBytes(long bytes) {
     return new ReadSettings(
-        bytes, parallelism, spareLongScans, pageBytes, sliceWork, resultCacheBytes);
+        bytes,
+        parallelism,
+        spareLongScans,
+        pageBytes,
+        sliceWork,
+        resultCacheBytes,
+        cachedBytesPerPoint);
   }
 
   public ReadSettings withParallelism(int scans) {
     return new ReadSettings(
-        memoryBytes, scans, spareLongScans, pageBytes, sliceWork, resultCacheBytes);
+        memoryBytes,
+        scans,
+        spareLongScans,
+        pageBytes,
+        sliceWork,
+        resultCacheBytes,
+        cachedBytesPerPoint);
   }
 
   public ReadSettings withResultCacheBytes(long bytes) {
-    return new ReadSettings(memoryBytes, parallelism, spareLongScans, pageBytes, sliceWork, bytes);
+    return new ReadSettings(
+        memoryBytes, parallelism, spareLongScans, pageBytes, sliceWork, bytes, cachedBytesPerPoint);
   }
 
   /** Tiny pages and slices, so that a simulation with little data still pages and yields. */
   public static ReadSettings tiny() {
-    return new ReadSettings(64 << 20, 2, 0, 512, 200, 256 << 10);
+    return new ReadSettings(64 << 20, 2, 0, 512, 200, 256 << 10, 64);
   }
 }

@@ -26,6 +26,7 @@ public final class CachedRegion implements Partial.Sink {
   private final List<RegionOutput> outputs = new ArrayList<>();
   private final Map<Integer, Consumer<Partial>> fillers = new HashMap<>();
   private boolean joinsCopies;
+  private long points;
 
   /** The sink must not change the partials. */
   public CachedRegion(
@@ -62,6 +63,11 @@ public final class CachedRegion implements Partial.Sink {
     joinsCopies |= cursor.joinsCopies();
   }
 
+  /** Counts what was read, which is what keeping the result would save. */
+  public void onRead(long morePoints) {
+    points += morePoints;
+  }
+
   @Override
   public void accept(int fragment, Partial partial) {
     Objects.requireNonNull(fillers.get(fragment)).accept(partial);
@@ -69,6 +75,6 @@ public final class CachedRegion implements Partial.Sink {
 
   /** Called once the pipelines have yielded all they have. */
   public void finish() {
-    outputs.forEach(output -> output.finish(joinsCopies));
+    outputs.forEach(output -> output.finish(joinsCopies, points));
   }
 }

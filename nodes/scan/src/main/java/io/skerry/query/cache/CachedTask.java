@@ -22,6 +22,7 @@ public final class CachedTask {
 
   final ResultCache cache;
   final List<Selection> selections;
+  final int bytesPerPointMax;
   final List<Output> outputs = new ArrayList<>();
 
   /** The most that one region's results may take and be cached, since a worker holds them whole. */
@@ -39,6 +40,7 @@ public final class CachedTask {
       List<Selection> selections,
       ReadSettings settings) {
     this.cache = cache;
+    bytesPerPointMax = settings.cachedBytesPerPoint();
     this.selections = selections;
     roomBytes = new AtomicLong(cache.capacityBytes / 2);
     regionBytesMax = settings.memoryBytes() / 8 / Math.max(4, settings.parallelism());

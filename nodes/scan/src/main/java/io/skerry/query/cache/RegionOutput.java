@@ -78,7 +78,7 @@ final class RegionOutput {
   }
 
   /** Yields and caches all the steps, once the missing ones are filled in. */
-  void finish(boolean scansJoinedCopies) {
+  void finish(boolean scansJoinedCopies, long pointsRead) {
     int missed = missing.stream().mapToInt(StepRange::count).sum();
     task.cache.missedSteps.add(missed);
     task.cache.hitSteps.add(question.times.count() - missed);
@@ -86,9 +86,16 @@ final class RegionOutput {
       List<Partial> all = reused != null && isAllOf(reused) ? reused.partials : splice.drain();
       all.forEach(this::emit);
       boolean joinsCopies = scansJoinedCopies || (reused != null && reused.joinsCopies);
-      task.add(new Entry(region, question, version, joinsCopies, all), earlier != null);
+      if (reused != null || isWorthKeeping(all, pointsRead)) {
+        task.add(new Entry(region, question, version, joinsCopies, all), earlier != null);
+      }
     }
     budget.close();
+  }
+
+  private boolean isWorthKeeping(List<Partial> partials, long pointsRead) {
+    long numbers = partials.stream().mapToLong(partial -> partial.values().length).sum();
+    return Double.BYTES * numbers <= task.bytesPerPointMax * pointsRead;
   }
 
   private void emit(Partial partial) {

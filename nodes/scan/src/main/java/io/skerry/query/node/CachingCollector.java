@@ -16,6 +16,9 @@ final class CachingCollector implements Collector {
   /** How many of a partial's numbers cost as much to pass on as a point does to read. */
   private static final int NUMBERS_PER_POINT = 8;
 
+  /** What a series and its key cost beyond its points. */
+  private static final int SERIES_POINTS = 24;
+
   private record Current(RegionResult result, Evaluating missing) {}
 
   private final CachedTask task;
@@ -27,6 +30,9 @@ final class CachingCollector implements Collector {
   private final ScanWorker guard;
   private @Nullable Current current;
   private long earlierWork;
+
+  /** What it has read of the current region. */
+  private long points;
 
   CachingCollector(CachedTask task, List<Pipeline> pipelines, Evaluating whole, ScanWorker guard) {
     this.task = task;
@@ -57,6 +63,7 @@ final class CachingCollector implements Collector {
 
   @Override
   public void accept(int filter, SeriesCursor series) {
+    points += SERIES_POINTS + series.pointCount() + series.buckets().size();
     current().missing.accept(filter, series);
   }
 
@@ -80,7 +87,8 @@ final class CachingCollector implements Collector {
     left.missing.leaveRegion();
     earlierWork = work();
     current = null;
-    left.result.end(left.missing.runner());
+    left.result.end(left.missing.runner(), points);
+    points = 0;
   }
 
   @Override

@@ -53,7 +53,8 @@ final class RegionResult {
   }
 
   /** Takes over a runner that has had all its series. */
-  synchronized void end(FragmentRunner runner) {
+  synchronized void end(FragmentRunner runner, long pointsRead) {
+    cached.onRead(pointsRead);
     if (ended == null) {
       ended = runner;
     } else {
