@@ -91,7 +91,7 @@ record Question(String name, Function<Random, String> path) {
   }
 
   private static String range(GridDay day, int stepSeconds, String query, int argument) {
-    return "/api/v1/query_range?start=%d&end=%d&step=%d&query=%s"
+    return "/api/v1/query_range?nocache=1&start=%d&end=%d&step=%d&query=%s"
         .formatted(
             day.startSeconds(),
             day.endSeconds(),
@@ -101,7 +101,7 @@ record Question(String name, Function<Random, String> path) {
 
   private static String instant(GridDay day, Random random, String query, int argument) {
     long time = day.endSeconds() - (long) GridDay.METER_SECONDS * random.nextInt(4);
-    return "/api/v1/query?time=%d&query=%s"
+    return "/api/v1/query?nocache=1&time=%d&query=%s"
         .formatted(time, StoreClient.escape(query.formatted(argument)));
   }
 }
