@@ -15,12 +15,14 @@ import io.skerry.ingest.RequestLabels;
 import io.skerry.ingest.WriteParser;
 import io.skerry.lsm.BufferSnapshot;
 import io.skerry.lsm.Compaction;
-import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.Merge;
+import io.skerry.lsm.MergeChoice;
+import io.skerry.lsm.Months;
 import io.skerry.lsm.SeriesTable;
+import io.skerry.lsm.Settling;
 import io.skerry.lsm.WriteBuffer;
 import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
@@ -37,10 +39,13 @@ import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.Selection.Need;
 import io.skerry.series.SeriesCursor;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Policy;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -92,6 +97,9 @@ public final class LsmBenchmark implements Callable<Integer> {
 
   @Option(names = "--reads", description = "Time scans too.")
   boolean reads;
+
+  @Option(names = "--unsettled", description = "Keep a file for each day, as format level 3 does.")
+  boolean unsettled;
 
   private final List<Region> regions = new ArrayList<>();
   private final Cost apply = new Cost();
@@ -242,14 +250,24 @@ public final class LsmBenchmark implements Callable<Integer> {
     BufferSnapshot frozen = region.buffer.freeze();
     region.buffer =
         new WriteBuffer(region.table, region.table.heapBytes(), UnaryOperator.identity());
-    region.files.add(store.flush(frozen, "files/" + nextName++));
+    region.files.add(store.flush(frozen, "files/" + nextName).withSerial(nextName++));
     flush.nanos += cpuNanos() - start;
     flush.bytes += region.files.getLast().bytes();
     apply.bytes += frozen.memoryBytes();
     start = cpuNanos();
+    LsmSettings settings = LsmSettings.defaults();
+    var settling =
+        new Settling(
+            settings,
+            Months.of(settings.day()),
+            Duration.ofMillis(Policy.FOREVER),
+            Cutoffs.NONE,
+            latestNanos);
     while (true) {
+      var choice =
+          new MergeChoice(region.files, List.of(region.files), settling, !unsettled, false);
       Optional<Compaction> plan =
-          CompactionPlanner.plan(region.files, Long.MIN_VALUE, LsmSettings.defaults());
+          choice.ofRecent().or(() -> choice.ofHistory().stream().findFirst());
       if (plan.isEmpty()) {
         break;
       }
