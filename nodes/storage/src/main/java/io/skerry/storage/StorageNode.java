@@ -69,6 +69,7 @@ public final class StorageNode implements Node {
 
   private Loop.Timer tick;
   private long roundNanos;
+  private int roundLevel;
   private boolean reviewScheduled;
   private boolean ready;
 
@@ -120,6 +121,7 @@ public final class StorageNode implements Node {
     reads = new Reads(services, regions, snapshots, () -> link.lease().held() || !link.hasOrders());
     scans = new ReadService(context, reads, settings.reads());
     roundNanos = loop.nowNanos();
+    roundLevel = context.formats().level();
     tick = loop.after(BUSY_TICK, this::tick);
   }
 
@@ -187,8 +189,10 @@ public final class StorageNode implements Node {
     workers.files().compactor().fillSlots();
     workers.files().janitor().work();
     long roundPeriod = services.settings().deletionDelay().toNanos() * DELAYS_PER_ROUND;
-    if (loop.nowNanos() - roundNanos > roundPeriod) {
+    int level = services.context().formats().level();
+    if (loop.nowNanos() - roundNanos > roundPeriod || level > roundLevel) {
       roundNanos = loop.nowNanos();
+      roundLevel = level;
       lookOverFiles();
     }
     if (!ready && link.hasOrders() && regions.all().stream().allMatch(Region::settled)) {
