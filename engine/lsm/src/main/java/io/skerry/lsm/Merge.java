@@ -98,7 +98,13 @@ public final class Merge {
       FileInfo file = compaction.inputs().get(index);
       Erasure erasure = compaction.erasures().get(index);
       Overwritten replaced = overwritten.get(index);
-      inputs.add(() -> files.mergeInput(file).without(erasure).without(replaced));
+      inputs.add(
+          () ->
+              files
+                  .mergeInput(file)
+                  .without(erasure)
+                  .without(replaced)
+                  .keepingCoding(!file.provisional()));
     }
     return inputs;
   }

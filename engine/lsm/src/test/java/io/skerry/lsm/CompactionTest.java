@@ -9,6 +9,9 @@ import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
 import io.skerry.series.Labels;
 import io.skerry.series.Selection;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -188,6 +191,40 @@ final class CompactionTest {
     assertThat(parts).allMatch(file -> file.bytes() < SMALL_HEAP.mergeHeapBytes() / 3);
     model.check(store.view(parts, List.of(), 0, () -> {}), Selection.of());
     assertThat(CompactionPlanner.plan(parts, 0, SETTINGS)).isEmpty();
+  }
+
+  /** Those chunks are copied, so they keep the dense coding through a quick merge. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 255, 256, 1_000, 4_999, 5_000})
+  void aMergeCodesOnlyTheChunksThatChange(long changedNanos) throws IOException {
+    Random random = new Random(changedNanos);
+    Model model = new Model();
+    List<FileInfo> files = new ArrayList<>();
+    for (int day = 0; day < 3; day++) {
+      BatchBuilder batch = new BatchBuilder();
+      for (long time = day * 5_000L; time < (day + 1) * 5_000L; time++) {
+        double value = random.nextInt(100) * 0.1;
+        batch.point("m", Map.of(), time, value);
+        model.put(named("m"), time, value);
+      }
+      List<FileInfo> flushed = List.of(flush(batch));
+      files.addAll(compact(flushed, new Compaction(flushed, 0, Coding.DENSE)));
+    }
+    long denseBytes = files.stream().mapToLong(FileInfo::bytes).sum();
+    files.add(flush(new BatchBuilder().point("m", Map.of(), changedNanos, 7L)));
+    model.put(named("m"), changedNanos, 7L);
+    var gone =
+        new Selection(
+            List.of(), changedNanos + 5_000, changedNanos + 5_000, Selection.Need.ALL_POINTS);
+    model.delete(gone);
+    var deletion = new Deletion(List.of(Selector.of(List.of())), gone.minNanos(), gone.maxNanos());
+    var erasures = new Erasures(Cutoffs.NONE, Tombstones.NONE.with(1, deletion, nextName + 1));
+
+    List<FileInfo> merged =
+        compact(files, new Compaction(files, 0, Coding.QUICK).erasing(erasures));
+
+    model.check(store.view(merged, List.of(), 0, () -> {}), Selection.of());
+    assertThat(merged).singleElement().matches(file -> file.bytes() < 2 * denseBytes);
   }
 
   @Test

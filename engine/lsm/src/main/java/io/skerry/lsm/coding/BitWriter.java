@@ -59,11 +59,15 @@ public final class BitWriter {
   void keepShorter(long mark, BitWriter other) {
     if (other.bitCount() < bitCount() - mark) {
       truncate(mark);
-      BitReader in = new BitReader(other.slice());
-      for (long left = other.bitCount(); left > 0; left -= STEP_BITS) {
-        int width = (int) Math.min(left, STEP_BITS);
-        write(in.read(width), width);
-      }
+      copy(new BitReader(other.slice()), other.bitCount());
+    }
+  }
+
+  /** Writes a reader's next bits. */
+  public void copy(BitReader in, long bits) {
+    for (long left = bits; left > 0; left -= STEP_BITS) {
+      int width = (int) Math.min(left, STEP_BITS);
+      write(in.read(width), width);
     }
   }
 

@@ -47,6 +47,10 @@ final class ChunkCursor {
     return valuesBit;
   }
 
+  long valueBits() {
+    return valueBits;
+  }
+
   /** Whether another chunk of the same key follows. */
   boolean keyContinues() {
     return chunksLeft > 0

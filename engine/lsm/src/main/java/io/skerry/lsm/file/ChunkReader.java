@@ -1,5 +1,6 @@
 package io.skerry.lsm.file;
 
+import io.skerry.lsm.coding.BitReader;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.ValueDecoder;
 import io.skerry.lsm.migration.OversizedChunk;
@@ -63,6 +64,11 @@ final class ChunkReader {
       into.dropUnusedText(first, textBytes);
     }
     return true;
+  }
+
+  /** A reader at a chunk's coded values; null if its page is oversized. */
+  @Nullable BitReader coded(long valuesBit) {
+    return valuePages.isOversizedAt(valuesBit) ? null : valuePages.at(valuesBit);
   }
 
   /** Null for a chunk in an ordinary page. */

@@ -2,6 +2,7 @@ package io.skerry.lsm.file;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.BitReader;
 import io.skerry.lsm.coding.BitWriter;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.Column;
@@ -44,6 +45,18 @@ public final class ColumnWriter {
 
   /** Returns about how many bits the chunk takes. */
   long add(int key, int run, Column column, int from, int count, ChunkEncoder encoder) {
+    long start = values.bitCount();
+    encoder.write(column, from, count, values);
+    return addHeader(key, run, values.bitCount() - start);
+  }
+
+  /** The same for values that are coded already. */
+  long add(int key, int run, BitReader coded, long bits) {
+    values.copy(coded, bits);
+    return addHeader(key, run, bits);
+  }
+
+  private long addHeader(int key, int run, long bits) {
     series += key == previousKey ? 0 : 1;
     if (chunks++ == 0) {
       directory.add(key);
@@ -52,9 +65,6 @@ public final class ColumnWriter {
       previousRun = run;
       previousBits = 0;
     }
-    long start = values.bitCount();
-    encoder.write(column, from, count, values);
-    long bits = values.bitCount() - start;
     headers.writeNumber(keyCode(key - previousKey));
     headers.writeSigned(run - previousRun);
     headers.writeSigned(bits - previousBits);

@@ -22,10 +22,19 @@ import org.jspecify.annotations.Nullable;
  * holding at most a chunk of each input. A file ends with its range, or sooner if it is full.
  */
 public final class FileMerge {
-  /** A file to merge, and which of its points to leave out. */
-  public record Input(FileIndex index, PageSource pages, Erasure erasure, Overwritten overwritten) {
+  /**
+   * A file to merge, and which of its points to leave out.
+   *
+   * @param keepsCoding whether its values need not be coded again
+   */
+  public record Input(
+      FileIndex index,
+      PageSource pages,
+      Erasure erasure,
+      Overwritten overwritten,
+      boolean keepsCoding) {
     public Input(FileIndex index, PageSource pages) {
-      this(index, pages, Erasure.NONE, Overwritten.NONE);
+      this(index, pages, Erasure.NONE, Overwritten.NONE, false);
     }
 
     public static Input of(FileImage image) {
@@ -71,11 +80,15 @@ public final class FileMerge {
     }
 
     public Input without(Erasure gone) {
-      return new Input(index, pages, gone, overwritten);
+      return new Input(index, pages, gone, overwritten, keepsCoding);
     }
 
     public Input without(Overwritten replaced) {
-      return new Input(index, pages, erasure, replaced);
+      return new Input(index, pages, erasure, replaced, keepsCoding);
+    }
+
+    public Input keepingCoding(boolean keeps) {
+      return new Input(index, pages, erasure, overwritten, keeps);
     }
   }
 
@@ -149,7 +162,7 @@ public final class FileMerge {
 
   /** A file that is cut within its range has all the range's keys, and so others' labels. */
   private FileImage withoutDeadKeys(FileImage image) {
-    Input whole = Input.of(image);
+    Input whole = Input.of(image).keepingCoding(true);
     return new FileMerge(List.of(() -> whole), Long.MIN_VALUE, UNLIMITED_BYTES, encoder)
         .write(UNLIMITED_BYTES)
         .orElseThrow()
@@ -205,7 +218,7 @@ public final class FileMerge {
     boolean full = false;
     while (!full && (rank != ChunkCursor.END || startSeries())) {
       full = !output.isEmpty() && output.chunkHeapBytes() >= range.chunkHeapBytes();
-      if (!full) {
+      if (!full && !copyChunk(output, column)) {
         mergeSlice(output, column);
       }
     }
@@ -229,6 +242,31 @@ public final class FileMerge {
     pending.clear();
     fromNanos = retainFromNanos;
     return rank != ChunkCursor.END;
+  }
+
+  /**
+   * Copies the series' next chunk if nothing is to be merged into it, which is most of a month's.
+   */
+  private boolean copyChunk(FileWriter output, ColumnWriter column) {
+    MergeInput first = null;
+    long othersNanos = Long.MAX_VALUE;
+    for (int index = 0; index < activeCount; index++) {
+      MergeInput input = active[index];
+      if (input.rank() == rank) {
+        if (first != null) {
+          othersNanos = Math.min(othersNanos, Math.max(first.minNanos(), input.minNanos()));
+        }
+        first = first == null || input.minNanos() < first.minNanos() ? input : first;
+      }
+    }
+    if (first == null || !first.mayCopy(fromNanos, othersNanos)) {
+      return false;
+    }
+    output.addPoints(column, rank, pending);
+    pending.clear();
+    fromNanos = first.maxNanos() + 1;
+    first.copyTo(output, column);
+    return true;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.skerry.lsm.file;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.BitReader;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
@@ -98,6 +99,14 @@ public final class FileWriter {
     usedKeys.set(keyRank);
     runs.countPoints(run, count);
     chunkBits += metric.add(keyRank, run, values, from, count, encoder);
+  }
+
+  /** Adds a chunk of another file, whose values stay as they are coded. */
+  void addCoded(ColumnWriter metric, int keyRank, long[] times, BitReader values, long bits) {
+    int run = addTimes(times, 0, times.length);
+    usedKeys.set(keyRank);
+    runs.countPoints(run, times.length);
+    chunkBits += metric.add(keyRank, run, values, bits);
   }
 
   /** Adds a resolved column's points. */

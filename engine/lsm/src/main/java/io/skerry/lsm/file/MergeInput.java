@@ -2,11 +2,13 @@ package io.skerry.lsm.file;
 
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.BitReader;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MergeInput {
   private static final int BUCKET_BITS = 10;
+
+  /** A larger chunk has long strings, and an early release may not have limited those. */
+  private static final long COPIED_BITS_MAX = 8 * 4096;
 
   final FileIndex index;
 
@@ -27,6 +32,8 @@ final class MergeInput {
   private final long retainFromNanos;
   private final long retainToNanos;
   private final SurvivingChunks surviving;
+  private final boolean keepsCoding;
+  private final long[] copiedTimes = new long[Column.CHUNK_POINTS];
   private final BitSet liveKeys = new BitSet();
 
   /**
@@ -60,6 +67,7 @@ final class MergeInput {
     this.retainToNanos = retainToNanos;
     this.order = order;
     this.retainFromNanos = retainFromNanos;
+    keepsCoding = file.keepsCoding();
     index = file.index();
     pages = file.pages();
     metrics = MetricCursor.of(index, pages);
@@ -178,10 +186,10 @@ final class MergeInput {
       // The first seek may have stopped short of the block of a later key.
       cursor.seek(cursor.key(), Long.MIN_VALUE);
     }
-    settle();
+    skipToSurvivor();
   }
 
-  private void settle() {
+  private void skipToSurvivor() {
     int endKey = firstKey + ranks.size();
     while (cursor.key() < endKey && !surviving.survives(cursor)) {
       cursor.next();
@@ -206,7 +214,31 @@ final class MergeInput {
     return cursor.keyContinues() ? Math.min(limit, maxNanos()) : limit;
   }
 
-  private long maxNanos() {
+  long minNanos() {
+    return cursor.times().minNanos();
+  }
+
+  /** Whether the chunk is full, stays as it is, and lies between two times. */
+  boolean mayCopy(long fromNanos, long beforeNanos) {
+    return keepsCoding
+        && cursor.times().count() == Column.CHUNK_POINTS
+        && fromNanos <= minNanos()
+        && maxNanos() < beforeNanos
+        && cursor.valueBits() <= COPIED_BITS_MAX
+        && surviving.isUntouched(cursor)
+        && chunks.coded(cursor.valuesBit()) != null;
+  }
+
+  /** Copies such a chunk, and moves on. */
+  void copyTo(FileWriter output, ColumnWriter column) {
+    cursor.times().read(copiedTimes, 0);
+    BitReader values = Objects.requireNonNull(chunks.coded(cursor.valuesBit()));
+    output.addCoded(column, rank, copiedTimes, values, cursor.valueBits());
+    cursor.next();
+    skipToSurvivor();
+  }
+
+  long maxNanos() {
     return cursor.times().maxNanos();
   }
 
@@ -220,7 +252,7 @@ final class MergeInput {
     }
     if (maxNanos() <= to) {
       cursor.next();
-      settle();
+      skipToSurvivor();
     }
   }
 }

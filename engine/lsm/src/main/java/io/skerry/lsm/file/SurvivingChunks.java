@@ -63,6 +63,16 @@ final class SurvivingChunks {
     }
   }
 
+  /** Whether all its points stay as they are. */
+  boolean isUntouched(ChunkCursor chunk) {
+    TimeRanges gone = gone(chunk.key());
+    TimeRuns run = chunk.times();
+    return overwritten.isEmpty()
+        && run.minNanos() >= retainFromNanos
+        && run.maxNanos() <= retainToNanos
+        && !gone.overlaps(run.minNanos(), run.maxNanos());
+  }
+
   /** It must be exact: a key that is kept for nothing would leave deleted labels in the output. */
   boolean survives(ChunkCursor chunk) {
     TimeRanges gone = gone(chunk.key());
