@@ -1,6 +1,7 @@
 package io.skerry.series;
 
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -22,6 +23,13 @@ public final class LabelSummary implements LongPredicate {
   @Override
   public boolean test(long hash) {
     return hashes.contains((int) hash);
+  }
+
+  /** The low 32 bits of each hash. */
+  public int[] toArray() {
+    IntStream.Builder all = IntStream.builder();
+    hashes.forEachInt(all);
+    return all.build().toArray();
   }
 
   public long heapBytes() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The {@link LabelHashes} that a series must have if some matchers are to accept it. Data that
@@ -18,13 +19,12 @@ public record RequiredLabels(List<AnyOf> all) {
   /** A series must have one of these. */
   @SuppressWarnings("ArrayRecordComponent")
   public record AnyOf(long[] hashes) {
-    private boolean mayBeIn(LongPredicate present) {
+    private long whereMayBe(LongUnaryOperator present) {
+      long places = 0;
       for (long hash : hashes) {
-        if (present.test(hash)) {
-          return true;
-        }
+        places |= present.applyAsLong(hash);
       }
-      return false;
+      return places;
     }
   }
 
@@ -50,12 +50,16 @@ public record RequiredLabels(List<AnyOf> all) {
 
   /** False only if no series whose hashes are all {@code present} can match. */
   public boolean mayBeIn(LongPredicate present) {
-    for (int i = 0; i < all.size(); i++) {
-      if (!all.get(i).mayBeIn(present)) {
-        return false;
-      }
+    return whereMayBe(hash -> present.test(hash) ? 1 : 0) != 0;
+  }
+
+  /** The same for up to 64 sets at once, with a bit for each. */
+  public long whereMayBe(LongUnaryOperator present) {
+    long places = -1;
+    for (int i = 0; i < all.size() && places != 0; i++) {
+      places &= all.get(i).whereMayBe(present);
     }
-    return true;
+    return places;
   }
 
   public int hashCount() {

@@ -65,17 +65,29 @@ public final class SeriesTable {
 
   /** Adds the new texts to the {@link #labels}, so that no read has to. */
   public void summarize() {
-    if (summarized == count()) {
-      return;
+    if (summarized < count()) {
+      addLabels(summarized, count(), labels);
+      summarized = count();
     }
-    for (ByteWriter scratch = new ByteWriter(); summarized < count(); summarized++) {
-      Slice text = texts().text(summarized, scratch);
-      if (texts().mayBeKey(summarized)) {
-        labels.addKey(text.array(), text.offset(), text.length());
+  }
+
+  /** The {@link #labels} of the texts from one number to just before another. */
+  public LabelSummary labelsOf(int from, int to) {
+    var some = new LabelSummary();
+    addLabels(from, to, some);
+    return some;
+  }
+
+  private void addLabels(int from, int to, LabelSummary into) {
+    ByteWriter scratch = new ByteWriter();
+    for (int number = from; number < to; number++) {
+      Slice text = texts().text(number, scratch);
+      if (texts().mayBeKey(number)) {
+        into.addKey(text.array(), text.offset(), text.length());
       }
       for (String name : Spellings.possibleNames(text)) {
         byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-        labels.addMetric(bytes, 0, bytes.length);
+        into.addMetric(bytes, 0, bytes.length);
       }
     }
   }

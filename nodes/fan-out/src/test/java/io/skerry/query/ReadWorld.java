@@ -128,7 +128,9 @@ final class ReadWorld {
                                 () ->
                                     onConfirmed.accept(
                                         new Log.Confirmation(
-                                            new long[asked.length], new long[asked.length]))),
+                                            new long[asked.length],
+                                            new long[asked.length],
+                                            new long[asked.length]))),
                     ReadSettings.tiny(),
                     () -> {}));
     for (int i = 1; i <= 4; i++) {

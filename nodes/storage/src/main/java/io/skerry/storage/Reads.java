@@ -4,6 +4,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.logclient.Log;
 import io.skerry.query.node.RegionSource;
 import io.skerry.query.protocol.ReadIndex;
+import io.skerry.query.protocol.SummaryUpdate;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.data.RegionSummary;
 import io.skerry.storage.data.Snapshots;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class Reads implements RegionSource {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+  /** Hashing these for a gateway holds up the loop for a millisecond or two. */
+  private static final int COPIED_TEXTS_MAX = 4096;
+
   private final Services services;
   private final Regions regions;
   private final Snapshots snapshots;
@@ -46,6 +50,22 @@ final class Reads implements RegionSource {
   @Override
   public void pin(Request request, Consumer<List<Answer>> onDone) {
     new Pinning(request, onDone).start();
+  }
+
+  @Override
+  public List<SummaryUpdate> updatesFor(List<SummaryUpdate.Position> copies) {
+    List<SummaryUpdate> updates = new ArrayList<>();
+    int textsLeft = COPIED_TEXTS_MAX;
+    for (int i = 0; i < copies.size() && textsLeft > 0; i++) {
+      RegionSummary summary = regions.summary(copies.get(i).region());
+      SummaryUpdate update =
+          summary == null ? null : summary.updateFor(copies.get(i), textsLeft).orElse(null);
+      if (update != null) {
+        updates.add(update);
+        textsLeft -= update.to().count() - update.from();
+      }
+    }
+    return updates;
   }
 
   private final class Pinning {

@@ -7,6 +7,12 @@ import io.skerry.base.bytes.Slice;
 
 /** A cursor over packed appends: region, epoch, sequence and length as varints, then the entry. */
 public final class AppendRecords {
+  /**
+   * A writer sets this bit of an entry's first byte to call it <i>routine</i>. The log tells
+   * readers of each region's last entry that is not.
+   */
+  public static final int ROUTINE = 0x80;
+
   private final ByteReader in = new ByteReader(Slice.EMPTY);
   private int region;
   private long epoch;
@@ -51,6 +57,10 @@ public final class AppendRecords {
 
   public Slice entry() {
     return new Slice(in.array(), entryOffset, entryLength());
+  }
+
+  public boolean routine() {
+    return entryLength() > 0 && (array()[entryOffset] & ROUTINE) != 0;
   }
 
   public int region() {

@@ -113,8 +113,13 @@ public interface Log {
     void onLost(long through);
   }
 
-  /** Each region's epoch and next sequence, in the order asked. */
-  record Confirmation(long[] epochs, long[] nextSequences) {}
+  /**
+   * Where each region stands, in the order asked.
+   *
+   * @param routineAfter every later entry is {@link AppendRecords#ROUTINE}. It is {@link
+   *     Long#MAX_VALUE} if that is not known, or the region is sealed
+   */
+  record Confirmation(long[] epochs, long[] nextSequences, long[] routineAfter) {}
 
   /** How a claim ended. */
   sealed interface ClaimResult {

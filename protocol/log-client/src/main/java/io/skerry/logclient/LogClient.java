@@ -102,7 +102,9 @@ public final class LogClient implements Log {
 
   @Override
   public Call confirm(int[] regions, Consumer<Confirmation> onConfirmed) {
-    Confirmation all = new Confirmation(new long[regions.length], new long[regions.length]);
+    Confirmation all =
+        new Confirmation(
+            new long[regions.length], new long[regions.length], new long[regions.length]);
     if (regions.length == 0) {
       return loop.after(Duration.ZERO, () -> onConfirmed.accept(all))::cancel;
     }
@@ -125,6 +127,8 @@ public final class LogClient implements Log {
                 for (int i = 0; i < asked.length; i++) {
                   all.epochs()[places[i]] = reply.epochs()[i];
                   all.nextSequences()[places[i]] = reply.nextSequences()[i];
+                  all.routineAfter()[places[i]] =
+                      i < reply.routineAfter().length ? reply.routineAfter()[i] : Long.MAX_VALUE;
                   hurryIfBehind(asked[i], reply.nextSequences()[i]);
                 }
                 if (--unanswered[0] == 0) {

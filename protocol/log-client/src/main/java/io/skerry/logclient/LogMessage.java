@@ -157,9 +157,10 @@ public sealed interface LogMessage {
   @Tag(11)
   record State(int topic, long id, RegionState state) implements Reply {}
 
-  /** Where each region stands, in the order asked. */
+  /** As a {@link Log.Confirmation}. 0.6.0 gives no {@code routineAfter}. */
   @Tag(12)
-  record Confirmed(int topic, long id, long[] epochs, long[] nextSequences) implements Reply {}
+  record Confirmed(int topic, long id, long[] epochs, long[] nextSequences, long[] routineAfter)
+      implements Reply {}
 
   /**
    * Consecutive entries from the sequence asked for, each as a varint length and its bytes. There

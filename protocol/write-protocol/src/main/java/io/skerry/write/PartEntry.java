@@ -6,6 +6,7 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.format.Since;
+import io.skerry.logclient.AppendRecords;
 import java.util.List;
 
 /**
@@ -19,7 +20,7 @@ import java.util.List;
  * <p>The rows are {@link io.skerry.rows.NumberedRows}, and the definitions are texts that get the
  * next numbers, each after its length. In version 4 the numbers are those of the region's table.
  * The low two bits of {@code head} are its {@link Start}, and the rest is the length of the
- * definitions.
+ * definitions. With none, the version has the bit {@link AppendRecords#ROUTINE}.
  *
  * <p>In version 3 the numbers are provisional, and one bit says that they start again from 0.
  * Version 2 has no {@link Place}. Version 1 has a batch after its third number.
@@ -99,7 +100,8 @@ public final class PartEntry {
       TablePlace place,
       ByteWriter definitions,
       ByteWriter rows) {
-    writeSender(out, TABLE_VERSION, frame.slot(), frame.generation(), frame.cut());
+    int routine = definitions.size() == 0 ? AppendRecords.ROUTINE : 0;
+    writeSender(out, TABLE_VERSION | routine, frame.slot(), frame.generation(), frame.cut());
     writePlace(out, place, definitions.size());
     out.write(definitions.array(), 0, definitions.size());
     out.write(rows.array(), 0, rows.size());
@@ -136,7 +138,7 @@ public final class PartEntry {
 
   public void reset(Slice entry) {
     in.reset(entry.array(), entry.offset(), entry.length());
-    int version = in.readByte();
+    int version = in.readByte() & (AppendRecords.ROUTINE - 1);
     usesTable = version == TABLE_VERSION;
     boolean placed = usesTable || version == VERSION;
     numbered = placed || version == UNPLACED_VERSION;

@@ -493,8 +493,9 @@ public final class Run {
 
   private void readStorm() {
     promises.add(new WritesPauseBriefly(Duration.ofSeconds(1)));
+    ReadStorm storm = new ReadStorm(cluster);
     warmUp();
-    new ReadStorm(cluster).run();
+    storm.run();
   }
 
   private void voterChurn() {

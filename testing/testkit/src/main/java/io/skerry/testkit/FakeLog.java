@@ -108,9 +108,8 @@ public final class FakeLog {
                   topic,
                   id,
                   Arrays.stream(asked).mapToLong(region -> state(region).epoch()).toArray(),
-                  Arrays.stream(asked)
-                      .mapToLong(region -> state(region).nextSequence())
-                      .toArray()));
+                  Arrays.stream(asked).mapToLong(region -> state(region).nextSequence()).toArray(),
+                  new long[0]));
       case LogMessage.Read read -> read(new Waiter(from, read));
       case LogMessage.Hurry _ -> {}
       default -> throw new IllegalArgumentException("not a request: " + message);

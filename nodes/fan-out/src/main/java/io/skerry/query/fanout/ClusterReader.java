@@ -34,7 +34,7 @@ public final class ClusterReader {
   final Runnable onSilence;
   final Admission admission;
   final Confirmations confirmations;
-  final RegionsByLeader regionsByLeader;
+  final SummaryCopies summaries;
 
   /** How many the cluster had before any split. */
   final int formattedRegions;
@@ -56,8 +56,8 @@ public final class ClusterReader {
     this.onSilence = onSilence;
     loop = context.loop();
     admission = new Admission(context);
-    regionsByLeader = new RegionsByLeader(routes);
-    confirmations = new Confirmations(context, routes, log, regionsByLeader.all()::size);
+    confirmations = new Confirmations(context, routes, log);
+    summaries = new SummaryCopies(context, confirmations, settings.memoryBytes() / 4);
     formattedRegions = context.cluster().regions();
     this.routes = routes;
     this.settings = settings;
@@ -75,7 +75,9 @@ public final class ClusterReader {
                   @Override
                   public void onMessage(Address from, ReadMessage message) {
                     NodeScan scan = scans.get(message.scan());
-                    if (scan != null) {
+                    if (message instanceof ReadMessage.Summaries told) {
+                      told.updates().forEach(summaries::apply);
+                    } else if (scan != null) {
                       scan.onMessage(message);
                     }
                   }

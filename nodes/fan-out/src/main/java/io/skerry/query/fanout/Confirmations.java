@@ -15,7 +15,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -32,52 +31,39 @@ final class Confirmations {
   /** A topic that takes longer is left out of this round, and of the next until it answers. */
   private static final Duration PATIENCE = Duration.ofMillis(250);
 
-  /** While reads overlap, rounds begin this far apart for each storage node, to gather more. */
-  private static final long GAP_NANOS_PER_NODE = 500_000;
-
-  private static final long GAP_NANOS_MAX = 100_000_000;
-
-  /** Reads count as overlapping for this long after one has met another's round. */
-  private static final long OVERLAP_NANOS = 1_000_000_000;
-
   // What is kept for each region, side by side.
   private static final int ROUND = 0;
   private static final int EPOCH = 1;
   private static final int SEQUENCE = 2;
-  private static final int STRIDE = 3;
+  private static final int ROUTINE_AFTER = 3;
+  private static final int STRIDE = 4;
 
   private final Loop loop;
   private final ClusterSpec cluster;
   private final RegionTree tree;
   private final Log.Confirmer log;
-  private final IntSupplier storageNodes;
+
   private final Map<Integer, int[]> regionsByTopic = new TreeMap<>();
   private final BitSet unansweredTopics = new BitSet();
 
   private long[] byRegion = {};
   private List<Runnable> waiting = new ArrayList<>();
   private long roundsBegun;
-  private long beganNanos;
-  private long overlapEndsNanos;
+
   private boolean busy;
 
-  Confirmations(
-      NodeContext context, RouteTable routes, Log.Confirmer log, IntSupplier storageNodes) {
+  Confirmations(NodeContext context, RouteTable routes, Log.Confirmer log) {
     loop = context.loop();
     cluster = context.cluster();
     tree = routes.tree();
     this.log = log;
-    this.storageNodes = storageNodes;
-    beganNanos = loop.nowNanos();
-    overlapEndsNanos = beganNanos;
+
     routes.onSplit(_ -> regionsByTopic.clear());
   }
 
   /** Returns the number of the next round, and calls back later, when that is over. */
   long awaitRound(Runnable onDone) {
-    if (busy) {
-      overlapEndsNanos = loop.nowNanos() + OVERLAP_NANOS;
-    }
+
     waiting.add(onDone);
     beginSoon();
     return roundsBegun + 1;
@@ -91,7 +77,7 @@ final class Confirmations {
     var index = new ReadIndex(new long[regions.length], new long[regions.length]);
     for (int i = 0; i < regions.length; i++) {
       int at = regions[i] * STRIDE;
-      if (at < byRegion.length && byRegion[at + ROUND] >= round) {
+      if (answeredSince(round, at)) {
         index.epochs()[i] = byRegion[at + EPOCH];
         index.sequences()[i] = byRegion[at + SEQUENCE];
       }
@@ -99,18 +85,22 @@ final class Confirmations {
     return index;
   }
 
+  /** Whether the log has said, since that round began, that an epoch goes on with no new key. */
+  boolean showsOnlyRoutineAfter(long round, int region, long epoch, long sequence) {
+    int at = region * STRIDE;
+    return answeredSince(round, at)
+        && byRegion[at + EPOCH] == epoch
+        && byRegion[at + ROUTINE_AFTER] <= sequence;
+  }
+
+  private boolean answeredSince(long round, int at) {
+    return at < byRegion.length && byRegion[at + ROUND] >= round;
+  }
+
   private void beginSoon() {
     if (!busy && !waiting.isEmpty()) {
       busy = true;
-      long nowNanos = loop.nowNanos();
-      long gapNanos = Math.min(GAP_NANOS_MAX, GAP_NANOS_PER_NODE * storageNodes.getAsInt());
-      long waitNanos = beganNanos + gapNanos - nowNanos;
-      Runnable begin = () -> new Round().begin();
-      if (waitNanos > 0 && overlapEndsNanos - nowNanos > 0) {
-        loop.after(Duration.ofNanos(waitNanos), begin);
-      } else {
-        loop.atTurnEnd(begin);
-      }
+      loop.atTurnEnd(() -> new Round().begin());
     }
   }
 
@@ -132,7 +122,7 @@ final class Confirmations {
     private boolean over;
 
     void begin() {
-      beganNanos = loop.nowNanos();
+
       waiting = new ArrayList<>();
       if (regionsByTopic.isEmpty()) {
         listRegions();
@@ -158,6 +148,7 @@ final class Confirmations {
         byRegion[at + ROUND] = number;
         byRegion[at + EPOCH] = answer.epochs()[i];
         byRegion[at + SEQUENCE] = answer.nextSequences()[i] - 1;
+        byRegion[at + ROUTINE_AFTER] = answer.routineAfter()[i];
       }
       if (--awaitedTopics == 0 && !over) {
         end();

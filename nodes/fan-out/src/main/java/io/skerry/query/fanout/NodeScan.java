@@ -92,7 +92,8 @@ final class NodeScan {
             Optional.of(read.indexOf(regions)),
             read.request.cached(),
             read.request.sought(),
-            read.request.streaming());
+            read.request.streaming(),
+            read.copiesBehind(regions));
     sendingTicks = open.task().length() / TASK_BYTES_PER_TICK;
     read.reader.register(id, this);
     read.reader.send(node, open);

@@ -8,6 +8,7 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.ReadMessage;
+import io.skerry.query.protocol.SummaryUpdate;
 import io.skerry.query.protocol.Turns;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -103,19 +104,11 @@ public final class Read {
   }
 
   private void askFirst(Admission.Turn turn) {
-    if (request.regions().length == reader.formattedRegions
-        && request.partitions().length == 0
-        && reader.routes.complete()
-        && !request.streaming()
-        && !request.fromFollowers()) {
-      reader
-          .regionsByLeader
-          .all()
-          .forEach((node, led) -> scans.add(new NodeScan(this, node, led, turn)));
-      dispatch(turn);
-    } else {
-      ask(request.regions(), turn);
-    }
+    ask(reader.summaries.mayMatch(afterSplits(request.regions()), request.sought(), round), turn);
+  }
+
+  List<SummaryUpdate.Position> copiesBehind(int[] regions) {
+    return reader.summaries.behind(regions, request.sought(), round);
   }
 
   ReadIndex indexOf(int[] regions) {

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** Two topics with a region each, and 150 storage nodes. */
+/** Two topics with a region each. */
 class ConfirmationsTest {
   private static final int[] BOTH = {0, 1};
 
@@ -32,8 +32,8 @@ class ConfirmationsTest {
               new Confirmations(
                   context,
                   new RouteTable(2),
-                  (regions, onConfirmed) -> assertThat(asked.put(regions[0], onConfirmed)).isNull(),
-                  () -> 150));
+                  (regions, onConfirmed) ->
+                      assertThat(asked.put(regions[0], onConfirmed)).isNull()));
 
   @Test
   void aReadUsesNoAnswerToAnEarlierQuestion() {
@@ -46,8 +46,6 @@ class ConfirmationsTest {
     assertThat(sequences("first")).containsExactly(5, 6);
     assertThat(confirmations.since(rounds.get("second"), BOTH).epochs()).containsOnly(0);
 
-    assertThat(asked).as("reads that overlap are gathered").isEmpty();
-    world.runFor(Duration.ofMillis(75));
     answer(0, 7);
     answer(1, 8);
     assertThat(served).containsExactly("first", "second", "third");
@@ -88,7 +86,9 @@ class ConfirmationsTest {
         () ->
             asked
                 .remove(region)
-                .accept(new Log.Confirmation(new long[] {1}, new long[] {sequence + 1})));
+                .accept(
+                    new Log.Confirmation(
+                        new long[] {1}, new long[] {sequence + 1}, new long[] {0})));
   }
 
   private long[] sequences(String read) {

@@ -347,14 +347,17 @@ final class Requests implements TopicLog.Listener {
       int[] regions = due.request.regions();
       long[] epochs = new long[regions.length];
       long[] nextSequences = new long[regions.length];
+      long[] routineAfter = new long[regions.length];
       for (int i = 0; i < regions.length; i++) {
         RegionState state = log.state().region(regions[i]);
         epochs[i] = state.epoch();
         nextSequences[i] = state.nextSequence();
+        routineAfter[i] = log.state().routineAfter(regions[i]);
       }
       answer(
           due.client,
-          new LogMessage.Confirmed(log.topic(), due.request.id(), epochs, nextSequences));
+          new LogMessage.Confirmed(
+              log.topic(), due.request.id(), epochs, nextSequences, routineAfter));
     }
     if (!confirmations.isEmpty()) {
       scheduleRound();

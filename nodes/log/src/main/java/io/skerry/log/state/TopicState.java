@@ -25,6 +25,10 @@ public final class TopicState {
   private final TopicRegions regions;
   private final long[] epochs;
   private final long[] nextSequences;
+
+  /** No snapshot has these, so all of its entries count as not routine. */
+  private final long[] routineAfter;
+
   private final Owner[] owners;
   private final Checkpoint[] checkpoints;
   private final ArrayDeque<Position> termEnds;
@@ -70,6 +74,9 @@ public final class TopicState {
     nextSequences = states.stream().mapToLong(RegionState::nextSequence).toArray();
     owners = states.stream().map(RegionState::owner).toArray(Owner[]::new);
     checkpoints = states.stream().map(RegionState::checkpoint).toArray(Checkpoint[]::new);
+    routineAfter = states.stream().mapToLong(state -> state.nextSequence() - 1).toArray();
+    IntStream.range(0, checkpoints.length)
+        .forEach(place -> setCheckpoint(place, checkpoints[place]));
   }
 
   public Position applied() {
@@ -97,6 +104,19 @@ public final class TopicState {
   public RegionState region(int region) {
     int place = regions.placeOf(region);
     return place < 0 ? RegionState.INITIAL : at(place);
+  }
+
+  /** See {@link io.skerry.logclient.Log.Confirmation}. */
+  public long routineAfter(int region) {
+    int place = regions.placeOf(region);
+    return place < 0 ? Long.MAX_VALUE : routineAfter[place];
+  }
+
+  private void setCheckpoint(int place, Checkpoint checkpoint) {
+    checkpoints[place] = checkpoint;
+    if (checkpoint.sealed()) {
+      routineAfter[place] = Long.MAX_VALUE;
+    }
   }
 
   private RegionState at(int place) {
@@ -195,6 +215,9 @@ public final class TopicState {
         fenced += cursor.epoch() < epoch ? 1 : 0;
       } else if (cursor.sequence() == nextSequences[place]) {
         nextSequences[place]++;
+        if (!cursor.routine()) {
+          routineAfter[place] = Math.max(routineAfter[place], cursor.sequence());
+        }
         effects.onStored(place, cursor);
       }
     }
@@ -218,7 +241,7 @@ public final class TopicState {
         epochs[place] = advance.epoch();
         if (next.version() > checkpoints[place].version()) {
           Invariant.check(next.sequence() >= checkpoints[place].sequence(), "checkpoints advance");
-          checkpoints[place] = next;
+          setCheckpoint(place, next);
           nextSequences[place] = Math.max(nextSequences[place], next.sequence() + 1);
           effects.onFlushed(place, next.sequence());
         }
@@ -240,7 +263,7 @@ public final class TopicState {
     if (next.version() == current.version() + 1
         && next.sequence() >= current.sequence()
         && next.sequence() < nextSequences[place]) {
-      checkpoints[place] = next;
+      setCheckpoint(place, next);
       effects.onFlushed(place, next.sequence());
     }
     return Verdict.CLEAN;

@@ -3,6 +3,7 @@ package io.skerry.query.node;
 import io.skerry.base.env.Address;
 import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.Sought;
+import io.skerry.query.protocol.SummaryUpdate;
 import io.skerry.series.SeriesSnapshot;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,11 @@ public interface RegionSource {
   /** The same, for a read that begins with this call. */
   default void pin(int[] regions, boolean followerWillDo, Consumer<List<Answer>> onDone) {
     pin(new Request(regions, followerWillDo, ReadIndex.NONE, List.of()), onDone);
+  }
+
+  /** What it can add, at little cost, to a gateway's copies of its regions' summaries. */
+  default List<SummaryUpdate> updatesFor(List<SummaryUpdate.Position> copies) {
+    return List.of();
   }
 
   /**

@@ -8,6 +8,7 @@ import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.ReadMessage;
+import io.skerry.query.protocol.SummaryUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -110,6 +111,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
 
   private void onPinned(List<RegionSource.Answer> answers, @Nullable ScanQueue admittedBy) {
 
+    updateCopies();
     List<Pinned> pinned = new ArrayList<>();
     List<ReadMessage.Refusal> refused = new ArrayList<>();
     for (RegionSource.Answer answer : answers) {
@@ -138,6 +140,14 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
         pages.refuse(refused, false);
       }
       attempt.start();
+    }
+  }
+
+  /** The regions have just applied their new keys. */
+  private void updateCopies() {
+    List<SummaryUpdate> updates = services.regions().updatesFor(request.copiesBehind());
+    if (!updates.isEmpty()) {
+      send.accept(new ReadMessage.Summaries(request.scan(), updates));
     }
   }
 

@@ -1,12 +1,14 @@
 package io.skerry.storage.data;
 
-import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.Sought;
+import io.skerry.query.protocol.SummaryUpdate;
+import io.skerry.query.protocol.SummaryUpdate.Position;
 import io.skerry.series.LabelSummary;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Tells whether a read can match anything in a region, without pinning it. Buffers and files that
@@ -56,9 +58,9 @@ public final class RegionSummary {
       describedAfterNanos =
           data.manifest().files().stream()
               .filter(file -> !data.describes(file))
-              .mapToLong(FileInfo::maxNanos)
+              .mapToLong(file -> Math.max(file.maxNanos(), Sought.ALL_DESCRIBED + 1))
               .max()
-              .orElse(Long.MIN_VALUE);
+              .orElse(Sought.ALL_DESCRIBED);
     }
   }
 
@@ -78,11 +80,36 @@ public final class RegionSummary {
     }
     for (int i = 0; i < sought.size(); i++) {
       Sought one = sought.get(i);
-      if (one.minNanos() <= describedAfterNanos || one.labels().mayBeIn(labels)) {
+      if (Sought.reaches(one.minNanos(), describedAfterNanos) || one.labels().mayBeIn(labels)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Up to so many further texts for a copy. Empty unless it remembers, and its table lasts. */
+  public Optional<SummaryUpdate> updateFor(Position copy, int textsMax) {
+    SeriesTable table = data.table();
+    if (epoch == FORGOTTEN
+        || (table != null && table.id() == SeriesTable.UNSTORED)
+        || !labels.equals(labelsOfTable())) {
+      return Optional.empty();
+    }
+    var end =
+        new Position(
+            copy.region(),
+            epoch,
+            table == null ? 0 : table.id(),
+            table == null ? 0 : table.count());
+    int from = copy.isInTableOf(end) ? Math.min(copy.count(), end.count()) : 0;
+    int to = Math.min(end.count(), from + textsMax);
+    return Optional.of(
+        new SummaryUpdate(
+            from,
+            new Position(end.region(), epoch, end.table(), to),
+            to == end.count() ? data.applied() : -1,
+            describedAfterNanos,
+            (table == null ? NO_LABELS : table.labelsOf(from, to)).toArray()));
   }
 
   private LabelSummary labelsOfTable() {

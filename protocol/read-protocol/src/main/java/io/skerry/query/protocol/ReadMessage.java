@@ -43,7 +43,8 @@ public sealed interface ReadMessage {
       Optional<ReadIndex> index,
       boolean cached,
       List<Sought> sought,
-      boolean streamed)
+      boolean streamed,
+      List<SummaryUpdate.Position> copiesBehind)
       implements ReadMessage {
     public Open withoutTask() {
       return new Open(
@@ -55,7 +56,8 @@ public sealed interface ReadMessage {
           index,
           cached,
           sought,
-          streamed);
+          streamed,
+          copiesBehind);
     }
   }
 
@@ -105,6 +107,10 @@ public sealed interface ReadMessage {
   @Tag(6)
   record Failed(long scan, long run, QueryException.Kind kind, String message)
       implements ReadMessage {}
+
+  /** For some of an {@link Open}'s copies. It may be lost, since the next read asks again. */
+  @Tag(7)
+  record Summaries(long scan, List<SummaryUpdate> updates) implements ReadMessage {}
 
   /**
    * With a {@code firstChild} other than 0, the region is split, and its children are to be asked.

@@ -9,8 +9,15 @@ import java.util.List;
  * this out once, so a node with no match need not even decode the task.
  */
 public record Sought(RequiredLabels labels, long minNanos, long maxNanos) {
+  public static final long ALL_DESCRIBED = Long.MIN_VALUE;
+
   /** Each filter and each hash is tested for each region, on the loop that takes writes. */
   private static final int TESTS_MAX = 512;
+
+  /** Whether a range reaches back to a summary's latest undescribed point, if it has one. */
+  public static boolean reaches(long minNanos, long describedAfterNanos) {
+    return minNanos <= describedAfterNanos && describedAfterNanos != ALL_DESCRIBED;
+  }
 
   /** One for each filter, or none if there is too much to test: every region is then scanned. */
   public static List<Sought> by(ReadTask task) {

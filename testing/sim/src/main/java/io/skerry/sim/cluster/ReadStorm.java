@@ -50,10 +50,17 @@ public final class ReadStorm {
   private int open;
   private int refused;
 
+  /** To be made before any read. */
   public ReadStorm(SimCluster cluster) {
     this.cluster = cluster;
     world = cluster.world();
-    var filter = ReadTask.Filter.of(Selection.of(Matcher.equal("d", "absent")));
+    Matcher matcher = new Matcher(Matcher.Type.REGEX, "d", "absent.*");
+    if (world.chance(0.5)) {
+      // Nodes answer this at once. Gateways would not even ask, if they had the summaries.
+      matcher = Matcher.equal("d", "absent");
+      world.network().addFilter((_, _, message) -> !(message instanceof ReadMessage.Summaries));
+    }
+    var filter = ReadTask.Filter.of(Selection.of(matcher));
     var task = new ReadTask.ListLabels(List.of(filter), Optional.of("d"), 0);
     request = ReadRequest.of(task, world.cluster(), false);
   }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,7 @@ final class SmallReadsTest {
       new SimCluster(1, new Shape(3, 3, 1, 2, 24, 6, 0, 64 << 20, 0));
   private final SimWorld world = cluster.world();
   private final List<Integer> scanned = new ArrayList<>();
+  private final List<String> askedNodes = new ArrayList<>();
   private final Set<String> askedTheLog = new TreeSet<>();
 
   @BeforeEach
@@ -50,6 +52,32 @@ final class SmallReadsTest {
     assertThat(list(Matcher.equal("meter", "m0"))).hasSize(1);
     assertThat(scanned).hasSize(1);
     assertThat(askedTheLog).containsExactly("g1");
+  }
+
+  @Test
+  void aGatewayAsksOnlyNodesWithAMatchOrANewKey() {
+    Matcher absent = Matcher.equal("meter", "absent");
+    assertThat(nodesAskedFor(absent)).isEqualTo(3);
+    assertThat(nodesAskedFor(absent)).isZero();
+    assertThat(nodesAskedFor(Matcher.equal("meter", "m1"))).isOne();
+
+    write("x,meter=m1", "v");
+    new Operator(cluster).flush(PATIENCE);
+    assertThat(nodesAskedFor(absent)).isZero();
+    write("x,meter=new", "v");
+    assertThat(nodesAskedFor(absent)).isOne();
+    assertThat(nodesAskedFor(absent)).isZero();
+  }
+
+  @Test
+  void manyKeysAreCopiedOverSeveralReadsAndUsedOnlyWhenWhole() {
+    write(IntStream.range(0, 15_000).mapToObj(meter -> "x,meter=n" + meter).toList(), "v");
+    assertThat(nodesAskedFor(Matcher.equal("meter", "absent"))).isEqualTo(3);
+    assertThat(nodesAskedFor(Matcher.equal("meter", "absent"))).isEqualTo(3);
+    for (int meter = 14_999; meter >= 0; meter -= 1_111) {
+      assertThat(list(Matcher.equal("meter", "n" + meter))).hasSize(1);
+    }
+    assertThat(nodesAskedFor(Matcher.equal("meter", "absent"))).isZero();
   }
 
   @Test
@@ -88,17 +116,29 @@ final class SmallReadsTest {
   private boolean observe(String from, String to, Object message) {
     if (message instanceof LogMessage.Confirm confirm && confirm.regions().length > 0) {
       askedTheLog.add(from);
+    } else if (message instanceof ReadMessage.Open) {
+      askedNodes.add(to);
     } else if (message instanceof ReadMessage.Page page) {
       page.chunkEnd().ifPresent(progress -> scanned.addAll(progress.finished()));
     }
     return true;
   }
 
+  private int nodesAskedFor(Matcher matcher) {
+    askedNodes.clear();
+    list(matcher);
+    return askedNodes.size();
+  }
+
   private void write(String measurementAndTags, String field) {
+    write(List.of(measurementAndTags), field);
+  }
+
+  private void write(List<String> rows, String field) {
     SimCluster.Gateway gateway = cluster.anyGateway().orElseThrow();
     Write write = cluster.history().begin(gateway.host().id(), world.nowNanos());
     var line = new StringBuilder();
-    Writers.addLine(line, measurementAndTags, 0, field + "=1", Writers.NOW_NANOS);
+    rows.forEach(row -> Writers.addLine(line, row, 0, field + "=1", Writers.NOW_NANOS));
     new Writers(cluster, new Fleet(cluster)).send(gateway, write, line, _ -> {});
     world.await("a write", PATIENCE, () -> write.outcome() == Write.Outcome.ACKNOWLEDGED);
   }
