@@ -21,8 +21,8 @@ final class ScanUseTest {
     "resets(m[5m]), COUNTERS",
     "m, INSTANTS",
     "m[5m], POINTS",
-    "delta(m[5m]), POINTS",
-    "min_over_time(m[5m]), POINTS"
+    "delta(m[5m]), TRENDS",
+    "min_over_time(m[5m]), MINIMA"
   })
   void theFunctionDecides(String text, Selection.Use use) {
     Query query = Query.plan(text, QueryTimes.instant(0), 1, new QueryMemory(1 << 20).newBudget());

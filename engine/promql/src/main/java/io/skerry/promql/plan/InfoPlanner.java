@@ -4,7 +4,7 @@ import io.skerry.promql.function.RangeFunction;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.syntax.Expr;
-import io.skerry.promql.vector.Info;
+import io.skerry.promql.vector.InfoLabels;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import java.util.ArrayList;
@@ -28,10 +28,10 @@ final class InfoPlanner {
     nameInfoMetrics(matchers);
     var rows = planner.planVector(input, times);
     var all = new Expr.Selector(matchers, shifts(input).findFirst().orElse(Expr.Shift.NONE));
-    var needed = (Expr.Selector) planner.filters().carry(input, Info.IDENTITY, all);
+    var needed = (Expr.Selector) planner.filters().carry(input, InfoLabels.IDENTITY, all);
     var infos = planner.rows(planner.latest(needed, RangeFunction.LATEST_TIMESTAMP, times));
     return new VectorPlan.Local(
-        run -> new Info(matchers, run.budget()).enrich(rows.apply(run), infos.apply(run)));
+        run -> new InfoLabels(matchers, run.budget()).enrich(rows.apply(run), infos.apply(run)));
   }
 
   private static void nameInfoMetrics(List<Matcher> matchers) {

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The function {@code info}, which gives series the labels of their targets' info series. */
-public final class Info {
+public final class InfoLabels {
   /** The labels that name a target. */
   public static final Grouping IDENTITY = new Grouping(false, List.of("instance", "job"));
 
@@ -22,7 +22,7 @@ public final class Info {
   private final QueryBudget budget;
 
   /** The matchers select the info series. If any are on other labels, only those are copied. */
-  public Info(List<Matcher> matchers, QueryBudget budget) {
+  public InfoLabels(List<Matcher> matchers, QueryBudget budget) {
     onName = matchers.stream().filter(Matcher::onMetricName).toList();
     onData = matchers.stream().filter(matcher -> !matcher.onMetricName()).toList();
     this.budget = budget;
