@@ -221,9 +221,10 @@ class ResultCacheTest {
   }
 
   @Test
-  void manyStepsOfFewPointsAreNotKept() {
+  void whatIsCheapToComputeAgainIsNotKept() {
     var fine = new QueryTimes(0, 100_000, 100);
     compare("sum(m{site='s1'})", fine);
+    compare("sum(missing)", TEN_STEPS);
 
     assertThat(sum("skerry_storage_result_cache_bytes")).isZero();
   }
@@ -243,7 +244,7 @@ class ResultCacheTest {
 
   @Test
   void aCachedResultThatOutgrowsTheCacheIsStillAnswered() {
-    var times = new QueryTimes(0, 5_000_000, 1_000);
+    var times = new QueryTimes(0, 500_000_000, 100_000);
     compare("big", times);
     for (int id = 0; id < 120; id++) {
       test.write(Labels.of("__name__", "big", "site", "s1", "id", "" + id), Map.of(SECOND, 1.0));

@@ -88,6 +88,6 @@ public record ReadSettings(
 
   /** Tiny pages and slices, so that a simulation with little data still pages and yields. */
   public static ReadSettings tiny() {
-    return new ReadSettings(64 << 20, 2, 0, 512, 200, 256 << 10, 64);
+    return new ReadSettings(64 << 20, 2, 0, 512, 200, 256 << 10, 128);
   }
 }

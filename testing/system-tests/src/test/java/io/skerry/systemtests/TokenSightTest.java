@@ -111,7 +111,7 @@ class TokenSightTest {
 
   @Test
   void cachedResultsAreOfTheAskersDbAndHoldEveryWrite() throws Exception {
-    String sum = "/api/v1/query_range?start=1&end=2&step=1&query=sum(cached_v)";
+    String sum = "/api/v1/query_range?start=1&end=2&step=1&query=sum(cached_v)&lookback_delta=9d";
     post(GRID, null, "/write?precision=s", "cached v=10 1");
     post(WEST, null, "/write?precision=s", "cached v=20 1");
     post(ROOT, "c", "/write?precision=s", "cached v=0 1");

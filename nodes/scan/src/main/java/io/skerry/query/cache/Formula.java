@@ -55,6 +55,12 @@ record Formula(Evaluate task, int fragment) {
     return new StepRange(0, pipeline().steps());
   }
 
+  /** The length of the time that its own selector reads. */
+  long spanMillis() {
+    return Grid.toMillis(pipeline().source().maxNanos())
+        - Grid.toMillis(pipeline().source().minNanos());
+  }
+
   /** Some of its steps, in a task that has nothing else. */
   Formula cut(StepRange steps) {
     var cuts = new Cuts();

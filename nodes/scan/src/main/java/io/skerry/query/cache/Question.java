@@ -3,6 +3,7 @@ package io.skerry.query.cache;
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.pipeline.StepRange;
+import java.time.Duration;
 
 /**
  * A {@link Formula} as the cache keeps it, which all the regions of one scan share. Its conditions
@@ -15,12 +16,14 @@ final class Question {
   final Formula formula;
   final Grid times;
   final Slice shape;
+  final long days;
   final long heapBytes;
 
   Question(Formula inTask) {
     formula = inTask.cut(inTask.allSteps());
     times = formula.pipeline().times();
     shape = formula.shape();
+    days = Duration.ofMillis(formula.spanMillis()).toDays();
     heapBytes = (long) HEAP_PER_CODED_BYTE * formula.coded().length();
   }
 

@@ -1,11 +1,9 @@
 package io.skerry.query.cache;
 
-import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.StepRange;
-import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.ChangedTimes;
 import java.util.BitSet;
@@ -16,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One output of a region in the making: the cached steps that still hold, and the others. */
 final class RegionOutput {
+  /** About what it costs to look into the files of a day, though they have nothing. */
+  private static final int DAY_POINTS = 512;
+
   final Formula formula;
 
   /** The steps that are to be computed. */
@@ -86,16 +87,13 @@ final class RegionOutput {
       List<Partial> all = reused != null && isAllOf(reused) ? reused.partials : splice.drain();
       all.forEach(this::emit);
       boolean joinsCopies = scansJoinedCopies || (reused != null && reused.joinsCopies);
-      if (reused != null || isWorthKeeping(all, pointsRead)) {
-        task.add(new Entry(region, question, version, joinsCopies, all), earlier != null);
+      var entry = new Entry(region, question, version, joinsCopies, all);
+      long saved = pointsRead + DAY_POINTS * question.days;
+      if (reused != null || entry.heapBytes <= task.bytesPerPointMax * saved) {
+        task.add(entry, earlier != null);
       }
     }
     budget.close();
-  }
-
-  private boolean isWorthKeeping(List<Partial> partials, long pointsRead) {
-    long numbers = partials.stream().mapToLong(partial -> partial.values().length).sum();
-    return Double.BYTES * numbers <= task.bytesPerPointMax * pointsRead;
   }
 
   private void emit(Partial partial) {
@@ -135,8 +133,6 @@ final class RegionOutput {
 
   /** Ranges that are closer than this would read the same points twice. */
   private long stepsInWindow() {
-    ReadTask.Filter window = formula.cut(StepRange.only(0)).task().filters().getLast();
-    return (Grid.toMillis(window.maxNanos()) - Grid.toMillis(window.minNanos()))
-        / question.times.stepMillis();
+    return formula.cut(StepRange.only(0)).spanMillis() / question.times.stepMillis();
   }
 }
