@@ -112,6 +112,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Pushing queries down](query-push-down.md)
 - [A subquery drops names as a query does](dropping-names.md)
 - [Where a query's time goes](query-latency.md)
+- [The result cache: on the storage node, by region and step](result-cache.md)
 - [Overload by reads](overload.md)
 - [Long queries queue, and short ones pass](query-admission.md)
 - [What a query's text can cost](query-input-limits.md)
