@@ -114,6 +114,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Where a query's time goes](query-latency.md)
 - [The result cache: on the storage node, by region and step](result-cache.md)
 - [Overload by reads](overload.md)
+- [A small read's cost follows its matches](small-reads.md)
 - [Long queries queue, and short ones pass](query-admission.md)
 - [What a query's text can cost](query-input-limits.md)
 - [Streaming a series](streaming-exports.md)

@@ -1,5 +1,7 @@
 # Overload by reads
 
+Its last section is superseded by [A small read's cost follows its matches](small-reads.md).
+
 ## The problem
 
 With 300 small queries a second, a quarter of them to every node, the full shape of 0.6.0 collapsed in six runs of six. Writes waited over 20 s, half of the reads failed, and
