@@ -24,6 +24,7 @@ import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Peers;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
+import io.skerry.storage.region.Reminders;
 import io.skerry.storage.region.Workers;
 import io.skerry.storage.region.WriteService;
 import io.skerry.storage.services.Lineage;
@@ -98,15 +99,15 @@ public final class StorageNode implements Node {
     link.watchSettings(services.removals()::update);
     link.watchSettings(this::onSettings);
     WriteService writes = new WriteService(services, regions, this::tickNow);
+    Janitor janitor = new Janitor(services, snapshots);
+    Peers peers = new Peers(context.network(), regions, janitor);
+    snapshots.onTaken(new Reminders(services, regions, snapshots, peers)::onReader);
     workers =
         new Workers(
             writes,
-            new Peers(context.network(), regions),
+            peers,
             link::report,
-            new FileWorkers(
-                new Flusher(services),
-                new Compactor(services, link::adopt),
-                new Janitor(services, snapshots)),
+            new FileWorkers(new Flusher(services), new Compactor(services, link::adopt), janitor),
             new Failovers(context, writes.gateways()));
     deleter = new Deleter(services, workers, regions);
     link.onDeleteSurvey(deleter::survey);
@@ -115,7 +116,6 @@ public final class StorageNode implements Node {
     sweeper.start();
     // Until a node has its regions, a wipe would empty the cache that they are about to need.
     // A late upload would reach the cache and the store after the answer.
-    Janitor janitor = workers.files().janitor();
     link.onWipe(wipe -> sweeper.wipe(ready && !janitor.awaitsLateUpload() ? wipe.throughId() : 0));
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots, () -> link.lease().held() || !link.hasOrders());

@@ -108,6 +108,22 @@ class FilesTest {
     awaitClean(rig);
   }
 
+  @Test
+  void mergedFilesAlsoStayForAReaderOnTheFormerLeader() {
+    Rig rig = aboutToCompact(1, flushesUntilCompaction() - 1);
+    List<String> read = rig.manifest(0).files().stream().map(FileInfo::name).toList();
+    SeriesSnapshot snapshot = rig.pin("s1", 0, false).orElseThrow();
+    rig.move(0, "s2");
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    rig.runMillis(60_000);
+    assertThat(rig.listedObjects(0)).doesNotContainAnyElementsOf(read);
+    assertThat(rig.storedObjects(0)).containsAll(read);
+
+    snapshot.close();
+    awaitClean(rig);
+  }
+
   /** A node whose merges write a file for each of the three metrics, with one merge due. */
   private static Rig aboutToMergeInParts(long seed) {
     LsmSettings lsm = LsmSettings.tiny().withMergeHeapBytes(6_000);

@@ -6,9 +6,11 @@ import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.services.Services;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The snapshots that readers hold. Buffers that they keep alive after a flush do not count against
@@ -20,6 +22,7 @@ public final class Snapshots {
   private final Services services;
   private final Map<Long, Reader> readers = new LinkedHashMap<>();
   private long nextId;
+  private Runnable onTaken = () -> {};
 
   public Snapshots(Services services) {
     this.services = services;
@@ -48,7 +51,22 @@ public final class Snapshots {
         new RevocableSnapshot(view, data.changes().now(), () -> release(id));
     buffers.forEach(Buffer::pin);
     readers.put(id, new Reader(snapshot, buffers, data.manifest()));
+    onTaken.run();
     return snapshot;
+  }
+
+  public void onTaken(Runnable listener) {
+    onTaken = listener;
+  }
+
+  /** The same as {@link #filesInUse}, for each region that has a reader. */
+  public Map<Integer, Set<String>> objectsByRegion() {
+    Map<Integer, Set<String>> keys = new TreeMap<>();
+    for (Reader reader : readers.values()) {
+      keys.computeIfAbsent(reader.manifest.region(), _ -> new LinkedHashSet<>())
+          .addAll(reader.manifest.objects());
+    }
+    return keys;
   }
 
   /** The keys of the files that readers on this node may still open. */

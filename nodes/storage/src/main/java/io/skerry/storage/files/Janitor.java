@@ -108,6 +108,13 @@ public final class Janitor {
     work();
   }
 
+  /** Gives a reader on another node a whole delay again, unless a purge waits for the object. */
+  public void spare(List<String> keys) {
+    keys.stream()
+        .filter(key -> willDelete(key) && !overdue.contains(key))
+        .forEach(key -> dueNanos.putLast(key, afterDelay()));
+  }
+
   boolean willDelete(String key) {
     return dueNanos.containsKey(key);
   }

@@ -3,6 +3,7 @@ package io.skerry.storage.region;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Protocol;
 import io.skerry.logclient.RegionState;
+import java.util.List;
 
 /** Messages between storage nodes. They only save time: losing any of them is safe. */
 public sealed interface PeerMessage {
@@ -31,4 +32,8 @@ public sealed interface PeerMessage {
   /** To the leader, from a node that finds the table of this checkpoint missing or damaged. */
   @Tag(5)
   record TableLost(int region, long version) implements PeerMessage {}
+
+  /** To the leader, from a follower or a former leader whose readers may still open these. */
+  @Tag(6)
+  record StillReading(int region, List<String> objects) implements PeerMessage {}
 }

@@ -2,13 +2,16 @@ package io.skerry.storage.region;
 
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
+import io.skerry.storage.files.Janitor;
 
 /** This node's end of the messages between storage nodes. */
 public final class Peers {
   private final Regions regions;
+  private final Janitor janitor;
   private final Network.Channel<PeerMessage> channel;
 
-  public Peers(Network network, Regions regions) {
+  public Peers(Network network, Regions regions, Janitor janitor) {
+    this.janitor = janitor;
     this.regions = regions;
     channel = network.open(PeerMessage.PROTOCOL, this::receive);
   }
@@ -42,6 +45,7 @@ public final class Peers {
           leader.restartTable();
         }
       }
+      case PeerMessage.StillReading reading -> janitor.spare(reading.objects());
       case PeerMessage.PleaseFlush please -> {
         if (region.role() instanceof Leader leader) {
           leader.flushThrough(please.sequence());

@@ -97,7 +97,7 @@ public final class Regions {
     return leader == null ? RegionLayout.UNSPLIT : leader.lifecycle().firstChild();
   }
 
-  private @Nullable Leader openLeader(int id) {
+  @Nullable Leader openLeader(int id) {
     Region region = get(id);
     return region == null ? null : region.openLeader();
   }
