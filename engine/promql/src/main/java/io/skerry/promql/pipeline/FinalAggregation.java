@@ -41,7 +41,12 @@ public final class FinalAggregation {
 
   /** Adds a node's state of a group. The series that a node has picked come as rows instead. */
   public void merge(Partial partial, boolean dropName) {
-    ((Groups.Folding) groups).merge(find(partial.labels(), dropName), partial.values());
+    int group = find(partial.labels(), dropName);
+    if (groups instanceof Groups.Members members) {
+      members.keep(group, partial.values());
+    } else {
+      ((Groups.Folding) groups).merge(group, partial.values());
+    }
   }
 
   /**

@@ -83,8 +83,15 @@ sealed interface Groups permits Groups.Folding, Picks {
     private final Scalars fraction;
     private final int steps;
     private final QueryBudget budget;
-    private final List<double[]> values = new ArrayList<>();
-    private int[] lengths = new int[4];
+    private final List<Blocks> groups = new ArrayList<>();
+
+    /** Each block holds whole members. Only the last has room for more. */
+    private static final class Blocks {
+      final List<double[]> full = new ArrayList<>();
+      double[] last = new double[0];
+      int filled;
+      int members;
+    }
 
     Members(Scalars fraction, int steps, QueryBudget budget) {
       this.fraction = fraction;
@@ -94,29 +101,41 @@ sealed interface Groups permits Groups.Folding, Picks {
 
     @Override
     public void add(int group, double[] more) {
-      if (group == values.size()) {
-        values.add(new double[0]);
-        lengths = group < lengths.length ? lengths : Arrays.copyOf(lengths, 2 * group);
+      Blocks blocks = blocksOf(group);
+      for (int from = 0; from < more.length; from += steps) {
+        if (blocks.filled == blocks.last.length) {
+          if (blocks.filled > 0) {
+            blocks.full.add(blocks.last);
+          }
+          long members = Math.clamp(blocks.members, 1, Partial.membersMax(steps));
+          blocks.last = budget.doubles(members * steps);
+          blocks.filled = 0;
+        }
+        System.arraycopy(more, from, blocks.last, blocks.filled, steps);
+        blocks.filled += steps;
+        blocks.members++;
       }
-      double[] gathered = values.get(group);
-      if (lengths[group] + more.length > gathered.length) {
-        double[] grown = budget.doubles(2L * lengths[group] + more.length);
-        System.arraycopy(gathered, 0, grown, 0, lengths[group]);
-        budget.release(8L * gathered.length);
-        values.set(group, grown);
+    }
+
+    /** Adds a piece of another node's state without a copy. It is already paid for. */
+    void keep(int group, double[] state) {
+      Blocks blocks = blocksOf(group);
+      blocks.full.add(state);
+      blocks.members += state.length / steps;
+    }
+
+    private Blocks blocksOf(int group) {
+      if (group == groups.size()) {
+        groups.add(new Blocks());
       }
-      System.arraycopy(more, 0, values.get(group), lengths[group], more.length);
-      lengths[group] += more.length;
+      return groups.get(group);
     }
 
     @Override
     public void states(int group, Consumer<double[]> sink) {
-      int pieceLength = steps * Partial.membersMax(steps);
-
-      for (int from = 0; from < lengths[group]; from += pieceLength) {
-        int to = Math.min(lengths[group], from + pieceLength);
-        sink.accept(Arrays.copyOfRange(values.get(group), from, to));
-      }
+      Blocks blocks = groups.get(group);
+      blocks.full.forEach(sink);
+      sink.accept(Arrays.copyOf(blocks.last, blocks.filled));
     }
 
     @Override
@@ -132,15 +151,24 @@ sealed interface Groups permits Groups.Folding, Picks {
 
     double[] presentAt(int group, int step) {
       budget.check();
-      double[] gathered = values.get(group);
-      double[] present = new double[lengths[group] / steps];
+      Blocks blocks = groups.get(group);
+      double[] present = new double[blocks.members];
       int count = 0;
-      for (int i = step; i < lengths[group]; i += steps) {
-        if (Row.present(gathered[i])) {
-          present[count++] = gathered[i];
+      for (double[] block : blocks.full) {
+        count = copyPresent(block, step, block.length, present, count);
+      }
+      return Arrays.copyOf(present, copyPresent(blocks.last, step, blocks.filled, present, count));
+    }
+
+    /** Returns where the copies end. */
+    private int copyPresent(double[] block, int step, int length, double[] into, int from) {
+      int count = from;
+      for (int i = step; i < length; i += steps) {
+        if (Row.present(block[i])) {
+          into[count++] = block[i];
         }
       }
-      return Arrays.copyOf(present, count);
+      return count;
     }
   }
 }
