@@ -239,6 +239,7 @@ class FilesTest {
     SeriesSnapshot inTime = rig.pin("s1", 0, false).orElseThrow();
     SeriesSnapshot late = rig.pin("s1", 0, false).orElseThrow();
     rig.move(0, "s2");
+    rig.world.network().cut("s1", "s2");
     rig.write(0, 2, 0);
     rig.flush(0);
     rig.runMillis(1_000);
@@ -258,6 +259,7 @@ class FilesTest {
     rig.move(0, "s2");
     SeriesSnapshot late = rig.pin("s2", 0, false).orElseThrow();
     rig.move(0, "s1");
+    rig.world.network().cut("s2", "s1");
     rig.write(0, 2, 0);
     rig.flush(0);
     rig.runMillis(1_000);
