@@ -35,6 +35,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The road of the write path's speed](ingest-speed.md)
 - [What a part costs a storage node](cost-of-a-part.md)
 - [Numbers in place of labels](series-numbers.md)
+- [A table of series that outlives flushes](table-of-series.md)
 - [The log acknowledges to the gateway](receipts.md)
 - [Direct fan-out against cells](fan-out.md)
 - [Gateways that relay for each other](relay.md)

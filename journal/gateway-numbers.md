@@ -1,5 +1,7 @@
 # Gateways number keys too
 
+From format level 4 only a new table ends the numbers, and a flush does not: see [the table of series](table-of-series.md).
+
 ## Problem
 
 Remote write brings a sample's labels with every sample. A gateway sent 76 bytes for each, or 306 with 15 labels, of which the leader logged 12. The

@@ -1,5 +1,7 @@
 # Numbers in place of labels
 
+From format level 4 numbers outlive flushes: see [the table of series](table-of-series.md).
+
 ## Problem
 
 Remote write brings a whole key with each sample. 0.3.0 packed keys against the row before, which gains nothing when a

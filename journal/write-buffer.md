@@ -1,5 +1,7 @@
 # The write buffer: rows in arrival order, not chunks by series
 
+Keys and their label index have since left the buffer: see [the table of series](table-of-series.md).
+
 ## The problem
 
 A row has to be filed under its series, readable at once, and later written sorted by series and

@@ -1,0 +1,91 @@
+# A table of series that outlives flushes
+
+## The problem
+
+Keys and their numbers belonged to a buffer. With 2M remote-write series on one node, keys alone filled the default budget, and a buffer was flushed before
+any series had a second point. So nearly every point brought its key through the gateway, the log and the buffer: 72.9 bytes of log in place of 9.8, and
+4.5 times the CPU. A series took 330 bytes of heap, since its key was held by the log's numbers and by the buffer, under three hash tables.
+
+**The floor.** A remote-write row is 7 or 8 bytes of log: two numbers, a length, a step of time and a value. A key of the benchmark has about 16 bytes
+that no other key has, and needs 4 to find them and 4 for its place in a sort. A known row needs three cache misses on the leader: the gateway's number,
+the key's first stream and the stream's record. None of that depends on the number of series. What does is the flush, since every file spells its keys out.
+
+## Who gives the numbers
+
+[The paper design](formats-of-level-4.md) numbered streams, as every copy applied them, and let a row mix table numbers with provisional ones. Three things changed when it was worked through.
+None of the losers was built.
+
+| Option | Verdict |
+| --- | --- |
+| Copies number as they apply, and a leader uses a number once it has applied it | A flush ends the provisional numbers. The keys of the last second then have no number of either kind, so under any churn every flush makes the gateways send all keys again |
+| The same, with definitions that last for one entry | No state but the table. But no entry says which number a key got, so one lost entry makes every later new key unreadable |
+| **The leader gives the table's numbers as it logs, once it knows the table** | Built. It is the earlier mechanism without the restart: each definition has its place, and the row format is unchanged |
+
+A new leader writes entries of version 3, exactly as 0.6.0 does, until it has applied its predecessors' entries. Applying such an entry adds its new texts to the table in order. So the leader can
+work out what its own entries on the way will add, renumber the gateways' translations once, and go on. Its first entry of version 4 has the table's count and checksum. A copy that differs
+then drops rows loudly, and never files them under another series. A move or failover waits for none of this.
+
+**Keys and schemas are numbered, and streams are not.** A gateway sends those two numbers, so a stream's would cost a hash look-up before the acknowledgement, to save one byte. The buffer
+finds streams in bulk as before. Its record of 32 bytes is about what a table's stream and the buffer's share of it would take together.
+
+**A file's record has the table's id, and no bitmap.** The summary rules out whole regions. A bitmap would only help where a region has a key and one of its recent files does not.
+
+**Only the log ends a table.** At first a leader was to drop the table from its manifest, as it drops provisional numbers. But if that manifest is stored and never committed, the next leader goes on with the table, while a
+forced recovery would start from the manifest without it. So a leader logs an empty entry that starts a new table. Below level 4 the same class serves, as a table with no id that ends with its buffers.
+
+## How a key is held
+
+A label that a recent key had is a reference to that key's bytes. The labels are found through a small two-way cache and not a dictionary, so a label that only one key has costs only its bytes.
+The same coding is the stored form, which a search for an erased label can still read.
+
+| Bytes for each key of five labels, by arithmetic | |
+| --- | --: |
+| Packed labels, with slack | 28 |
+| Offset and hash | 8.5 |
+| Hash slot | 6.5 |
+| Rank | 4 |
+| The summary's hashes | 10 |
+| **Measured in all**, at 2M keys | **61** |
+
+A series with rows in a buffer takes 40 bytes more there, and 4 for each gateway. A flush sorts only the keys that are new, and merges them into the ranks. It still writes the file's own keys and postings.
+
+## When a table starts again
+
+| Option for finding quiet keys | Verdict |
+| --- | --- |
+| A bit for each key, in memory | A region moves every 20 minutes, so no leader sees a day |
+| A bitmap in the manifest | Up to an eighth of a byte a key, put at each flush |
+| **The most texts that one flush has used in a day** | Two numbers in the manifest. Senders that take turns more slowly than the flushes look quiet, and cost a new table a day. That was the cost of every flush |
+
+New keys count against the buffer that brought them until it is flushed, so floods, fair shares and outages behave as before. The tables also have their own limit, three quarters of the write buffer. It comes out of
+the readers' allowance, so the heap and the options are unchanged.
+
+## What it costs
+
+**Unflushed writes now depend on an object in the store.** Before, an entry needed only the entries since the last flush. A lost table costs as much as a lost file of one flush, and only if the leader dies too, since a follower or a move
+has it replaced. Such a region waits as it does for a lost entry.
+
+An old log disk has the same need. Its own manifest is deleted minutes after the cluster goes on, so a manifest also keeps the count and checksum at which each of the last eight leaders left the table. An export
+then borrows that much of the newest one. After a new table it cannot, and says so.
+
+A lost entry's keys used to be logged again by the next leader. They no longer are, so their rows are lost until the loss is found.
+
+MEASURED
+
+## Wrong guesses
+
+- **That the table could replace the leader's hashes.** The first form (a65cdee3) compared each spelled key with the packed one: exact, and with no memory of its own. That is three cache misses and a walk over the labels,
+  and took 25% of a storage node's samples under line protocol. The loop took 49 ns a point, against 39 without the table. With the hashes of wide rows remembered again it takes 40, for 24 to 48 bytes a key of ten series. Each figure is one run.
+- **That a flush's keys were slow for their cache misses.** Reading them was 10% of the samples. Warming them 256 at a time took the flush from 203 to 180 ns a point, in one pair of runs.
+- **That a numbering's id would do as the table's.** It was the same for all regions of one process at one epoch, so a split's child took its parent's files for described. The simulator's selective reads found it.
+- **That followers need not know of flushes.** They had frozen where the numbers started again. Without that, a hot region's next leader held one large buffer. An entry now says where its leader froze.
+- Sorting new keys by spelling all of them out broke a read's memory limit with keys of 8 kB. They are now sorted in runs of 2 MiB.
+
+## Not replaced
+
+The census behind [limits on series](limits.md) stays. It must know each metric of each key, over two days and across new tables, and the table knows neither.
+
+## Checks
+
+The simulator's witnesses now come with schemas that are new, its tables start again within seconds, and some seeds finalize an upgrade midway. Three planted bugs are caught within 41 seeds:
+`table-continued-before-replay`, `translation-stays-provisional` and `purge-spares-table`.
