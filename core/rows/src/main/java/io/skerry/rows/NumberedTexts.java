@@ -32,6 +32,7 @@ public final class NumberedTexts {
   private int count;
   private int checksum;
   private long spelledBytes;
+  private volatile boolean anyMarked;
 
   /** The hasher must be that of the rows that are looked up in it. */
   public NumberedTexts(Digests hasher) {
@@ -115,6 +116,11 @@ public final class NumberedTexts {
     return packed.hasLabels((int) entries[number]);
   }
 
+  /** False if no key is that of {@linkplain ReplicaMarks a replica's copy}. */
+  public boolean mayHaveCopies() {
+    return anyMarked;
+  }
+
   /** A range of the texts, for {@link PackedTexts#unpack}. */
   public Slice pack(int from, int to) {
     PackedTexts out = new PackedTexts();
@@ -145,6 +151,9 @@ public final class NumberedTexts {
       entries = Arrays.copyOf(full, count + 4 + count / 8);
     }
     entries[count] = (long) hash << Integer.SIZE | packed.append(text);
+    if (mayBeKey(count) && ReplicaMarks.seriesOf(text).length() < text.length()) {
+      anyMarked = true;
+    }
     checksum = checksumWith(checksum, text);
     spelledBytes += text.length();
     if (4L * (count + 1) > 3L * slots.length) {

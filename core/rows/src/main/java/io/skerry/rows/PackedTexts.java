@@ -17,7 +17,8 @@ import java.util.function.Consumer;
  */
 public final class PackedTexts {
   private static final int RECENT_MIN = 16;
-  private static final int RECENT_MAX = 16 << 10;
+  private static final int RECENT_MAX = 4 << 10;
+  private static final int OFFSET_MASK = (1 << 27) - 1;
   private static final int BYTES_PER_RECENT = 48;
   private static final int MAX_VARINT_BYTES = 5;
 
@@ -26,7 +27,8 @@ public final class PackedTexts {
 
   /**
    * The offsets of labels by their hashes, in pairs with the last used first. A label that only one
-   * key has soon drops out, so it costs no more than its bytes.
+   * key has soon drops out, so it costs no more than its bytes. Above each offset are a few bits of
+   * the hash, which spare reading most other labels.
    */
   private int[] recent = new int[RECENT_MIN];
 
@@ -129,36 +131,42 @@ public final class PackedTexts {
   }
 
   private void appendLabel(byte[] key, int from, int to) {
-    int pair = pairOf(key, from, to);
+    int hash = hashOf(key, from, to);
+    int pair = hash & (recent.length - 2);
     int first = recent[pair];
     int found =
-        holds(first, key, from, to)
+        holds(first, hash, key, from, to)
             ? first
-            : holds(recent[pair + 1], key, from, to) ? recent[pair + 1] : 0;
-    if (found == 0 || found != first) {
-      recent[pair] = found == 0 ? size + 1 : found;
+            : holds(recent[pair + 1], hash, key, from, to) ? recent[pair + 1] : 0;
+    if (found == 0 ? size < OFFSET_MASK : found != first) {
+      recent[pair] = found == 0 ? (hash & ~OFFSET_MASK) | (size + 1) : found;
       recent[pair + 1] = first;
     }
-    write(found, found == 0 ? new Slice(key, from, to - from) : Slice.EMPTY);
+    write(found & OFFSET_MASK, found == 0 ? new Slice(key, from, to - from) : Slice.EMPTY);
   }
 
   /** A label has its lengths in it, so none is the start of another. */
-  private boolean holds(int offset, byte[] key, int from, int to) {
+  private boolean holds(int slot, int hash, byte[] key, int from, int to) {
+    int offset = slot & OFFSET_MASK;
     int end = offset + to - from;
-    return offset != 0 && end <= size && Arrays.equals(bytes, offset, end, key, from, to);
+    return offset != 0
+        && ((slot ^ hash) & ~OFFSET_MASK) == 0
+        && end <= size
+        && Arrays.equals(bytes, offset, end, key, from, to);
   }
 
-  private int pairOf(byte[] key, int from, int to) {
-    return (int) Partitioner.hash(key, from, to - from) & (recent.length - 2);
+  private static int hashOf(byte[] key, int from, int to) {
+    return (int) Partitioner.hash(key, from, to - from);
   }
 
   private void growRecent() {
     int[] old = recent;
     recent = new int[2 * old.length];
-    for (int offset : old) {
+    for (int slot : old) {
+      int offset = slot & OFFSET_MASK;
       if (offset != 0) {
-        int pair = pairOf(bytes, offset, labelEnd(bytes, offset));
-        recent[recent[pair] == 0 ? pair : pair + 1] = offset;
+        int pair = hashOf(bytes, offset, labelEnd(bytes, offset)) & (recent.length - 2);
+        recent[recent[pair] == 0 ? pair : pair + 1] = slot;
       }
     }
   }

@@ -150,9 +150,8 @@ public final class BufferContents implements Source {
 
   /** Sorts and codes the rows. */
   public FileImage toFile() {
-    BufferFlush flush = new BufferFlush(this);
-    FileImage image = flush.write();
-    if (!flush.hasCopies()) {
+    FileImage image = new BufferFlush(this).write();
+    if (!texts.mayHaveCopies()) {
       return image;
     }
     Overwritten overwritten = Overwritten.in(List.of(() -> this)).getFirst();

@@ -1,13 +1,11 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.LastWrites;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileWriter;
-import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -43,7 +41,6 @@ final class BufferFlush {
 
   private long[] times = new long[16];
   private int warmedEnd;
-  private boolean hasCopies;
 
   BufferFlush(BufferContents contents) {
     pages = contents.rows.pages();
@@ -59,9 +56,7 @@ final class BufferFlush {
         cursors[Column.CHUNK_POINTS] =
             contents.texts.warm(keyAtRank, rank, Math.min(keyAtRank.length, rank + WARM_ROWS));
       }
-      Slice key = contents.texts.text(keyAtRank[rank], scratch);
-      file.addKey(key);
-      hasCopies |= ReplicaMarks.seriesOf(key).length() < key.length();
+      file.addKey(contents.texts.text(keyAtRank[rank], scratch));
     }
     metrics = new FlushMetrics(contents.schemas);
 
@@ -80,11 +75,6 @@ final class BufferFlush {
     RowsByStream rows = RowsByStream.of(contents, streams);
     addresses = rows.addresses();
     starts = rows.starts();
-  }
-
-  /** Whether a key is that of {@linkplain ReplicaMarks a replica's copy}. */
-  boolean hasCopies() {
-    return hasCopies;
   }
 
   FileImage write() {

@@ -110,6 +110,11 @@ final class BufferScan implements SourceScan {
   }
 
   @Override
+  public boolean hasCopies() {
+    return contents.texts.mayHaveCopies() && SourceScan.super.hasCopies();
+  }
+
+  @Override
   public void sortKeys() {
     if (keys.length > 1) {
       contents.order.sort(keys, guard);

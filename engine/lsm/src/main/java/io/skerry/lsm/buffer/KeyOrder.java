@@ -47,41 +47,59 @@ final class KeyOrder {
 
   /** Ranks the texts below a number. */
   synchronized void extendTo(int count) {
-    int[] known = ranks;
-    if (count <= known.length) {
-      return;
-    }
-    int[] added = IntStream.range(known.length, count).toArray();
-    sortByBytes(added, ScanGuard.NONE);
-    int[] old = new int[known.length];
-    for (int number = 0; number < known.length; number++) {
-      old[known[number]] = number;
-    }
-    int[] merged = new int[count];
-    ByteWriter text = new ByteWriter();
-    ByteWriter scratch = new ByteWriter();
-    for (int index = 0, at = 0; index <= added.length; index++) {
-      int end = old.length;
-      if (index < added.length) {
-        text.reset();
-        texts.appendText(added[index], text);
-        end = firstAfter(text, old, at, scratch);
-        merged[added[index]] = end + index;
+    if (count > ranks.length) {
+      int[] order = IntStream.range(0, count).toArray();
+      sort(order, ScanGuard.NONE);
+      int[] extended = new int[count];
+      for (int rank = 0; rank < count; rank++) {
+        extended[order[rank]] = rank;
       }
-      for (; at < end; at++) {
-        merged[old[at]] = at + index;
-      }
+      ranks = extended;
     }
-    ranks = merged;
   }
 
-  /** Puts distinct numbers in the order of their texts. */
+  /** Puts distinct numbers in the order of their texts. It reads few but those without a rank. */
   void sort(int[] numbers, ScanGuard guard) {
     int[] known = ranks;
-    if (Arrays.stream(numbers).anyMatch(number -> number >= known.length)) {
-      sortByBytes(numbers, guard);
+    int ranked = 0;
+    for (int at = 0; at < numbers.length; at++) {
+      int number = numbers[at];
+      if (number < known.length) {
+        numbers[at] = numbers[ranked];
+        numbers[ranked++] = number;
+      }
+    }
+    if (ranked == numbers.length) {
+      sortByRank(numbers, known, guard);
       return;
     }
+    guard.reserve((long) Integer.BYTES * numbers.length);
+    int[] old = Arrays.copyOf(numbers, ranked);
+    int[] added = Arrays.copyOfRange(numbers, ranked, numbers.length);
+    sortByRank(old, known, guard);
+    sortByBytes(added, guard);
+    merge(old, added, numbers);
+    guard.release((long) Integer.BYTES * numbers.length);
+  }
+
+  private void merge(int[] old, int[] added, int[] out) {
+    ByteWriter text = new ByteWriter();
+    ByteWriter scratch = new ByteWriter();
+    int at = 0;
+    for (int index = 0; index < added.length; index++) {
+      if (at < old.length) {
+        text.reset();
+        texts.appendText(added[index], text);
+        int end = firstAfter(text, old, at, scratch);
+        System.arraycopy(old, at, out, at + index, end - at);
+        at = end;
+      }
+      out[at + index] = added[index];
+    }
+    System.arraycopy(old, at, out, at + added.length, old.length - at);
+  }
+
+  private static void sortByRank(int[] numbers, int[] known, ScanGuard guard) {
     boolean dense = numbers.length > known.length / DENSE_DIVISOR;
     long bytes = dense ? (long) Integer.BYTES * known.length : (long) Long.BYTES * numbers.length;
     guard.reserve(bytes);
