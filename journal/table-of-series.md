@@ -70,7 +70,28 @@ then borrows that much of the newest one. After a new table it cannot, and says 
 
 A lost entry's keys used to be logged again by the next leader. They no longer are, so their rows are lost until the loss is found.
 
-MEASURED
+## Result
+
+`tools/bench/cardinality`: one storage node with default settings and 80 regions, at a fixed rate, with the whole cluster and its load on six cores of a busy machine. Each series has its own labels.
+Every run is listed. Warm-ups were 25 to 60 s and measurements 30 or 40 s, unless a row says otherwise. *Before* is 7c818e8a or 40282ebd, and *after* is a65cdee3 or 3e75860a.
+
+| Remote write, 300,000 points/s | Storage CPU, µs a point | Bytes a point: log | Flushed | Live heap, MB |
+| --- | --- | --: | --: | --: |
+| 200,000 series, before | 0.52, 0.49 | 9.0 | 0.8 | 150 |
+| 200,000, after | 0.75, 0.43, 0.43, 0.44 | 7.5 | 0.7 | 165 |
+| 2M, before | 2.27, 2.22 | 64.6 | 9.0 | 201 to 226 |
+| 2M, after | 0.69, 0.55, 0.61 | 7.9 | 3.4 | 345 |
+| 2M, after, from 100 s to 200 s | 0.85 | 7.8 | 3.4 | 378 |
+| 5M, after: they do not fit | 4.39 | 46.3 | 9.1 | 380 |
+
+The short runs after the change end before any merge. In the long one, merges took 0.14 µs, and compiling them about 0.09. So a point of 2M series costs 1.05 times the log bytes of one of 200,000, and 1.3 to 1.4 times the CPU
+until files merge. The loop's share is 0.25 µs against 0.21. The rest is files: a buffer still gets only about four points a series, and each file has every key.
+
+Ten-field lines of 3M series took 0.135 µs a point against 0.172, with half the flushes, in one run each. With two moves a second at 1M series, the median pause was 4.2 and 4.1 ms, against 3.5 and 4.2 before,
+and the longest 14 and 11 ms against 8 and 10. The longest write took 66 and 49 ms, against 104 and 72.
+
+**Past the limit it is slower than it was.** A new key is packed, summarized and stored as well as flushed. Tables that keep starting again cost about twice what keys at each flush did. The default holds about 3M of these keys, and 1M of
+the benchmark's keys of 15 labels, which take 180 bytes each.
 
 ## Wrong guesses
 
@@ -79,6 +100,7 @@ MEASURED
 - **That a flush's keys were slow for their cache misses.** Reading them was 10% of the samples. Warming them 256 at a time took the flush from 203 to 180 ns a point, in one pair of runs.
 - **That a numbering's id would do as the table's.** It was the same for all regions of one process at one epoch, so a split's child took its parent's files for described. The simulator's selective reads found it.
 - **That followers need not know of flushes.** They had frozen where the numbers started again. Without that, a hot region's next leader held one large buffer. An entry now says where its leader froze.
+- **That packed keys would cost reads nothing.** The latest values of 35,000 series took 20 to 22 ms, against 12 to 16. Sorting only the keys without a rank did not help. Each key was also unpacked just to look for a replica's mark, and a flag in the table brought it to 14.5 against 14.3, in one pair.
 - Sorting new keys by spelling all of them out broke a read's memory limit with keys of 8 kB. They are now sorted in runs of 2 MiB.
 
 ## Not replaced
