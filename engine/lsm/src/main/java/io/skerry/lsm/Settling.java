@@ -110,7 +110,8 @@ public record Settling(
 
   /**
    * A layer is rewritten only for an eighth more points. So corrections gather in a few small
-   * layers, however often they come.
+   * layers, however often they come. A larger layer on top takes in those below, which happens
+   * once.
    */
   private List<Group> mostWorthMerging(List<Group> layers) {
     List<Group> best = List.of();
@@ -126,7 +127,9 @@ public record Settling(
         points += layer.points();
         largest = Math.max(largest, layer.points());
         if (count > Math.max(1, best.size())
-            && (7 * points >= 8 * largest || bytes <= settings.mergeHeapBytes() / SMALL_DIVISOR)) {
+            && (7 * points >= 8 * largest
+                || largest > rest.getFirst().points()
+                || bytes <= settings.mergeHeapBytes() / SMALL_DIVISOR)) {
           best = rest.subList(0, count);
         }
       }

@@ -97,6 +97,18 @@ final class SettlingTest {
   }
 
   @Test
+  void aMonthTakesInTheReadingsThatCameWithTheMonthBefore() throws IOException {
+    for (int day = 0; day < 91; day++) {
+      writeDay(day);
+      write(METERS, (day + 1) * READINGS_A_DAY);
+      flush();
+    }
+    merge(false);
+
+    assertThat(layersByWindow()).containsExactly(1, 1, 1, 1);
+  }
+
+  @Test
   void dailyCorrectionsOfEveryMonthLeaveTheMonthsAlone() throws IOException {
     loadDayFiles();
     List<FileInfo> months = List.copyOf(files);

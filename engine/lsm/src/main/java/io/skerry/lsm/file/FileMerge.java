@@ -254,9 +254,9 @@ public final class FileMerge {
       MergeInput input = active[index];
       if (input.rank() == rank) {
         if (first != null) {
-          othersNanos = Math.min(othersNanos, Math.max(first.minNanos(), input.minNanos()));
+          othersNanos = Math.min(othersNanos, Math.max(first.nextNanos(), input.nextNanos()));
         }
-        first = first == null || input.minNanos() < first.minNanos() ? input : first;
+        first = first == null || input.nextNanos() < first.nextNanos() ? input : first;
       }
     }
     if (first == null || !first.mayCopy(fromNanos, othersNanos)) {

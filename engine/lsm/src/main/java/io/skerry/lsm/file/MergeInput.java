@@ -33,7 +33,7 @@ final class MergeInput {
   private final long retainToNanos;
   private final SurvivingChunks surviving;
   private final boolean keepsCoding;
-  private final long[] copiedTimes = new long[Column.CHUNK_POINTS];
+  private final long[] times = new long[Column.CHUNK_POINTS];
   private final BitSet liveKeys = new BitSet();
 
   /**
@@ -61,6 +61,7 @@ final class MergeInput {
 
   private boolean hasMetric;
   private ChunkCursor cursor;
+  private long nextNanos;
   private int rank = ChunkCursor.END;
 
   MergeInput(FileMerge.Input file, int order, long retainFromNanos, long retainToNanos) {
@@ -198,6 +199,7 @@ final class MergeInput {
       throw new MalformedException("a metric's keys are out of order");
     }
     rank = cursor.key() < endKey ? ranks.get(cursor.key() - firstKey) : ChunkCursor.END;
+    nextNanos = rank == ChunkCursor.END ? Long.MAX_VALUE : cursor.times().minNanos();
   }
 
   /** The output's rank for the current chunk's key, or {@link ChunkCursor#END}. */
@@ -214,15 +216,16 @@ final class MergeInput {
     return cursor.keyContinues() ? Math.min(limit, maxNanos()) : limit;
   }
 
-  long minNanos() {
-    return cursor.times().minNanos();
+  /** The time of the chunk's first point that is not taken yet. */
+  long nextNanos() {
+    return nextNanos;
   }
 
   /** Whether the chunk is full, stays as it is, and lies between two times. */
   boolean mayCopy(long fromNanos, long beforeNanos) {
     return keepsCoding
         && cursor.times().count() == Column.CHUNK_POINTS
-        && fromNanos <= minNanos()
+        && fromNanos <= cursor.times().minNanos()
         && maxNanos() < beforeNanos
         && cursor.valueBits() <= COPIED_BITS_MAX
         && surviving.isUntouched(cursor)
@@ -231,9 +234,9 @@ final class MergeInput {
 
   /** Copies such a chunk, and moves on. */
   void copyTo(FileWriter output, ColumnWriter column) {
-    cursor.times().read(copiedTimes, 0);
+    cursor.times().read(times, 0);
     BitReader values = Objects.requireNonNull(chunks.coded(cursor.valuesBit()));
-    output.addCoded(column, rank, copiedTimes, values, cursor.valueBits());
+    output.addCoded(column, rank, times, values, cursor.valueBits());
     cursor.next();
     skipToSurvivor();
   }
@@ -245,7 +248,7 @@ final class MergeInput {
   /** Appends the chunk's points in a range of time, and moves on if it has none later. */
   void take(long from, long to, Column into) {
     long last = Math.min(to, retainToNanos);
-    if (from <= last && cursor.times().minNanos() <= last) {
+    if (from <= last && nextNanos <= last) {
       int first = into.size();
       chunks.read(cursor.run(), cursor.valuesBit(), from, last, Integer.MAX_VALUE, into);
       surviving.erase(cursor.key(), into, first);
@@ -253,6 +256,11 @@ final class MergeInput {
     if (maxNanos() <= to) {
       cursor.next();
       skipToSurvivor();
+    } else if (nextNanos <= to) {
+      // One late point stretches a chunk over many of an older file's.
+      cursor.times().read(times, 0);
+      int found = Arrays.binarySearch(times, 0, cursor.times().count() - 1, to + 1);
+      nextNanos = times[found < 0 ? -found - 1 : found];
     }
   }
 }
