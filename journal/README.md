@@ -102,6 +102,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The dense coding, and why half of VictoriaMetrics is out of reach](dense-coding.md)
 - [Chunks of long strings](long-strings.md)
 - [Compaction merges only neighbours](compaction.md)
+- [Serials, and settling days into months](settling.md)
+- [Erasures and splits of an old region](chores-of-old-regions.md)
 - [A merge writes a file for each range of keys](merge-by-key-range.md)
 - [An S3 client whose deadlines work](s3-client.md)
 - [What an answer from S3 proves](s3-answers.md)

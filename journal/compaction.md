@@ -1,5 +1,7 @@
 # Compaction merges only neighbours
 
+From format level 4, what happens when a day has ended is superseded by [settling](settling.md). A *window* here is a day.
+
 ## The problem
 
 An old value is in file A and its correction in B. If A is merged with a later C and the result takes

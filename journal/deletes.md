@@ -1,5 +1,7 @@
 # Deletes
 
+Positions have given way to [serials](settling.md#serials), and the purge now [rewrites single files](chores-of-old-regions.md).
+
 ## The problem
 
 A customer's erasure, a wrong batch and a cardinality explosion could not be removed. A delete must

@@ -1,5 +1,7 @@
 # Splitting regions
 
+Splits by size, and the rewrite of all shared files, are [superseded](chores-of-old-regions.md).
+
 ## The problem
 
 A cluster kept the regions that it was formatted with. With the default 24, a 25th storage node had
