@@ -130,6 +130,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 
 ## Removing and restoring
 
+- [Rollups](rollups.md)
 - [Retention that no flag or clock can advance](retention.md)
 - [Expired points leave oldest file first](expiry-order.md)
 - [A cutoff moves back only behind a delete](lapses-as-deletes.md)

@@ -1,7 +1,7 @@
 # The formats of level 4, designed together
 
-**A design.** The parts under [Built so far](#built-so-far) exist, and the rest does not yet. Sizes are arithmetic from measurements of 0.6.0,
-unless a line says otherwise.
+**The plan, as it was written before any of it was built.** Sizes are arithmetic from measurements of 0.6.0, unless a line says otherwise.
+[The last section](#what-was-built-instead) says where the plan was wrong, and names the records that supersede it.
 
 ## The problem
 
@@ -146,7 +146,16 @@ The simulator must compare each read with one that ignores every index, and catc
 - Retention shorter than a month needs shorter windows, as it does today.
 - The target for one rule over a zone assumes that the summary's look-up is cheap beside the message. A trial with such a summary cut a node's cost from 0.88 or 2.35 ms to 0.45.
 
-## Built so far
+## What was built instead
 
-- A stored record may gain a field at a format level (`@Since` on a component). A zero field is not written, so below its level the bytes are those of 0.6.0.
-- A line's schema says where its measurement ends, and the manifest has the region's [spellings](names-that-clash.md).
+The three rules held, and let the parts be built side by side. A stored record may gain a field at a format level (`@Since` on a component). A zero field is not written, so below its level the bytes are those of 0.6.0.
+
+| The plan | What was built | Record |
+| --- | --- | --- |
+| A table of streams, in one object | A table of texts, in a few segments | [The table of series](table-of-series.md) |
+| Windows of a day, and later of a month | A window is always a month, and a day is a layer in it | [Settling](settling.md) |
+| A volume holds its files' records | Those are in a list that is stored twice, so a volume can always be rebuilt | [Volumes](volumes.md) |
+| One summary for a node | One for each table, and copies on the gateways | [Small reads](small-reads.md) |
+| The cache's versions come from serials | Each region notes the times that change, and its node holds the cache | [The result cache](result-cache.md) |
+| Rollups beside the raw points, made again after each correction | One rewrite swaps raw points for buckets when they expire | [Rollups](rollups.md) |
+| The finalize sets how far rows without partition labels spread | Their region's next split does | [Rows without partition labels](rows-without-partition-labels.md) |
