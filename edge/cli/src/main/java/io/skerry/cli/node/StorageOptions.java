@@ -62,7 +62,7 @@ public final class StorageOptions implements RoleOptions {
       names = "--query-parallelism",
       paramLabel = "N",
       description =
-          "Threads that a storage node has for long scans (default: the cores, up to 12).")
+          "Long scans that a storage node runs at once (default: half the cores, up to 12).")
   @Nullable Integer queryParallelism;
 
   /** Divides the default for long scans among the nodes that share this machine's cores. */
@@ -76,9 +76,9 @@ public final class StorageOptions implements RoleOptions {
         : scansEach(Runtime.getRuntime().availableProcessors(), nodes);
   }
 
-  /** Rounds up, or the nodes together could be left with as little as half of the cores. */
+  /** Rounds up, or the nodes together could be left with as little as a quarter of the cores. */
   static int scansEach(int cores, int nodes) {
-    return Math.clamp(Math.ceilDiv(cores, nodes), 1, 12);
+    return Math.clamp(Math.ceilDiv(cores / 2, nodes), 1, 12);
   }
 
   @Override

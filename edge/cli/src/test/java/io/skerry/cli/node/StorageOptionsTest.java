@@ -34,12 +34,12 @@ class StorageOptionsTest {
   }
 
   @Test
-  void nodesThatShareAMachineScanOnAllItsCoresAndNoMoreThanTheyNeedForThat() {
+  void nodesThatShareAMachineScanOnHalfOfItsCoresAndNoMoreThanTheyNeedForThat() {
     for (int cores = 2; cores <= 24; cores += 2) {
       for (int nodes = 1; nodes <= 20; nodes++) {
         int each = StorageOptions.scansEach(cores, nodes);
-        assertThat(nodes * each).isGreaterThanOrEqualTo(Math.min(cores, 12 * nodes));
-        assertThat(nodes * (each - 1)).isLessThan(cores);
+        assertThat(nodes * each).isGreaterThanOrEqualTo(cores / 2);
+        assertThat(nodes * (each - 1)).isLessThan(cores / 2);
       }
     }
   }
