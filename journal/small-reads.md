@@ -68,6 +68,18 @@ The prototype, which gave the table above, differed from what was kept in three 
 | A new key sent the whole summary again | Tables only grow, so a node sends the texts that the copy lacks, 4,096 at most | Churn would have cost a whole region's labels a key |
 | A hash set for each region | Bloom filters, 64 regions to a word | 188 look-ups in place of 12,000, on the loop that takes writes, and a fixed size |
 
+## All together
+
+`UP_OPTIONS="--topics 60" tools/bench/day STORE 0.08 --incident --duration 20s`, once each. The later build also has the table and the result cache. No answer was wrong.
+
+| | Cores, writes included | Of them storage nodes | p99 of a site's rule; another; a panel, in ms |
+| --- | --: | --: | --- |
+| 7c818e8a | 3.0 | 1.9 | 36; 51; 53 |
+| e1671f92 | 1.7 | 0.7 | 12; 15; 15 |
+
+One run of the slice's ordinary day took 2.4 cores, with a p99 of 0.5 s for a board. So a slice does not show the slow boards of the full shape.
+A gateway's work for each round grows with the regions, and was measured only with 960.
+
 ## What is left
 
 - Each new key costs one question to its node from each gateway. With 1,500 new keys a second and few reads, most nodes would be asked again, as with no copies.
