@@ -72,7 +72,9 @@ All on cores of their own, on a machine that was busy otherwise. The history has
 | A site, hourly | 41, 113 | 10, 13 | 11, 13 |
 | A meter, hourly | 15, 29 | 11, 20 | 10, 14 |
 
-`tools/bench/year-boards`, three runs, in median milliseconds. Asking for the first time, which fills the cache, took a median of 7% longer than going without.
+[The benchmarks](../docs/benchmarks.md#years-of-history) have the same at 3G points.
+
+`tools/bench/year-boards`, three runs, in median milliseconds. Asking for the first time, which fills the cache, took a median of 8% longer than going without.
 
 | Asked again | No cache | Cached |
 | --- | --: | --: |
@@ -91,11 +93,12 @@ The wrong guess was that keeping every result is harmless. `tools/bench/day bin/
 | Everything (the two runs had different seeds) | 0.148 | 0.171 | 5.4, 3.1 |
 | Results with at most 4 bytes of values for each point read | 0.118, 0.127 | 0.151, 0.153 | 5.8 to 6.1, 3.1 |
 | The same, once nodes pinned only the regions that can match | 0.168 | 0.178 | 2.9, 3.0 |
+| **Results with at most 4 bytes in all for each point read** | 0.179, 0.185, 0.165 | 0.153, 0.185, 0.145 | 2.9 to 3.0 for both |
 
 The second row came from another guess, that large rows were to blame. A profile then showed 40,000 *empty* results on a node, one for each region that a device's or a zone's panel had asked. A sixth of its samples
 walked past their versions. So an entry's fixed 2 kB count too. Each day of a range counts as 512 points, so that a year in which a region has nothing is still kept.
 
-That benchmark has only minutes of history, so its panels have little to gain. With six hours of it, 25 devices to a site and a point every 5 s, refreshing eight such panels took the storage node 17 to 20 ms of CPU in place of 100 to 110
+The last row shows no cost, but no gain either: runs without the cache differ as much among themselves. That benchmark has only minutes of history, so its panels have little to gain. With six hours of it, 25 devices to a site and a point every 5 s, refreshing eight such panels took the storage node 17 to 20 ms of CPU in place of 100 to 110
 for a zone of 12 sites, and 9 to 10 in place of 13 to 14 for one site.
 
 ## Checks
