@@ -79,18 +79,20 @@ Every run is listed. Warm-ups were 25 to 60 s and measurements 30 or 40 s, unles
 | --- | --- | --: | --: | --: |
 | 200,000 series, before | 0.52, 0.49 | 9.0 | 0.8 | 150 |
 | 200,000, after | 0.75, 0.43, 0.43, 0.44 | 7.5 | 0.7 | 165 |
+| 200,000, after, from 100 s to 200 s | 0.35 | 7.4 | 0.7 | 173 |
 | 2M, before | 2.27, 2.22 | 64.6 | 9.0 | 201 to 226 |
 | 2M, after | 0.69, 0.55, 0.61 | 7.9 | 3.4 | 345 |
 | 2M, after, from 100 s to 200 s | 0.85 | 7.8 | 3.4 | 378 |
 | 5M, after: they do not fit | 4.39 | 46.3 | 9.1 | 380 |
 
-The short runs after the change end before any merge. In the long one, merges took 0.14 µs, and compiling them about 0.09. So a point of 2M series costs 1.05 times the log bytes of one of 200,000, and 1.3 to 1.4 times the CPU
-until files merge. The loop's share is 0.25 µs against 0.21. The rest is files: a buffer still gets only about four points a series, and each file has every key.
+A point of 2M series costs 1.05 times the log bytes of one of 200,000. **The aim of 1.5 times the CPU is missed.** The short runs give 1.3 to 1.4, but they end before any merge. The long pair gives 2.4.
+There merges took 0.14 µs and the compiler 0.12 at 2M, while the smaller run had yet to merge. The loop and the flushes alone give 1.7: 0.28 and 0.20 µs, against 0.21 and 0.07.
+So what is left is files. A buffer still gets only about four points a series, and each file has every key. Smaller rows and records, or a larger default buffer, are the next things to try.
 
 Ten-field lines of 3M series took 0.135 µs a point against 0.172, with half the flushes, in one run each. With two moves a second at 1M series, the median pause was 4.2 and 4.1 ms, against 3.5 and 4.2 before,
 and the longest 14 and 11 ms against 8 and 10. The longest write took 66 and 49 ms, against 104 and 72.
 
-**Past the limit it is slower than it was.** A new key is packed, summarized and stored as well as flushed. Tables that keep starting again cost about twice what keys at each flush did. The default holds about 3M of these keys, and 1M of
+**Past the limit it is slower than it was.** A new key is packed, summarized and stored as well as flushed. Tables that keep starting again at 5M series cost twice what keys at each flush did at 2M. The default holds about 3M of these keys, and 1M of
 the benchmark's keys of 15 labels, which take 180 bytes each.
 
 ## Wrong guesses
