@@ -64,7 +64,7 @@ final class RegionModelTest {
     months = writes.months();
     SeriesSnapshot early = view();
     Model earlyModel = model.copy();
-    for (int step = 0; step < 100; step++) {
+    for (int step = 0; step < 110; step++) {
       switch (random.nextInt(24)) {
         case 0, 1, 2 -> freeze();
         case 3, 4, 5 -> flush();
