@@ -318,6 +318,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A pair with over 1,024 devices was counted twice](pair_of_many_devices_stored_twice.md)
 - [A real reset beside a change of replica counted twice](pair_real_reset_counts_twice.md)
 - [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](pair_same_time_overwrites_before_finalize.md)
+- [A short read of a pair showed a sample that a long one hid](pair_short_read_misses_corrections.md)
 - [A silence inside one batch was never filled](pair_silence_within_batch.md)
 - [Skew of over two intervals faked a counter's reset](pair_skew_fakes_reset.md)
 - [Replicas that cut their batches differently lost a series](pair_split_by_batch_labels.md)

@@ -784,7 +784,10 @@ final class PairReadsTest {
     SeriesSnapshot view = view();
     for (Selection.Use use : USES) {
       var whole = read(view, Selection.of().withUse(use), ScanGuard.NONE).get(nameOf("m1"));
-      for (int round = 0; round < 100; round++) {
+      assertThat(read(view, Selection.of().withUse(use), SMALL).get(nameOf("m1")))
+          .as("read in parts")
+          .isEqualTo(whole);
+      for (int round = 0; round < 240; round++) {
         long from = random.nextInt(1000 * interval) * SECOND;
         long to = from + 3L * interval * SECOND;
         var range = new Selection(List.of(), from, to, Selection.Need.ALL_POINTS).withUse(use);

@@ -5,6 +5,7 @@ import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Floats;
+import io.skerry.series.Points;
 import io.skerry.series.retention.TimeRanges;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
@@ -40,6 +41,10 @@ public final class Column {
   /** Unless it keeps text, every string that is read into it is empty. */
   public Column(boolean keepsText) {
     this.keepsText = keepsText;
+  }
+
+  public boolean isStaleMarker(int index) {
+    return tags[index] == Values.DOUBLE && numbers[index] == Points.STALE_BITS;
   }
 
   public boolean keepsText() {

@@ -4,11 +4,12 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Values;
-import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
@@ -64,7 +65,7 @@ final class Claims {
   List<Stretch> unclaimed() {
     return sifted(
         unmarked,
-        (minNanos, maxNanos) -> {
+        (minNanos, maxNanos, _) -> {
           LongStream withdrawn =
               byMark.values().stream()
                   .flatMapToLong(each -> times(Stretch.within(each, minNanos, maxNanos), true));
@@ -81,7 +82,7 @@ final class Claims {
     List<Stretch> claims = byMark.getOrDefault(mark, List.of());
     return sifted(
         unmarked,
-        (minNanos, maxNanos) -> {
+        (minNanos, maxNanos, _) -> {
           long[] claimed = times(Stretch.within(claims, minNanos, maxNanos), false).toArray();
           return nanos -> Arrays.binarySearch(claimed, nanos) < 0;
         });
@@ -91,18 +92,31 @@ final class Claims {
    * Those of the first copy's samples, which are unclaimed, that correct a later copy's. Only they
    * hide a claimed sample: the rest may be the same sender's, through a gateway of 0.5.0.
    */
-  static Points corrections(List<Points> copies) {
-    Points unclaimed = copies.getFirst();
-    return Timelines.only(
-        unclaimed,
-        at ->
-            copies.stream()
-                .skip(1)
-                .anyMatch(copy -> Timelines.find(copy, unclaimed.timestamps()[at]) >= 0));
+  static List<Stretch> corrections(NavigableMap<Slice, List<Stretch>> copies, ScanGuard guard) {
+    return sifted(
+        copies.firstEntry().getValue(),
+        (minNanos, maxNanos, times) -> {
+          BitSet corrects = new BitSet();
+          Column column = new Column(false);
+          for (List<Stretch> copy : copies.tailMap(Slice.EMPTY, false).values()) {
+            var windows =
+                new Windows(Stretch.within(copy, minNanos, maxNanos), Copies.WINDOW_POINTS, guard);
+            while (windows.next(column)) {
+              for (int at = 0; at < column.size(); at++) {
+                int place = Arrays.binarySearch(times, column.times()[at]);
+                if (place >= 0 && !column.isStaleMarker(at)) {
+                  corrects.set(place);
+                }
+              }
+            }
+          }
+          return nanos -> !corrects.get(Arrays.binarySearch(times, nanos));
+        });
   }
 
+  /** Judges some ascending times, of which the first and the last are given too. */
   private interface Sieve {
-    LongPredicate goneWithin(long minNanos, long maxNanos);
+    LongPredicate goneWithin(long minNanos, long maxNanos, long[] times);
   }
 
   private static List<Stretch> sifted(List<Stretch> points, Sieve sieve) {
@@ -117,9 +131,10 @@ final class Claims {
                       // A reader narrows its window by the times of a read that was too heavy.
                       boolean complete = stretch.reader().read(fromNanos, toNanos, weightMax, into);
                       if (complete && into.size() > first) {
-                        var span =
-                            Arrays.stream(into.times(), first, into.size()).summaryStatistics();
-                        into.erase(first, sieve.goneWithin(span.getMin(), span.getMax()));
+                        long[] times = Arrays.copyOfRange(into.times(), first, into.size());
+                        Arrays.sort(times);
+                        into.erase(
+                            first, sieve.goneWithin(times[0], times[times.length - 1], times));
                       }
                       return complete;
                     }))
@@ -147,6 +162,6 @@ final class Claims {
     Column column = new Column(false);
     return new Windows(Stretch.within(unmarked, nanos, nanos), Copies.WINDOW_POINTS, guard)
             .next(column)
-        && (column.tags()[0] != Values.DOUBLE || column.numbers()[0] != Points.STALE_BITS);
+        && !column.isStaleMarker(0);
   }
 }

@@ -1,8 +1,6 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.lsm.coding.Column;
-import io.skerry.rows.Values;
-import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import java.time.Duration;
 import java.util.List;
@@ -51,9 +49,13 @@ final class Margins {
                 (near, far) -> samples(copy, maxNanos + near, maxNanos + far)));
   }
 
-  /** Widens a margin until it has enough samples. A slice that proves too heavy is halved. */
+  /**
+   * Widens a margin until it has enough samples. A slice that proves too heavy is halved. Empty
+   * slices at the far end are left out, so that they are not read again.
+   */
   private long width(long widest, int samplesWanted, LongBinaryOperator samplesAtDistances) {
     long width = 0;
+    long occupied = 0;
     long step = FIRST_STEP_NANOS;
     for (long samples = 0; width < widest && samples < samplesWanted; ) {
       step = Math.min(step, widest - width);
@@ -63,10 +65,11 @@ final class Margins {
       } else {
         samples += found;
         width += step;
+        occupied = column.size() > 0 ? width : occupied;
         step *= 2;
       }
     }
-    return width;
+    return occupied;
   }
 
   /** A single time is read whatever it weighs. */
@@ -83,8 +86,7 @@ final class Margins {
     column.resolve();
     int samples = 0;
     for (int at = 0; at < column.size(); at++) {
-      samples +=
-          column.tags()[at] == Values.DOUBLE && column.numbers()[at] == Points.STALE_BITS ? 0 : 1;
+      samples += column.isStaleMarker(at) ? 0 : 1;
     }
     return samples;
   }

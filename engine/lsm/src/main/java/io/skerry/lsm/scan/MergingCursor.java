@@ -416,8 +416,13 @@ public final class MergingCursor implements SeriesCursor {
 
   private ChosenParts chosen(NavigableMap<Slice, List<Stretch>> copies, Selection wanted) {
     var by = new ReplicaChoice(choice.reachNanos(), wanted.use());
+    List<List<Stretch>> bearing = new ArrayList<>(copies.values());
+    if (copies.keySet().stream().anyMatch(ReplicaMarks::isClaim)) {
+      // They are few among the unclaimed samples, so they need neighbours of their own.
+      bearing.add(Claims.corrections(copies, guard));
+    }
     List<Parts> each = new ArrayList<>();
-    for (List<Stretch> copy : copies.values()) {
+    for (List<Stretch> copy : bearing) {
       each.add(partsOf(margins.narrow(copy, by, wanted.minNanos(), wanted.maxNanos()), true));
     }
     return new ChosenParts(

@@ -28,14 +28,17 @@ record ReplicaChoice(long reachNanos, Selection.Use use) {
   /**
    * What shows in an inclusive range, of copies that have their {@link #neighbours} around it. The
    * unmarked copy is the first, and is there even if it is empty.
+   *
+   * @param held a copy for each mark, and then the {@link Claims#corrections} if any is a claim
    */
-  Points join(List<Slice> marks, List<Points> copies, long fromNanos, long toNanos) {
+  Points join(List<Slice> marks, List<Points> held, long fromNanos, long toNanos) {
+    List<Points> copies = held.subList(0, marks.size());
     List<Points> samples = copies.stream().map(ReplicaChoice::samplesOf).toList();
     Points shown = unmarked(copies, fromNanos, toNanos);
     for (int rank = 1; rank < copies.size(); rank++) {
       List<Points> earlier = new ArrayList<>(samples.subList(0, rank));
       if (ReplicaMarks.isClaim(marks.get(rank))) {
-        earlier.set(0, Claims.corrections(samples));
+        earlier.set(0, samplesOf(held.getLast()));
       }
       shown = Timelines.union(shown, fills(samples.get(rank), earlier, fromNanos, toNanos));
     }
