@@ -42,9 +42,43 @@ with `POWERS[scale]` inside, it took 1.17 ns, and with the same number in a loca
 
 **Stored summaries were not built.** A chunk of 256 readings spans 2.7 days, so no daily or hourly window holds a whole one. A stored sum would also round differently from the raw points'.
 
+Two other Rice loops, with four codes to a word, and a shortcut for means showed no gain that the machine's noise did not hide. They were not kept.
+
+## Years that do not fit the memory cache
+
+At 3.06G points a field's year is 570 MB, and the fleet's daily means were back at 17 ns a point. A quarter of the profile was calls to the disk's threads, one for each page, and 12% was the collector.
+Median milliseconds of five queries, in one run each, on six threads:
+
+| Change | The fleet, daily | Its CPU | Hourly | A zone |
+| --- | --: | --: | --: | --: |
+| Before | 2,072 | 7,592 | 2,472 | 249 |
+| A long series' chunks are not listed before they are read (03749fdb) | 1,714 | 6,746 | 2,290 | 220 |
+| Pages are read 128 KiB at a time, past the memory cache (1bdc8c01) | 1,025 | 4,414 | 1,396 | 135 |
+| VictoriaMetrics | 1,826 | 9,160 | 1,988 | 179 |
+
+Exports still list their chunks, since their parts of long strings otherwise grew past their bound.
+
+**The aim of half the peer's time is missed.** Skerry takes about half its CPU, and 0.7 to 0.85 of its time. Rice codes are 38% of what is left. The next step would be a packed form with
+patches for outliers, which is a new format.
+
+## How many cores
+
+We gave long scans every core (98de92eb), and took that back in the next commit. The fleet's year came about a quarter sooner. But beside two clients that asked for it back to back,
+with 500,000 points/s and 50 small reads a second, these were the milliseconds of three alternating runs:
+
+| | Writes, p50 | p99 | Small reads, p50 | p99 |
+| --- | --- | --- | --- | --- |
+| 0.6.0, three threads | 5.6, 5.3, 5.4 | 14, 22, 14 | 7.3, 6.9, 6.8 | 17, 16, 16 |
+| Now, three threads | 6.5, 13.5, 4.7 | 23, 74, 13 | 8.9, 12.0, 6.2 | 19, 30, 18 |
+| Now, six threads | 8.4, 7.9, 6.1 | 24, 18, 15 | 11.5, 11.3, 9.8 | 32, 27, 27 |
+
+Six threads made small reads slower than 0.6.0's in every run. Three were worse in two runs and better at the median in the last, as the machine's other load fell, so that comparison needs a quiet machine.
+
 ## One region on several threads
 
 A worker with no region left joins one that others are at. It opens its own cursors, and reads only the series whose label keys hash to a *lot* that it was first to come to.
+
+On 1,000 meters a site's daily kWh took 27 ms on one thread and 14 on six, and its hourly sum 42 and 21. Compressing the hourly answer on the gateway is part of what remains.
 
 | Other ways | Why not |
 | --- | --- |
@@ -61,3 +95,15 @@ a streamed query called regions finished while their aggregates were still on th
 0.6.0 fetched a file's index, then its keys, chunks and times, a page at a time until it guessed that the scan was sequential. Now 48 KiB come with the index, which mostly has the keys.
 The directories then tell which pages the scan needs, and those are fetched side by side in ranges of up to 1 MiB. So a file takes two rounds, and one of up to 128 KiB takes one request.
 The old way remains for a short time of a long series, which only the chunks can place. A scan stops fetching ahead at half of the disk cache.
+This was not timed apart from months and volumes, which came with it.
+
+## Beside 0.6.0
+
+On 1,000 meters, in one run each, with six threads for this release and three for 0.6.0:
+
+| Median ms | Now | 0.6.0 | VictoriaMetrics |
+| --- | --: | --: | --: |
+| The fleet, daily; its CPU | 70; 366 | 189; 519 | 131; 703 |
+| A zone | 15 | 35 | 22 |
+| A site, hourly | 17 | 50 | 26 |
+| The fleet again; after a correction | 7; 17 | 185; 201 | 8; 140 |
