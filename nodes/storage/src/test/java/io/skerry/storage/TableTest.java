@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.Baseline;
+import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Waiver;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Matcher;
@@ -88,6 +89,33 @@ class TableTest {
     assertThat(loggedBytes(0, 130)).isLessThan(1_300);
     rig.lead("s3", 0);
     assertAllShow();
+  }
+
+  @Test
+  void aLeaderDeposedInAFlushKeepsItsSuccessorsProvisionalNumbers() {
+    write(0, 100);
+    rig.flush(0);
+    rig.world
+        .network()
+        .addFilter(
+            (from, _, message) ->
+                !(from.equals("s1")
+                    && (message instanceof LogMessage.Append
+                        || message instanceof LogMessage.Appends)));
+    send(0, 80, 130);
+    rig.runMillis(50);
+    rig.askToFlush(0);
+    rig.await("the flush to wait for that entry", data("s1")::awaitsFreeze);
+
+    rig.world.store().delayGets(key -> key.endsWith(".table"), Duration.ofSeconds(5));
+    rig.lead("s2", 0);
+    rig.order("s1", new RegionOrder.Follow(0));
+    rig.await("the successor's entry in its place", rig.sender::idle);
+    write(80, 130);
+    assertThat(data("s2").lacksTable()).isTrue();
+
+    rig.await("the follower", () -> data("s1").applied() == rig.log.state(0).nextSequence() - 1);
+    assertAllShowOn("s1");
   }
 
   @Test
@@ -265,6 +293,12 @@ class TableTest {
 
   /** Writes a point, at a new time, for each of a range of devices. Its value is the device. */
   private void write(int region, int from, int to) {
+    long before = rig.sender.acknowledged(region);
+    send(region, from, to);
+    rig.await("an acknowledgement", () -> rig.sender.acknowledged(region) > before);
+  }
+
+  private void send(int region, int from, int to) {
     BatchBuilder batch = new BatchBuilder();
     nanos++;
     for (long device = from; device < to; device++) {
@@ -273,13 +307,15 @@ class TableTest {
         written.add(device + LONG + "=" + device + "@" + nanos);
       }
     }
-    long before = rig.sender.acknowledged(region);
     rig.host("g1").post(() -> rig.sender.write(region, batch.build()));
-    rig.await("an acknowledgement", () -> rig.sender.acknowledged(region) > before);
   }
 
   private void assertAllShow() {
-    try (SeriesSnapshot snapshot = rig.pin(rig.owner(0), 0, false).orElseThrow()) {
+    assertAllShowOn(rig.owner(0));
+  }
+
+  private void assertAllShowOn(String node) {
+    try (SeriesSnapshot snapshot = rig.pin(node, 0, !node.equals(rig.owner(0))).orElseThrow()) {
       assertThat(pointsOf(snapshot.open(Selection.of(Matcher.metric("kwh")), ScanGuard.NONE)))
           .isEqualTo(written);
     }
