@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.lsm.FileInfo;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.ChangedTimes;
 import io.skerry.series.Matcher;
@@ -12,6 +13,7 @@ import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RollupPeriods;
 import io.skerry.series.retention.Selector;
+import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.services.Removals;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +62,20 @@ class RegionChangesTest {
 
     assertThat(changed.getFirst()).isBetween(899 * DAY, 900 * DAY);
     assertThat(changed.getLast()).isBetween(901 * DAY, 902 * DAY);
+  }
+
+  @Test
+  void entriesThatArriveOnlyInAFileTouchItsTimes() {
+    List<FileInfo.Span> spans = List.of(new FileInfo.Span(HOUR * MILLI, DAY * MILLI));
+    var file = new FileInfo("regions/0/1-1.data", 9, 1, 0, 2, 1, 0, true, DAY * MILLI, spans);
+    var flushed = new Manifest(0, 2, List.of(file), List.of());
+
+    assertThat(
+            changedMillis(false, () -> changes.onManifest(Manifest.empty(0), flushed, false, true)))
+        .isEmpty();
+    assertThat(
+            changedMillis(false, () -> changes.onManifest(Manifest.empty(0), flushed, true, true)))
+        .containsExactly(List.of(HOUR, DAY));
   }
 
   private void retain(Policy policy, long nowMillis) {
