@@ -72,8 +72,43 @@ At the full shape both 0.6.0 and bba41820 use 24 to 25 cores, 18 of them in stor
 bba41820 has the ahead-of-time caches and the first admission of reads. Its worst waits were 20, 21 and 42 s, and in its two quiet runs it had caught up after 80 and 120 s.
 But its reads of all nodes waited for up to 40 s while a quarter of the machine was idle. A slice of the same commit had shown nothing of that: a p99 of 62 and 71 ms for such rules.
 
-An hour later 402794a2 ran on a busy host, and [the manual](../docs/benchmarks.md#at-the-full-shape) has those runs. Its rules of all nodes no longer starved, but its writes never caught up.
+## On a busy host
+
+An hour later 402794a2 ran on a busy host, by the same method.
+
+| | Aim | 0.6.0 | 402794a2 |
+| --- | --: | --- | --- |
+| M points per CPU-second | 0.5 | 0.07, 0.01, 0.17 | 0.20, 0.12, 0.16 |
+| M points/s | 5 | 2.1, 0.6, 4.3 | 5.0, 3.2, 4.4 |
+| Grouped lines, p99 wait in s | 0.1 | Over 40 in each | Over 36, 40 and 2.2 |
+| Shuffled gzip | 0.1 | Over 40, 45 and 25 | 1.9, 3.0, 1.8 |
+| Remote write | 0.1 | Over 40 in each | Over 39 in each |
+| A site's rule | 0.1 | 1.5, 4.4, 0.83 | 0.57, 0.94, 0.63 |
+| Another rule | 1 | 4.1, 16, 2.2 | 1.5, 2.6, 1.5 |
+| A whole board | 1 | 3.9, 18, 3.0 | 9.6, 9.3, 3.5 |
+| A board of the fleet | 2 | 3.6, 30, 3.0 | 9.9, all refused, 3.5 |
+| Writes unsent at the end or failed, of 124,000 | 0 | 124,000; 124,000; 121,502 | 108,645; 120,000; 41,584 |
+| Panels refused, of 3,600 | 0 | 0, 0, 0 | 76; 1,123; 71 |
+| Cores | | 28, 29, 24 | 24, 24, 25 |
+| GiB resident | | 52, 50, 45 | 43, 42, 46 |
+| Seconds that the machine waited for its host's cores | | 196, 202, 169 | 258, 332, 106 |
+
+In each run, all of 29,000 or more answers and a sample of 2.9M or more points were right.
+
+402794a2's rules of all nodes no longer starved, but its writes never caught up.
 0.6.0 fell from 0.22M to between 0.01 and 0.17M there, so the two sets cannot be compared with each other. Whether 402794a2's writes are worse than bba41820's is open.
+
+## With format level 4
+
+[The manual](../docs/benchmarks.md#at-the-full-shape) has three runs of cc3e0d66, in turn with 0.6.0. No run was left out.
+
+- **The cost did not move.** The medians are 0.201M points per CPU-second against 0.6.0's 0.203M, and the aim is 0.5M. Storage nodes took 15.6 to 16.4 cores against 16.8 to 18.1.
+  Gateways took 3.2 to 3.5 against 2.7 to 3.4, and the log 3.2 to 3.5 against 3.2 to 3.4.
+- **The two did different work.** The final check read back 23.5M to 24.8M points from cc3e0d66, and 10.2M to 16.7M from 0.6.0, which had not written its backlog.
+- **Writes recover sooner from a cold start.** In two runs of three, they were within about 5 s of their schedule from second 80. In the third, remote write never caught up. It never did with 0.6.0.
+- **Boards are worse.** A panel's p99 was 3.9, 2.2 and 3.5 s against 1.3, 0.76 and 1.4 s, and only cc3e0d66 refused any. Rules are no faster.
+  These runs cannot tell how much of that comes from the code, from having more points to read, or from the host, for which cc3e0d66 waited longer in each pair.
+- **Fewer moves failed:** 0, 0 and 29 against 51, 89 and 223. One run of 0.6.0 had 160 moves for failover, and no other run had any.
 
 ## What it does not show
 
