@@ -459,3 +459,16 @@ One run each, on a machine that ran other tests too.
 
 Two shorter runs, at load averages of 135 to 200 on 32 cores, had kept every rule on answers and missed time limits, with pauses of 10.7 to 16.3 s. The default run above passed those scenarios.
 Its check of the history took over three minutes, mostly in `longestPauseMillis`.
+
+## With the series index, settled months, the result cache and rollups
+
+One run each, on 29e6ae35. Four suites shared 16 cores.
+
+| Run | Result |
+| --- | --- |
+| Default, in three parts | Every rule on answers held. `move-freeze-leader` missed its time limit, with a pause of 4.5 s against 2 |
+| `--upgrade-from` 0.6.0, with `--only 'upgrade-.*'` | Passed |
+| The simulator, 1,200 seeds from 7000000 | Passed |
+
+The miss came as three of those clusters were starting. The controller waits five times as long for a silent node while most nodes are starved of CPU, which fits the logs, though they do not say it.
+On less busy cores the same scenario paused for 1.0 to 1.1 s in three runs. Nothing was changed. So a frozen node on starved machines still costs more than 2 s.
