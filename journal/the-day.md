@@ -122,3 +122,9 @@ In each run, all of 29,000 or more answers and a sample of 2.9M or more points w
   The summary now says when the load was not served.
 - **That VictoriaMetrics shows everything once `force_flush` has answered.** Its last second of points was missing from an export right after. The check now waits 15 s for it.
 - **That a rule could be counted in the second in which it was sent.** Groups that ran past the end piled their rules into the last second, and 17 a second were reported as 37. In the six runs at the full shape, this weighted bba41820's slow rules too heavily.
+
+## One run on a quieter machine
+
+29e6ae35 ran the full shape once on another machine of 32 cores, with nothing beside it and no run of 0.6.0 to compare. It caught up with its cold start in 45 s, and from second 110 refused nothing.
+It did 0.26M points per CPU-second: 12.1 cores for storage nodes, 2.6 for gateways and 2.6 for the log. Writes' p99 was 402 to 645 ms, a site's rule's 277 ms and a board's 842 ms.
+Reads of all regions were taken for the main cost of the day, so the series index was expected to gain more. The storage nodes have not been profiled at this size.
