@@ -73,8 +73,59 @@ public record RoutedRows(
     if (partitions[row] != 0 || !partitioner.spreads()) {
       return partitions[row];
     }
-    int body = offsets[row];
-    return partitioner.partitionOf(bodies, Rows.keyOffset(body), Rows.keyLength(bodies, body));
+    return partitioner.partitionOf(key(row));
+  }
+
+  /** Where a row's key starts in {@link #bodies}. */
+  public int keyOffset(int row) {
+    return Rows.keyOffset(offsets[row]);
+  }
+
+  public int keyLength(int row) {
+    return Rows.keyLength(bodies, offsets[row]);
+  }
+
+  public Slice key(int row) {
+    return new Slice(bodies, keyOffset(row), keyLength(row));
+  }
+
+  /** The low half of the key's hash by the partitioner's {@link Digests}. */
+  public long keyHashLow(int row) {
+    return digest(row, Digests.LOW);
+  }
+
+  /** The top 40 bits of the high half. The others are zero. */
+  public long keyHashHigh(int row) {
+    return digest(row, Digests.HIGH) & Digests.HASH_MASK;
+  }
+
+  /** Whether the row before this one has the same key. */
+  public boolean sameKeyAsLast(int row) {
+    return row > 0
+        && keyHashLow(row) == keyHashLow(row - 1)
+        && keyHashHigh(row) == keyHashHigh(row - 1);
+  }
+
+  public long nanos(int row) {
+    return Rows.timestamp(bodies, offsets[row]);
+  }
+
+  /** Where a row's {@link Values} start in {@link #bodies}. */
+  public int valuesOffset(int row) {
+    return Rows.valuesOffset(bodies, offsets[row]);
+  }
+
+  public int valuesLength(int row) {
+    return Rows.valuesLength(bodies, offsets[row]);
+  }
+
+  private long digest(int row, int word) {
+    if (digests.length > 0) {
+      return digests[Digests.WORDS * row + word];
+    }
+    long[] made = new long[Digests.WORDS];
+    partitioner.digests().putRow(bodies, offsets[row], made, 0);
+    return made[word];
   }
 
   public Schema schema(int row) {
