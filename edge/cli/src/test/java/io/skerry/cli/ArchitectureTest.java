@@ -127,6 +127,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void theLogsPackagesAreLayered() {
+    slices().matching("io.skerry.log.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
   void onlyTheRuntimeSeesNettyOrS3() {
     noClasses()
         .that()

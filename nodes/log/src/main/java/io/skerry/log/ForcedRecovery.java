@@ -3,7 +3,7 @@ package io.skerry.log;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.log.raft.StoredMembership;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.logclient.Baseline;
 import java.io.IOException;
 import java.util.List;

@@ -10,15 +10,17 @@ import io.skerry.base.env.Network;
 import io.skerry.control.LogLink;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.TopicStatus;
-import io.skerry.log.raft.Batches;
-import io.skerry.log.raft.Clients;
-import io.skerry.log.raft.Directory;
+import io.skerry.log.members.Directory;
 import io.skerry.log.raft.Host;
 import io.skerry.log.raft.LinkRates;
 import io.skerry.log.raft.PeerMessage;
-import io.skerry.log.raft.Replays;
 import io.skerry.log.raft.Replica;
+import io.skerry.log.service.Batches;
+import io.skerry.log.service.Clients;
+import io.skerry.log.service.Replays;
+import io.skerry.log.service.Topic;
 import io.skerry.log.store.DiskContents;
+import io.skerry.log.store.LogSettings;
 import io.skerry.log.store.LogStore;
 import io.skerry.logclient.LogMessage;
 import java.time.Duration;
@@ -33,7 +35,7 @@ public final class LogNode implements Node {
 
   private final NodeContext context;
   private final LogSettings settings;
-  private final Replicas replicas = new Replicas();
+  private final Replicas replicas;
   private final Directory directory;
   private final Network.Channel<PeerMessage.Envelope> peers;
   private final Clients clients;
@@ -56,8 +58,9 @@ public final class LogNode implements Node {
     directory = new Directory(context, this::reconcile);
     peers = context.network().open(PeerMessage.PROTOCOL, new PeerInbox());
     clients = new Clients(context, context.network().open(LogMessage.PROTOCOL, new ClientInbox()));
-    replays = new Replays(context.metrics());
-    batches = new Batches(context.cluster(), clients, replicas::of);
+    replicas = new Replicas(clients);
+    replays = new Replays(context.metrics(), clients);
+    batches = new Batches(context.cluster(), clients, replicas::topic);
     link = new LogLink(context, new Orders());
     link.watchSettings(directory::adopt);
     link.onWipe(this::wipe, replicas::commits);
@@ -83,12 +86,9 @@ public final class LogNode implements Node {
             settings,
             new LogStore(context, settings, contents, replicas),
             directory,
-            replicas.all(),
+            replicas::all,
             peers,
             new LinkRates(context.network(), directory),
-            clients,
-            metrics.counter(
-                "skerry_log_fenced_total", "Appends and checkpoints refused for their epoch"),
             metrics.counter("skerry_log_elections_total", "Elections that this node has won"),
             this::onStatusChanged);
     reconcile();
@@ -125,7 +125,7 @@ public final class LogNode implements Node {
 
   /** How each of this node's replicas sees its topic. */
   public List<TopicStatus> topics() {
-    return replicas.all().stream().map(Replica::status).toList();
+    return replicas.all().map(Replica::status).toList();
   }
 
   /** Steps a topic that this node leads toward these three voters. To be repeated until met. */
@@ -167,7 +167,7 @@ public final class LogNode implements Node {
     if (++ticks % TICKS_PER_GAUGE_UPDATE == 0) {
       updateGauges();
     }
-    if (stopping && replicas.all().stream().filter(Replica::retire).toList().isEmpty()) {
+    if (stopping && replicas.all().filter(Replica::retire).toList().isEmpty()) {
       onHandedOver.forEach(context.loop()::post);
       onHandedOver.clear();
     }
@@ -200,8 +200,8 @@ public final class LogNode implements Node {
     } else if (message instanceof LogMessage.Appends appends) {
       appends.forEach(append -> onClientMessage(from, append));
     } else if (message instanceof LogMessage.Testimony testimony && exists(testimony.topic())) {
-      Optional.ofNullable(replicas.of(testimony.topic()))
-          .ifPresent(replica -> replica.rollbackGuard().onTestimony(from, testimony));
+      Optional.ofNullable(replicas.topic(testimony.topic()))
+          .ifPresent(topic -> topic.onTestimony(from, testimony));
     } else if (message instanceof LogMessage.Read read
         && read.replay()
         && read.maxBytes() == 0
@@ -216,11 +216,11 @@ public final class LogNode implements Node {
     if (!(message instanceof LogMessage.Request request) || !exists(request.topic())) {
       return;
     }
-    Replica replica = replicas.of(request.topic());
-    if (replica != null && request instanceof LogMessage.Read read && read.replay()) {
-      replays.onRead(replica, from, read);
-    } else if (replica != null) {
-      replica.onRequest(from, request);
+    Topic topic = replicas.topic(request.topic());
+    if (topic != null && request instanceof LogMessage.Read read && read.replay()) {
+      replays.onRead(topic.replica(), from, read);
+    } else if (topic != null) {
+      topic.onRequest(from, request);
     } else {
       List<Address> voters = directory.addressesOf(directory.membership(request.topic()).voters());
       clients.send(

@@ -2,17 +2,19 @@ package io.skerry.log;
 
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.control.wire.TopicCommit;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.log.raft.Host;
 import io.skerry.log.raft.Replica;
-import io.skerry.log.raft.StoredMembership;
+import io.skerry.log.service.Clients;
+import io.skerry.log.service.Topic;
 import io.skerry.log.store.LogStore;
 import io.skerry.log.store.Remnants;
 import io.skerry.log.store.TopicLog;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,25 +23,35 @@ import org.slf4j.LoggerFactory;
 final class Replicas implements LogStore.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
-  private final Map<Integer, Replica> byTopic = new TreeMap<>();
+  private final Map<Integer, Topic> byTopic = new TreeMap<>();
+  private final Clients clients;
 
   /** The logs of another history. Their topics have no replica here until they are set aside. */
   private final Map<Integer, TopicLog> foreign = new TreeMap<>();
 
-  Collection<Replica> all() {
-    return byTopic.values();
+  Replicas(Clients clients) {
+    this.clients = clients;
   }
 
-  @Nullable Replica of(int topic) {
+  Stream<Replica> all() {
+    return byTopic.values().stream().map(Topic::replica);
+  }
+
+  @Nullable Topic topic(int topic) {
     return byTopic.get(topic);
   }
 
+  @Nullable Replica of(int topic) {
+    Topic held = topic(topic);
+    return held == null ? null : held.replica();
+  }
+
   boolean ready() {
-    return foreign.isEmpty() && all().stream().allMatch(Replica::ready);
+    return foreign.isEmpty() && all().allMatch(Replica::ready);
   }
 
   List<TopicCommit> commits() {
-    return all().stream().filter(Replica::ready).map(Replica::committed).toList();
+    return all().filter(Replica::ready).map(Replica::committed).toList();
   }
 
   /** Whether no replica here is short of one of these. */
@@ -53,7 +65,7 @@ final class Replicas implements LogStore.Listener {
   }
 
   void tick(Host host) {
-    all().forEach(Replica::tick);
+    byTopic.values().forEach(Topic::tick);
     for (TopicLog log : foreign.values()) {
       if (host.store().aside().keep(log)) {
         host.directory().refresh();
@@ -86,18 +98,18 @@ final class Replicas implements LogStore.Listener {
       }
     }
     for (int topic : layout.liveTopics().toArray()) {
-      Replica replica = byTopic.get(topic);
+      Replica replica = of(topic);
       if (replica != null) {
         replica.onDirectoryRead();
       } else if (!foreign.containsKey(topic)
           && host.directory().membership(topic).members().contains(self)) {
-        byTopic.put(topic, new Replica(host, host.store().open(topic)));
+        byTopic.put(topic, new Topic(host, host.store().open(topic), clients, byTopic.values()));
       }
     }
   }
 
   private void close(Host host, int topic) {
-    Optional.ofNullable(byTopic.remove(topic)).ifPresent(Replica::close);
+    Optional.ofNullable(byTopic.remove(topic)).map(Topic::replica).ifPresent(Replica::close);
     host.onChange().run();
   }
 
@@ -115,7 +127,7 @@ final class Replicas implements LogStore.Listener {
    * the entries from before it.
    */
   private boolean isForeign(TopicLog log, StoredMembership stored, String self) {
-    Replica replica = byTopic.get(log.topic());
+    Replica replica = of(log.topic());
     if (replica != null && replica.forked()) {
       return true;
     } else if (replica != null && replica.storedVersion() >= stored.forcedVersion()) {
@@ -135,15 +147,15 @@ final class Replicas implements LogStore.Listener {
 
   @Override
   public void onRelease() {
-    for (Replica replica : byTopic.values()) {
-      replica.onRelease();
+    for (Topic topic : byTopic.values()) {
+      topic.replica().onRelease();
     }
   }
 
   @Override
   public void onDurable() {
-    for (Replica replica : byTopic.values()) {
-      replica.onDurable();
+    for (Topic topic : byTopic.values()) {
+      topic.onDurable();
     }
   }
 }

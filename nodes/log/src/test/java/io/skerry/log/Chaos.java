@@ -4,6 +4,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.TopicStatus;
 import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.state.Command;
+import io.skerry.log.store.LogSettings;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;

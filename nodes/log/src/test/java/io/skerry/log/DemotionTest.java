@@ -2,8 +2,8 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.log.members.StoredMembership;
 import io.skerry.log.raft.PeerMessage;
-import io.skerry.log.raft.StoredMembership;
 import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
 import io.skerry.testkit.SimDisk;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.control.timing.TimingMessage;
+import io.skerry.log.store.LogSettings;
 import io.skerry.testkit.SimHost;
 import java.time.Duration;
 import java.util.ArrayList;

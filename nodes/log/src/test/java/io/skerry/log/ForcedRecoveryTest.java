@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.cluster.Splits;
+import io.skerry.log.store.LogSettings;
 import io.skerry.logclient.Baseline;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.log.raft.PeerMessage;
+import io.skerry.log.store.LogSettings;
 import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimWorld;

@@ -6,6 +6,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
+import io.skerry.log.store.LogSettings;
 import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;

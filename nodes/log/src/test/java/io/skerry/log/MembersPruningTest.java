@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.log.raft.StoredMembership;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
 import io.skerry.testkit.SimDisk;

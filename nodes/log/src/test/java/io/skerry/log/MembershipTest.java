@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.cluster.Splits;
 import io.skerry.log.raft.PeerMessage;
+import io.skerry.log.store.LogSettings;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;

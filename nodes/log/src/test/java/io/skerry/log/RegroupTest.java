@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.log.store.EarlierRunFiles;
+import io.skerry.log.store.LogSettings;
 import io.skerry.testkit.SimDisk;
 import java.time.Duration;
 import java.util.List;

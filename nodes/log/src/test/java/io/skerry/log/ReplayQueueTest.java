@@ -3,6 +3,7 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.log.store.LogSettings;
 import io.skerry.logclient.LogMessage;
 import java.time.Duration;
 import java.util.ArrayList;

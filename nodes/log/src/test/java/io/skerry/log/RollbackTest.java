@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
-import io.skerry.log.raft.RollbackGuard;
+import io.skerry.log.rollback.RollbackGuard;
 import io.skerry.log.state.ProgressNote;
 import io.skerry.log.state.ReplayQuestion;
 import io.skerry.logclient.Baseline;

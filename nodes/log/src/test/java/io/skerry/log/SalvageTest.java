@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Disk;
+import io.skerry.log.store.LogSettings;
 import io.skerry.log.store.UnflushedEntries;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Log;

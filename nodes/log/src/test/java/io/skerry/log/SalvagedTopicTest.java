@@ -3,6 +3,7 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.log.store.LogSettings;
 import io.skerry.logclient.Baseline;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.log.store.LogSettings;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.List;

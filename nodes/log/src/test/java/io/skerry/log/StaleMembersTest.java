@@ -2,7 +2,7 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.log.raft.StoredMembership;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;

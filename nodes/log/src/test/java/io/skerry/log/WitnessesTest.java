@@ -3,7 +3,8 @@ package io.skerry.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.log.raft.PeerMessage;
-import io.skerry.log.raft.RollbackGuard;
+import io.skerry.log.rollback.RollbackGuard;
+import io.skerry.log.store.LogSettings;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.RegionState;

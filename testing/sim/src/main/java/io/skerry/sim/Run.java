@@ -2,7 +2,7 @@ package io.skerry.sim;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.base.format.Levels;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.sim.cluster.Archivist;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Corrector;

@@ -1,6 +1,6 @@
 package io.skerry.sim;
 
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.sim.faults.Ailments;
 import io.skerry.sim.faults.BadLinks;
 import io.skerry.sim.faults.CrossedChores;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.log.LogNode;
-import io.skerry.log.raft.RollbackGuard;
+import io.skerry.log.rollback.RollbackGuard;
 import io.skerry.logclient.Receipts;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Shape;

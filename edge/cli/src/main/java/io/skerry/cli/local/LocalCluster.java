@@ -9,7 +9,7 @@ import io.skerry.cli.node.AotCache;
 import io.skerry.cli.node.NodeFolder;
 import io.skerry.cli.node.RoleOptions;
 import io.skerry.log.ForcedRecovery;
-import io.skerry.log.raft.RollbackGuard;
+import io.skerry.log.rollback.RollbackGuard;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.net.Ports;
 import io.skerry.series.retention.Deletes;

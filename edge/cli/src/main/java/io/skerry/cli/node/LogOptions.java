@@ -5,7 +5,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.ByteSize;
 import io.skerry.cli.options.TimeSpan;
 import io.skerry.log.LogNode;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.security.Tokens;
 import java.util.List;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Fetches the committed entries that a replica lacks, region by region, from any peer: those that a
  * snapshot implies, and those that were lost or damaged on disk.
  */
-final class Backfill {
+public final class Backfill {
   /**
    * Little is asked for at a time. Answers share connections, threads and disks with the entries
    * that writers wait for, and when a node is down every other one is in its topics' quorums.
@@ -99,7 +99,7 @@ final class Backfill {
   }
 
   /** Each region's first entry that neither this replica nor any peer has. */
-  List<LostEntry> lost() {
+  public List<LostEntry> lost() {
     List<LostEntry> lost = new ArrayList<>();
     for (RegionIndex region : complete ? List.<RegionIndex>of() : log.regions()) {
       long missing = region.firstMissing();
@@ -230,7 +230,7 @@ final class Backfill {
 
   private void askWithinBudget(List<Gap> gaps) {
     int onThisNode =
-        replica.host().replicas().stream().mapToInt(each -> each.backfill().unanswered()).sum();
+        replica.host().replicas().get().mapToInt(each -> each.backfill().unanswered()).sum();
     long most = fetches.size() + budget().allowance(onThisNode);
     for (Gap gap : gaps) {
       if (fetches.size() < most) {

@@ -1,5 +1,6 @@
 package io.skerry.log.raft;
 
+import io.skerry.log.members.StoredMembership;
 import io.skerry.log.state.Position;
 import io.skerry.log.store.TopicLog;
 import org.jspecify.annotations.Nullable;

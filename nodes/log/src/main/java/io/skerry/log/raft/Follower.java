@@ -196,7 +196,7 @@ final class Follower implements Phase {
       replica.onSameHistory();
     }
     if (log.state().applied().term() == log.term()) {
-      replica.rollbackGuard().onInService();
+      replica.guard().onInService();
     }
     if (entries.isEmpty() || outOfRoom() || durable() > acknowledged) {
       answer(from, session, true, matched);

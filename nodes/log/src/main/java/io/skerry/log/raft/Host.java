@@ -3,15 +3,16 @@ package io.skerry.log.raft;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
-import io.skerry.log.LogSettings;
+import io.skerry.log.members.Directory;
+import io.skerry.log.store.LogSettings;
 import io.skerry.log.store.LogStore;
-import java.util.Collection;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * What the replicas on one node share.
  *
- * @param replicas a view of those that run at present
- * @param fenced counts what a leader here has refused for its epoch
+ * @param replicas those that run at present
  * @param onChange told when a replica's role or members have changed
  */
 public record Host(
@@ -19,10 +20,8 @@ public record Host(
     LogSettings settings,
     LogStore store,
     Directory directory,
-    Collection<Replica> replicas,
+    Supplier<Stream<Replica>> replicas,
     Network.Channel<PeerMessage.Envelope> peers,
     LinkRates links,
-    Clients clients,
-    Metrics.Counter fenced,
     Metrics.Counter elections,
     Runnable onChange) {}

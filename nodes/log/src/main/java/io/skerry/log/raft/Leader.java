@@ -2,23 +2,19 @@ package io.skerry.log.raft;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.env.Address;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Membership;
 import io.skerry.log.store.DiskReport;
 import io.skerry.log.store.LogStore;
 import io.skerry.log.store.TopicLog;
-import io.skerry.logclient.LogMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -27,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Orders a topic's entries and replicates them, while its own write runs in parallel. */
-final class Leader implements Phase {
+public final class Leader implements Phase {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
   /** Writes pause during a leadership transfer, so one that takes longer than this is given up. */
@@ -36,10 +32,8 @@ final class Leader implements Phase {
   private final Replica replica;
   private final TopicLog log;
   private final Map<String, Progress> followers = new TreeMap<>();
-  private final Requests requests;
+  private final Service service;
   private final Reconfiguration reconfiguration;
-  private final LossNotes losses;
-  private final Set<Address> greeted = new HashSet<>();
   private long round;
 
   /** The index of this term's first entry; 0 until the log is found fit to be added to. */
@@ -57,9 +51,8 @@ final class Leader implements Phase {
   Leader(Replica replica) {
     this.replica = replica;
     log = replica.log();
-    requests = new Requests(replica, this);
+    service = replica.newService(this);
     reconfiguration = new Reconfiguration(replica, this);
-    losses = new LossNotes(replica);
     voters = replica.membership().voters();
   }
 
@@ -68,15 +61,16 @@ final class Leader implements Phase {
     LOG.info("leading topic {} in term {}", log.topic(), log.term());
     replica.host().elections().increment();
     replica.onLeaderKnown();
+    replica.guard().onElected();
     trackMembers();
-    replica.rollbackGuard().review(this);
+    replica.guard().review(this);
     begin();
-    announce();
+    service.onLeading();
   }
 
   /** An entry of a later term would make a log that is behind look better than the right one. */
   private void begin() {
-    if (!begun() && replica.rollbackGuard().mayLog()) {
+    if (!begun() && replica.guard().mayLog()) {
       replica.proposals().begin();
       firstIndex = propose(new Command.Noop());
     }
@@ -95,37 +89,27 @@ final class Leader implements Phase {
 
   /** Owners that were turned away while the state was unverified may come back at once. */
   private void reviewHighWaterMark() {
-    if (replica.rollbackGuard().review(this)) {
-      greeted.clear();
-      announce();
+    if (replica.guard().review(this)) {
+      service.onOpen();
     }
     begin();
-  }
-
-  /** Tells the regions' owners who leads. Runs again once every earlier claim has been applied. */
-  private void announce() {
-    for (Address owner : log.state().ownerAddresses()) {
-      if (greeted.add(owner)) {
-        replica.host().clients().send(owner, new LogMessage.Leading(log.topic()));
-      }
-    }
   }
 
   @Override
   public void leave() {
     LOG.info("no longer leading topic {}", log.topic());
-    requests.abandon();
+    service.abandon();
   }
 
-  Requests requests() {
-    return requests;
+  Service service() {
+    return service;
   }
 
   Reconfiguration reconfiguration() {
     return reconfiguration;
   }
 
-  long round() {
+  public long round() {
     return round;
   }
 
@@ -134,16 +118,16 @@ final class Leader implements Phase {
   }
 
   /** Whether an entry of this term is committed, so that the state holds all earlier ones. */
-  boolean established() {
+  public boolean established() {
     return log.state().applied().term() == log.term();
   }
 
-  boolean transferring() {
+  public boolean transferring() {
     return transferee != null;
   }
 
   /** Logs a command and returns its index. */
-  long propose(Command command) {
+  public long propose(Command command) {
     Command logged =
         command instanceof Command.Records(Slice records)
             ? new Command.Records(log.state().withoutOutdated(records))
@@ -191,7 +175,7 @@ final class Leader implements Phase {
 
   /** Sends the entries that have been gathered. */
   void onRelease() {
-    requests.proposeBatched();
+    service.onRelease();
     released = log.lastIndex();
     for (Progress follower : followers.values()) {
       follower.sendEntries(this);
@@ -199,13 +183,13 @@ final class Leader implements Phase {
   }
 
   /** Asks the followers whether this is still their leader. */
-  void beginRound() {
+  public void beginRound() {
     round++;
     followers.values().forEach(follower -> follower.sendHeartbeat(this));
   }
 
   /** The latest round that a quorum has answered. */
-  long confirmedRound() {
+  public long confirmedRound() {
     return reachedByQuorum(round, Progress::round);
   }
 
@@ -226,14 +210,14 @@ final class Leader implements Phase {
   }
 
   /** Whether a quorum of the disks has {@link DiskReport#plenty}. */
-  boolean quorumHasPlenty() {
+  public boolean quorumHasPlenty() {
     return holdsForQuorum(
         replica.host().store().room().plenty(),
         follower -> follower.present() && follower.room().plenty());
   }
 
   /** The {@link DiskReport#spareBytes} that a quorum of the disks has, this node's among them. */
-  long spareBytesOnQuorum() {
+  public long spareBytesOnQuorum() {
     long own = replica.host().store().room().spareBytes();
     return Math.min(
         own,
@@ -241,7 +225,7 @@ final class Leader implements Phase {
   }
 
   /** The {@link DiskReport#spareBytes} of the fullest voter's disk, as last heard. */
-  long leastSpareBytes() {
+  public long leastSpareBytes() {
     long least = replica.host().store().room().spareBytes();
     for (Progress follower : followers.values()) {
       if (voters.contains(follower.peer())) {
@@ -279,7 +263,7 @@ final class Leader implements Phase {
     }
     if (transferee != null && ++transferTicks > TRANSFER_TICKS) {
       transferee = null;
-      replica.tellOwners(new LogMessage.Leading(log.topic()));
+      service.onOpen();
     }
     LogStore store = replica.host().store();
     if (replica.stopping() || store.failing() || store.backlogged() || store.stalled()) {
@@ -290,15 +274,12 @@ final class Leader implements Phase {
           .forEach(follower -> transferLeadership(follower.peer()));
     }
     yieldIfNobodyHasRoom();
-    requests.tick();
+    service.tick();
     reviewHighWaterMark();
-    if (replica.rollbackGuard().reached()) {
+    if (replica.guard().reached()) {
       reconfiguration.proceed();
     }
-    replica.rollbackGuard().noteProgress(this);
-    if (established() && replica.rollbackGuard().reached()) {
-      losses.tick();
-    }
+    replica.guard().noteProgress(this);
     sendTimeoutNow();
   }
 
@@ -325,7 +306,7 @@ final class Leader implements Phase {
     if (yields) {
       proposals.waive();
       replica.send(furthest.peer(), new PeerMessage.TimeoutNow(log.term()));
-    } else if (proposals.wary() && requests.uncommitted() == 0 && quorumHasPlenty()) {
+    } else if (proposals.wary() && service.uncommitted() == 0 && quorumHasPlenty()) {
       proposals.onQuorumHasPlenty();
     }
   }
@@ -353,16 +334,16 @@ final class Leader implements Phase {
     long reached = reachedByQuorum(log.durableIndex(), Progress::durable);
     if (reached > log.committed() && log.positionAt(reached).term() == log.term()) {
       boolean first = !established();
-      log.commit(reached, requests);
+      log.commit(reached, service);
       if (first) {
         replica.onSameHistory();
         reviewHighWaterMark();
-        announce();
+        service.onLeading();
       }
-      requests.onCommitted();
+      service.onCommitted();
     }
     log.forget(settled(), replica.host().store().tailShare());
-    requests.answerConfirms();
+    service.onAnswered();
     sendTimeoutNow();
   }
 
@@ -411,8 +392,8 @@ final class Leader implements Phase {
   public String waiting() {
     if (begun() && !established()) {
       return "elected, and waiting for a quorum to sync";
-    } else if (!replica.rollbackGuard().reached()) {
-      return replica.rollbackGuard().waiting();
+    } else if (!replica.guard().reached()) {
+      return replica.guard().waiting();
     } else if (replica.fitToServe()) {
       return "";
     } else if (voters.size() == 1) {

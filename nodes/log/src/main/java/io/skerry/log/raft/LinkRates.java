@@ -3,6 +3,7 @@ package io.skerry.log.raft;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
+import io.skerry.log.members.Directory;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -3,7 +3,7 @@ package io.skerry.log.raft;
 import java.util.List;
 
 /** What a replica is doing. Each phase holds only its own data, which ends with it. */
-sealed interface Phase permits Recovery, Follower, Candidate, Leader {
+public sealed interface Phase permits Recovery, Follower, Candidate, Leader {
   /** Runs once the phase is the replica's. */
   default void enter() {}
 

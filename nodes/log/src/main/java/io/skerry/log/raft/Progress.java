@@ -1,8 +1,8 @@
 package io.skerry.log.raft;
 
-import io.skerry.log.LogSettings;
 import io.skerry.log.state.Entry;
 import io.skerry.log.store.DiskReport;
+import io.skerry.log.store.LogSettings;
 import io.skerry.log.store.TopicLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

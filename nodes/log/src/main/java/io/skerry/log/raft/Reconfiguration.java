@@ -1,6 +1,8 @@
 package io.skerry.log.raft;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.log.members.Directory;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.log.state.Membership;
 import io.skerry.log.store.TopicLog;
 import java.util.List;

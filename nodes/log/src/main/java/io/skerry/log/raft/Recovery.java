@@ -1,6 +1,8 @@
 package io.skerry.log.raft;
 
 import io.skerry.base.Invariant;
+import io.skerry.log.members.Directory;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.log.state.Position;
 import io.skerry.log.store.Remnants;
 import io.skerry.log.store.TopicLog;
@@ -25,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * <p>Nor has a founder of an added topic that has been running since before the birth. No run votes
  * or acknowledges until it has read of the birth, so its earlier runs have promised nothing.
  */
-final class Recovery implements Phase {
+public final class Recovery implements Phase {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
   private static final int TICKS_PER_REFRESH = 10;
@@ -177,14 +179,14 @@ final class Recovery implements Phase {
           "the disks of "
               + String.join(" and ", blank)
               + " are empty or damaged"
-              + RollbackGuard.wayOut(replica);
+              + replica.guard().wayOut();
     } else if (fork.isPresent()) {
       resolve(fork.get(), stored.forced());
     } else if (!witnesses.isEmpty() && best.isBefore(stored.committed())) {
       disksTooOld = true;
       obstacle =
           "every replica's disk is older than the last change of members"
-              + RollbackGuard.wayOut(replica);
+              + replica.guard().wayOut();
     } else if (stored.forced()
         && (replica.backfill().fetchesAhead() || !replica.host().store().cuts().proceed(log))) {
       obstacle = "giving up entries that it fetched ahead of its log";
@@ -207,11 +209,11 @@ final class Recovery implements Phase {
   }
 
   /** Whether two or more of the voters' disks have been found to lack what they once held. */
-  boolean disksTooOld() {
+  public boolean disksTooOld() {
     return disksTooOld;
   }
 
-  boolean awaitsWitness() {
+  public boolean awaitsWitness() {
     return responses.size() < witnesses.size();
   }
 
@@ -225,7 +227,7 @@ final class Recovery implements Phase {
   private void resolve(Fork fork, boolean forced) {
     obstacle = "another history is on the disk of " + String.join(" and ", fork.losers());
     if (fork.contested() && !forced) {
-      obstacle += ", and each has writes that the other lacks" + RollbackGuard.wayOut(replica);
+      obstacle += ", and each has writes that the other lacks" + replica.guard().wayOut();
     } else if (fork.losers().contains(replica.id())) {
       replica.giveWay();
     } else {

@@ -1,6 +1,7 @@
 package io.skerry.log.raft;
 
 import io.skerry.base.cluster.NodeInfo;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.log.state.Membership;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -5,13 +5,14 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.Address;
 import io.skerry.control.wire.TopicCommit;
 import io.skerry.control.wire.TopicStatus;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.TopicLog;
-import io.skerry.logclient.LogMessage;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,10 @@ public final class Replica {
   private final Proposals proposals;
   private final Backfill backfill;
   private final Salvage salvage;
-  private final FlushRequests flushRequests;
+
   private final SnapshotRequests snapshotRequests;
-  private final RollbackGuard rollbackGuard = new RollbackGuard(this);
+  private Guard guard;
+  private Function<Leader, Service> services;
   private @Nullable StoredMembership stored;
   private Phase phase;
   private int failedElections;
@@ -58,6 +60,7 @@ public final class Replica {
   private boolean closed;
 
   /** The host's directory must have been read since any earlier replica of the topic ended. */
+  @SuppressWarnings("NullAway.Init")
   public Replica(Host host, TopicLog log) {
     this.host = host;
     this.log = log;
@@ -67,9 +70,14 @@ public final class Replica {
     proposals = new Proposals(log);
     salvage = new Salvage(this, log);
     backfill = new Backfill(this, log, host.context().metrics());
-    flushRequests = new FlushRequests(this);
     snapshotRequests = new SnapshotRequests(this);
-    rollbackGuard.restart();
+  }
+
+  /** Comes before any other call. A service is made each time that the replica is elected. */
+  public void start(Guard guard, Function<Leader, Service> services) {
+    this.guard = guard;
+    this.services = services;
+    guard.restart();
     phase = new Recovery(this);
     phase.enter();
   }
@@ -81,11 +89,10 @@ public final class Replica {
     if (!knowsTheVoters()) {
       host.directory().refresh();
     }
-    rollbackGuard.tick();
+    guard.tick();
     phase.tick();
     snapshotRequests.tick(phase);
     backfill.tick();
-    flushRequests.tick();
   }
 
   public void onRelease() {
@@ -95,30 +102,25 @@ public final class Replica {
   }
 
   public void onDurable() {
-    flushRequests.onDurable();
     ballot.onDurable();
     phase.onDurable();
   }
 
-  public void onRequest(Address client, LogMessage.Request request) {
-    rollbackGuard.onRequest(client, request);
-
-    Requests requests = requests();
-    if (requests != null) {
-      requests.onRequest(client, request);
-    } else {
-      redirect(client, request.id());
-    }
+  /** Null unless this replica leads. */
+  public @Nullable Service service() {
+    return phase instanceof Leader leader ? leader.service() : null;
   }
 
-  /** Null unless this replica serves clients. */
-  @Nullable Requests requests() {
-    return phase instanceof Leader leader && rollbackGuard.reached() && fitToServe()
-        ? leader.requests()
-        : null;
+  Service newService(Leader leader) {
+    return services.apply(leader);
   }
 
-  boolean fitToServe() {
+  /** The leader that this replica follows. */
+  public Optional<String> followed() {
+    return Optional.ofNullable(phase instanceof Follower follower ? follower.leader() : null);
+  }
+
+  public boolean fitToServe() {
     return stored != null && stored.fitToServe();
   }
 
@@ -196,7 +198,7 @@ public final class Replica {
       leader.onRestarted(from);
     }
     if (!(phase instanceof Recovery)) {
-      rollbackGuard.onPeerRestarted(from);
+      guard.onPeerRestarted(from);
     }
     send(
         from,
@@ -283,7 +285,7 @@ public final class Replica {
     stored = now;
     if (before != null && now.forcedVersion() > before.version()) {
       vouchedFor = false;
-      rollbackGuard.restart();
+      guard.restart();
     }
     if (before == null || phase instanceof Recovery || now.forcedVersion() > before.version()) {
       backfill.abandonSnapshot();
@@ -366,7 +368,7 @@ public final class Replica {
   }
 
   /** Whether its state is the topic's latest, as far as it knows. */
-  boolean upToDate() {
+  public boolean upToDate() {
     return vouchedFor && !forked && phase.waiting().isEmpty();
   }
 
@@ -403,23 +405,6 @@ public final class Replica {
     }
   }
 
-  void redirect(Address client, long id) {
-    Directory directory = host.directory();
-    String leader = phase instanceof Follower follower ? follower.leader() : null;
-    host.clients()
-        .send(
-            client,
-            new LogMessage.Redirect(
-                log.topic(),
-                id,
-                Optional.ofNullable(leader == null ? null : directory.addressOf(leader)),
-                directory.addressesOf(membership().members())));
-  }
-
-  void tellOwners(LogMessage notice) {
-    log.state().ownerAddresses().forEach(owner -> host.clients().send(owner, notice));
-  }
-
   void send(String to, PeerMessage message) {
     Address address = host.directory().addressOf(to);
     if (address == null) {
@@ -431,7 +416,7 @@ public final class Replica {
   }
 
   /** The membership in force: the later of the log's and the object store's, which wins a tie. */
-  Membership membership() {
+  public Membership membership() {
     // An added topic's log starts without the founders' names.
     return log.membership().voters().isEmpty() && stored == null
         ? host.directory().founding(log.topic())
@@ -443,13 +428,13 @@ public final class Replica {
   }
 
   /** The other nodes with a copy. One that is being removed keeps its own until that is stored. */
-  List<String> peers() {
+  public List<String> peers() {
     List<String> kept = stored == null ? List.of() : stored.membership().members();
     return othersAmong(
         Stream.concat(membership().members().stream(), kept.stream()).distinct().toList());
   }
 
-  List<String> othersAmong(List<String> nodes) {
+  public List<String> othersAmong(List<String> nodes) {
     return nodes.stream().filter(node -> !node.equals(id())).toList();
   }
 
@@ -461,7 +446,7 @@ public final class Replica {
   boolean mayStand() {
     return !stopping
         && !forked
-        && rollbackGuard.informed()
+        && guard.informed()
         && membership().voters().contains(id())
         && knowsTheVoters();
   }
@@ -496,18 +481,18 @@ public final class Replica {
   void onLeaderKnown() {
     termDrawn = true;
     failedElections = 0;
-    rollbackGuard.onLeaderKnown();
+    guard.onLeaderKnown();
   }
 
   void abstain() {
     ballot.abstain();
   }
 
-  String id() {
+  public String id() {
     return host.context().self().id();
   }
 
-  ClusterSpec cluster() {
+  public ClusterSpec cluster() {
     return host.context().cluster();
   }
 
@@ -515,15 +500,15 @@ public final class Replica {
     return host.context().loop().random();
   }
 
-  Host host() {
+  public Host host() {
     return host;
   }
 
-  Phase phase() {
+  public Phase phase() {
     return phase;
   }
 
-  TopicLog log() {
+  public TopicLog log() {
     return log;
   }
 
@@ -531,19 +516,19 @@ public final class Replica {
     return snapshotRequests;
   }
 
-  public RollbackGuard rollbackGuard() {
-    return rollbackGuard;
+  Guard guard() {
+    return guard;
   }
 
   Proposals proposals() {
     return proposals;
   }
 
-  Backfill backfill() {
+  public Backfill backfill() {
     return backfill;
   }
 
-  @Nullable StoredMembership stored() {
+  public @Nullable StoredMembership stored() {
     return stored;
   }
 
@@ -555,7 +540,7 @@ public final class Replica {
     return stopping;
   }
 
-  boolean closed() {
+  public boolean closed() {
     return closed;
   }
 }

@@ -1,6 +1,7 @@
 package io.skerry.log.raft;
 
 import io.skerry.control.wire.TopicStatus;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.log.state.Membership;
 import io.skerry.log.store.LogStore;
 import java.util.List;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Counts the ticks for which a peer has not been heard. A peer is not silent while its connection
  * is busy, since all its messages wait behind a large entry, which may be of any topic.
  */
-final class Silence {
+public final class Silence {
   /** Other topics may keep the connection busy, though the peer has nothing to say on this one. */
   private static final int MAX_EXCUSED_TICKS = 600;
 
@@ -37,7 +37,7 @@ final class Silence {
     excusedTicks = 0;
   }
 
-  static boolean busyWith(Host host, String peer) {
+  public static boolean busyWith(Host host, String peer) {
     Address address = host.directory().addressOf(peer);
     return address != null && host.context().network().busyWith(address);
   }

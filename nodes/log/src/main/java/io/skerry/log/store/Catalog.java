@@ -2,7 +2,6 @@ package io.skerry.log.store;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
-import io.skerry.log.LogSettings;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;

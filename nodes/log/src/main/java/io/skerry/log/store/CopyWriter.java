@@ -3,7 +3,6 @@ package io.skerry.log.store;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
-import io.skerry.log.LogSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

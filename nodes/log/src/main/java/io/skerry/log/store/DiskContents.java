@@ -5,7 +5,6 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
-import io.skerry.log.LogSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,7 +6,6 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.format.Since;
-import io.skerry.log.LogSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

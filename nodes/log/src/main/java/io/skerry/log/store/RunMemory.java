@@ -1,7 +1,6 @@
 package io.skerry.log.store;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.log.LogSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,6 @@ package io.skerry.log.store;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
-import io.skerry.log.LogSettings;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,6 @@ import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.Disk;
-import io.skerry.log.LogSettings;
 import io.skerry.log.state.Graft;
 import io.skerry.logclient.RegionState;
 import java.io.IOException;

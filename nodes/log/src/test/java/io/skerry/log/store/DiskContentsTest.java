@@ -8,7 +8,6 @@ import io.skerry.base.cluster.Role;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
-import io.skerry.log.LogSettings;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;

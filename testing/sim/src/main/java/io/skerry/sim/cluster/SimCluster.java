@@ -11,7 +11,7 @@ import io.skerry.controller.process.ControllerSettings;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.GatewaySettings;
 import io.skerry.log.LogNode;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.fanout.ClusterReader;

@@ -3,7 +3,7 @@ package io.skerry.sim.faults;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
 import io.skerry.log.ForcedRecovery;
-import io.skerry.log.raft.StoredMembership;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.testkit.SimNetwork;

@@ -1,7 +1,7 @@
 package io.skerry.sim.faults;
 
 import io.skerry.base.cluster.Role;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.SimCluster;

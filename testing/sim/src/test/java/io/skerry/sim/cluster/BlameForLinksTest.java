@@ -9,7 +9,7 @@ import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.admin.Problem;
 import io.skerry.control.wire.RollCallMessage;
 import io.skerry.gateway.GatewayNode;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.sim.promises.WritesPauseBriefly;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork.Drag;

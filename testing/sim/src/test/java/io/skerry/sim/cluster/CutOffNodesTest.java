@@ -8,7 +8,7 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteResult;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.query.node.RegionSource;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Matcher;

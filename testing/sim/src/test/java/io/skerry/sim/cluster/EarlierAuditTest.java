@@ -9,7 +9,7 @@ import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.AuditLine;

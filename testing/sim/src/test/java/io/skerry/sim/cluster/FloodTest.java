@@ -10,7 +10,7 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteResult;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.fanout.ReadListener;

@@ -9,7 +9,7 @@ import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.replicas.Replicas;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;

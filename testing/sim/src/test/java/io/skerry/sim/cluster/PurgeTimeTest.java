@@ -6,7 +6,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.WriteResult;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;

@@ -14,7 +14,7 @@ import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.limits.Sender;
 import io.skerry.gateway.limits.UsageMessage;
 import io.skerry.gateway.replicas.Replicas;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.RoutedRows;
 import io.skerry.storage.StorageNode;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.gateway.WriteResult;
-import io.skerry.log.LogSettings;
+import io.skerry.log.store.LogSettings;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.testkit.SimWorld;
 import io.skerry.write.WriteMessage;

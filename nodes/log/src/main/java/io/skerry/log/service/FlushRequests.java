@@ -1,6 +1,8 @@
-package io.skerry.log.raft;
+package io.skerry.log.service;
 
 import io.skerry.base.env.Address;
+import io.skerry.log.raft.Host;
+import io.skerry.log.raft.Replica;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Owner;
@@ -17,12 +19,14 @@ final class FlushRequests {
   private static final int TICKS_PER_REQUEST = 5;
 
   private final Replica replica;
+  private final Clients clients;
   private final Host host;
   private final TopicLog log;
   private int ticksSinceRequest;
   private long askedHorizon;
 
-  FlushRequests(Replica replica) {
+  FlushRequests(Replica replica, Clients clients) {
+    this.clients = clients;
     this.replica = replica;
     host = replica.host();
     log = replica.log();
@@ -70,7 +74,7 @@ final class FlushRequests {
     byOwner.forEach(
         (owner, owned) -> {
           int[] ids = owned.stream().mapToInt(Integer::intValue).toArray();
-          host.clients().send(owner, new LogMessage.FlushWanted(log.topic(), ids));
+          clients.send(owner, new LogMessage.FlushWanted(log.topic(), ids));
         });
   }
 }

@@ -1,8 +1,9 @@
-package io.skerry.log.raft;
+package io.skerry.log.rollback;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.log.raft.Replica;
 import io.skerry.log.state.ProgressNote;
 import io.skerry.log.state.TopicRegions;
 import io.skerry.logclient.CheckpointNote;

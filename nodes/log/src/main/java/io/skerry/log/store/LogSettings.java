@@ -1,4 +1,4 @@
-package io.skerry.log;
+package io.skerry.log.store;
 
 import java.time.Duration;
 

@@ -1,7 +1,11 @@
-package io.skerry.log.raft;
+package io.skerry.log.rollback;
 
+import io.skerry.log.members.Directory;
+import io.skerry.log.raft.Replica;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The other topics on a replica's disks, as witnesses. An idle topic has no proof of a rollback,
@@ -25,10 +29,12 @@ final class Neighbours {
   }
 
   private final Replica replica;
+  private final Supplier<Stream<RollbackGuard>> guards;
   private boolean waiting;
   private int ticksWaited;
 
-  Neighbours(Replica replica) {
+  Neighbours(Replica replica, Supplier<Stream<RollbackGuard>> guards) {
+    this.guards = guards;
     this.replica = replica;
   }
 
@@ -53,14 +59,16 @@ final class Neighbours {
   Optional<Replica> with(Standing standing) {
     Directory directory = replica.host().directory();
     List<String> own = replica.membership().voters();
-    return replica.host().replicas().stream()
-        .filter(other -> !other.equals(replica))
+    return guards
+        .get()
+        .filter(other -> !other.replica().equals(replica))
         .filter(
             other -> {
-              List<String> voters = directory.membership(other.log().topic()).voters();
+              List<String> voters = directory.membership(other.replica().log().topic()).voters();
               return voters.contains(replica.id()) && own.containsAll(voters);
             })
-        .filter(other -> other.rollbackGuard().standing() == standing)
+        .filter(other -> other.standing() == standing)
+        .map(RollbackGuard::replica)
         .findFirst();
   }
 }

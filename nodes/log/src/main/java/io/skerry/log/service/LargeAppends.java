@@ -1,11 +1,16 @@
-package io.skerry.log.raft;
+package io.skerry.log.service;
 
 import io.skerry.base.env.Address;
+import io.skerry.log.raft.Host;
+import io.skerry.log.raft.Replica;
+import io.skerry.log.raft.Service;
+import io.skerry.log.raft.Silence;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.LogMessage;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -19,6 +24,7 @@ final class LargeAppends {
   private static final int SYNCED_BYTES_PER_TICK = 800_000;
 
   private final Replica replica;
+  private final Clients clients;
   private final Requests requests;
   private final Host host;
   private final TopicLog log;
@@ -34,7 +40,8 @@ final class LargeAppends {
 
   private long ticks;
 
-  LargeAppends(Replica replica, Requests requests) {
+  LargeAppends(Replica replica, Requests requests, Clients clients) {
+    this.clients = clients;
     this.replica = replica;
     this.requests = requests;
     host = replica.host();
@@ -46,10 +53,13 @@ final class LargeAppends {
     if (bytes <= host.settings().heapShareBytes() / 32) {
       return false;
     }
-    long ledBytes = 0;
-    for (Replica other : host.replicas()) {
-      ledBytes += other.phase() instanceof Leader leader ? leader.requests().uncommitted() : 0;
-    }
+    long ledBytes =
+        host.replicas()
+            .get()
+            .map(Replica::service)
+            .filter(Objects::nonNull)
+            .mapToLong(Service::uncommitted)
+            .sum();
     long share = host.settings().heapShareBytes();
     long unsettledBytes = host.store().unsettledBytes();
     return host.store().backlogged()
@@ -75,11 +85,11 @@ final class LargeAppends {
     stillTicks = moved ? 0 : stillTicks + TICKS_PER_NOTICE;
 
     waiting.values().removeIf(bytes -> !mustWait(bytes));
-    Set<Address> clients = new LinkedHashSet<>(waiting.keySet());
+    Set<Address> told = new LinkedHashSet<>(waiting.keySet());
     if (crossing || uncommitted > (stillTicks + 1L) * SYNCED_BYTES_PER_TICK) {
-      requests.forEachClientUpTo(lastIndexBefore, clients::add);
+      requests.forEachClientUpTo(lastIndexBefore, told::add);
     }
-    clients.forEach(client -> host.clients().send(client, new LogMessage.Holding(log.topic())));
+    told.forEach(client -> clients.send(client, new LogMessage.Holding(log.topic())));
     committedBefore = log.committed();
     lastIndexBefore = log.lastIndex();
   }

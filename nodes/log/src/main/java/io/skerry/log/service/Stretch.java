@@ -1,4 +1,4 @@
-package io.skerry.log.raft;
+package io.skerry.log.service;
 
 import io.skerry.logclient.CommitPoint;
 import org.jspecify.annotations.Nullable;

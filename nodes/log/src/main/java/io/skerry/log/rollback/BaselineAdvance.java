@@ -1,7 +1,8 @@
-package io.skerry.log.raft;
+package io.skerry.log.rollback;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
+import io.skerry.log.raft.Replica;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.HighWaterMark;
 import io.skerry.log.state.ReplayQuestion;

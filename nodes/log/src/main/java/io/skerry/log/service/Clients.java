@@ -1,4 +1,4 @@
-package io.skerry.log.raft;
+package io.skerry.log.service;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;

@@ -1,4 +1,4 @@
-package io.skerry.log.raft;
+package io.skerry.log.rollback;
 
 import io.skerry.base.env.ObjectStore;
 import io.skerry.log.state.Position;

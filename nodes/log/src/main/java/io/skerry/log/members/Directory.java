@@ -1,4 +1,4 @@
-package io.skerry.log.raft;
+package io.skerry.log.members;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Incarnation;
@@ -70,17 +70,17 @@ public final class Directory {
   }
 
   /** Whether the store has answered in the last two seconds, and not failed since. */
-  boolean fresh() {
+  public boolean fresh() {
     return freshTicks > 0 && !failing;
   }
 
   /** Every log node that has ever started, running or not. */
-  List<NodeInfo> logNodes() {
+  public List<NodeInfo> logNodes() {
     return logNodes.stream().map(Incarnation::node).toList();
   }
 
   /** The gateways that may have acknowledged a write before this process began, running or not. */
-  List<NodeInfo> gateways() {
+  public List<NodeInfo> gateways() {
     return gateways;
   }
 
@@ -95,7 +95,7 @@ public final class Directory {
     return stored == null ? founding(topic) : stored.membership();
   }
 
-  Membership founding(int topic) {
+  public Membership founding(int topic) {
     return Membership.founding(layout, topic);
   }
 
@@ -164,7 +164,7 @@ public final class Directory {
   }
 
   /** Tries once to store a membership, and reads the outcome back. */
-  void publish(int topic, StoredMembership membership) {
+  public void publish(int topic, StoredMembership membership) {
     if (!publishing.add(topic)) {
       return;
     }

@@ -1,9 +1,13 @@
-package io.skerry.log.raft;
+package io.skerry.log.service;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
+import io.skerry.log.raft.Host;
+import io.skerry.log.raft.Leader;
+import io.skerry.log.raft.Replica;
+import io.skerry.log.raft.Service;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.TopicState;
@@ -16,6 +20,7 @@ import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.RegionState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A leader's dealings with clients: what they asked, and the answers that it owes. */
-final class Requests implements TopicLog.Listener {
+final class Requests implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(Requests.class);
   private static final int MAX_CONFIRMS = 1 << 14;
   private static final int TICKS_PER_PRESSURE = 2;
@@ -43,13 +48,15 @@ final class Requests implements TopicLog.Listener {
   /** An answer that is due when a round, begun after the request came, has been confirmed. */
   private record Confirmation(long round, Address client, LogMessage.Confirm request) {}
 
-  private final Replica replica;
+  private final Topic topic;
+  private final Clients clients;
   private final Leader leader;
   private final TopicLog log;
   private final Host host;
   private final RegionReads reads;
   private final LargeAppends large;
   private final Headroom headroom;
+  private final Set<Address> greeted = new HashSet<>();
   private final BatchedAppends batched = new BatchedAppends();
   private final ArrayDeque<Promise> promises = new ArrayDeque<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
@@ -69,14 +76,37 @@ final class Requests implements TopicLog.Listener {
   private long ticks;
   private int ticksBehind;
 
-  Requests(Replica replica, Leader leader) {
-    this.replica = replica;
+  Requests(Topic topic, Leader leader) {
+    this.topic = topic;
     this.leader = leader;
+    clients = topic.clients();
+    Replica replica = topic.replica();
     log = replica.log();
     host = replica.host();
-    reads = new RegionReads(replica, leader);
-    large = new LargeAppends(replica, this);
-    headroom = new Headroom(replica, leader);
+    reads = new RegionReads(replica, leader, clients);
+    large = new LargeAppends(replica, this, clients);
+    headroom = new Headroom(replica, leader, clients);
+  }
+
+  /** Tells the regions' owners who leads. */
+  @Override
+  public void onLeading() {
+    for (Address owner : log.state().ownerAddresses()) {
+      if (greeted.add(owner)) {
+        clients.send(owner, new LogMessage.Leading(log.topic()));
+      }
+    }
+  }
+
+  @Override
+  public void onOpen() {
+    greeted.clear();
+    onLeading();
+  }
+
+  @Override
+  public void onRelease() {
+    proposeBatched();
   }
 
   /** Past a limit a request is dropped, and its client sends it again. */
@@ -116,7 +146,7 @@ final class Requests implements TopicLog.Listener {
     Command alone = new Command.Records(append.records());
     if (disksCanTake(bytes)) {
       gather(client, append);
-    } else if (DiskSpace.mayUseReserve(alone, replica.cluster())
+    } else if (DiskSpace.mayUseReserve(alone, host.context().cluster())
         && bytes <= host.store().room().forBlockingAppends()) {
       propose(client, append, alone);
     } else if (log.state().hasStored(append.records())) {
@@ -138,7 +168,7 @@ final class Requests implements TopicLog.Listener {
   }
 
   /** Whatever needs care is left to single appends. */
-  void proposeBatched() {
+  private void proposeBatched() {
     if (batched.bytes() == 0) {
       return;
     }
@@ -188,7 +218,8 @@ final class Requests implements TopicLog.Listener {
     batched.forEachClientUpTo(index, action);
   }
 
-  long uncommitted() {
+  @Override
+  public long uncommitted() {
     return log.weightBetween(log.committed(), log.lastIndex()) + gatheredBytes;
   }
 
@@ -241,7 +272,7 @@ final class Requests implements TopicLog.Listener {
   @Override
   public void onApplied(Entry entry, TopicState.Verdict verdict) {
     if (verdict.fenced() > 0) {
-      host.fenced().add(verdict.fenced());
+      topic.fenced().add(verdict.fenced());
     }
     if (entry.command() instanceof Command.Configure) {
       host.onChange().run();
@@ -261,8 +292,7 @@ final class Requests implements TopicLog.Listener {
     }
     if (!overflowed.isEmpty() && uncommitted() == 0) {
       // This has them send again now, and not when their patience ends.
-      overflowed.forEach(
-          client -> host.clients().send(client, new LogMessage.Leading(log.topic())));
+      overflowed.forEach(client -> clients.send(client, new LogMessage.Leading(log.topic())));
       overflowed.clear();
     }
   }
@@ -300,9 +330,9 @@ final class Requests implements TopicLog.Listener {
   /** A client sends more once it is answered, so it is told of full disks first. */
   private void answer(Address client, LogMessage.Reply reply) {
     if (!leader.quorumHasPlenty()) {
-      host.clients().send(client, new LogMessage.Pressure(log.topic()));
+      clients.send(client, new LogMessage.Pressure(log.topic()));
     }
-    host.clients().send(client, reply);
+    clients.send(client, reply);
   }
 
   private List<LogMessage.Refusal> refusals(TopicState.Verdict verdict) {
@@ -314,7 +344,8 @@ final class Requests implements TopicLog.Listener {
         .toList();
   }
 
-  void onCommitted() {
+  @Override
+  public void onCommitted() {
     reads.answerWaiting();
     headroom.review();
   }
@@ -332,12 +363,13 @@ final class Requests implements TopicLog.Listener {
               roundScheduled = false;
               if (!abandoned) {
                 leader.beginRound();
-                answerConfirms();
+                onAnswered();
               }
             });
   }
 
-  void answerConfirms() {
+  @Override
+  public void onAnswered() {
     if (confirmations.isEmpty() || !leader.established()) {
       return;
     }
@@ -364,7 +396,8 @@ final class Requests implements TopicLog.Listener {
     }
   }
 
-  void tick() {
+  @Override
+  public void tick() {
     reads.tick();
     large.tick();
     headroom.tick();
@@ -373,12 +406,13 @@ final class Requests implements TopicLog.Listener {
     ticksBehind = behind ? ticksBehind + 1 : 0;
     if (ticks++ % TICKS_PER_PRESSURE == 0
         && (!leader.quorumHasPlenty() || ticksBehind >= TICKS_BEHIND_UNTIL_PRESSURE)) {
-      replica.tellOwners(new LogMessage.Pressure(log.topic()));
+      topic.tellOwners(new LogMessage.Pressure(log.topic()));
     }
   }
 
   /** Sends each waiting client on to look for the next leader. */
-  void abandon() {
+  @Override
+  public void abandon() {
     abandoned = true;
     batched.abandon();
     Map<Address, Long> waiting = new LinkedHashMap<>(turnedAway);
@@ -386,6 +420,6 @@ final class Requests implements TopicLog.Listener {
         .forEach(asked -> waiting.put(asked.client, asked.request.id()));
     confirmations.forEach(due -> waiting.put(due.client, due.request.id()));
     reads.forEachWaiting(waiting::put);
-    waiting.forEach(replica::redirect);
+    waiting.forEach(topic::redirect);
   }
 }

@@ -1,4 +1,4 @@
-package io.skerry.log.raft;
+package io.skerry.log.members;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.codec.StoredFormat;
@@ -55,18 +55,18 @@ public record StoredMembership(
     membership = membership.onceStored();
   }
 
-  static StoredMembership birth(Membership founding) {
+  public static StoredMembership birth(Membership founding) {
     return new StoredMembership(founding, 0, Position.START, 0, List.of());
   }
 
   /** The next version, for a change that the log has committed by the given position. */
-  StoredMembership followedBy(Membership next, Position reached) {
+  public StoredMembership followedBy(Membership next, Position reached) {
     Invariant.check(next.version() == version() + 1, "stored versions have no gaps");
     return new StoredMembership(next, reached.term(), reached, forcedVersion, survivors);
   }
 
   /** The next version, for a change that is safe without the log's consent. */
-  StoredMembership changedTo(Membership next) {
+  public StoredMembership changedTo(Membership next) {
     Invariant.check(next.version() == version() + 1, "stored versions have no gaps");
     Invariant.check(
         next.voters().equals(membership.voters())
@@ -76,7 +76,7 @@ public record StoredMembership(
   }
 
   /** The same members under the next version, which calls off a change logged with that version. */
-  StoredMembership reaffirmed() {
+  public StoredMembership reaffirmed() {
     return changedTo(membership.withLearner(membership.learner()));
   }
 
@@ -113,7 +113,7 @@ public record StoredMembership(
   }
 
   /** Whether a commit means two copies, and a recovery would miss no disk that had one. */
-  boolean fitToServe() {
+  public boolean fitToServe() {
     return !forced() && membership.voters().size() > 1;
   }
 
@@ -122,7 +122,7 @@ public record StoredMembership(
     return version() >= MILESTONE_EVERY;
   }
 
-  boolean forced() {
+  public boolean forced() {
     return forcedVersion == version();
   }
 

@@ -1,7 +1,10 @@
-package io.skerry.log.raft;
+package io.skerry.log.rollback;
 
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
+import io.skerry.log.members.StoredMembership;
+import io.skerry.log.raft.Replica;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.TopicState;
 import io.skerry.logclient.LogMessage;
@@ -38,6 +41,7 @@ final class Witnesses {
   }
 
   private final Replica replica;
+  private final Network.Channel<LogMessage> clients;
   private final Map<Address, Witness> witnesses = new LinkedHashMap<>();
 
   /** By region, those that the replica's state has not been seen to reach. */
@@ -51,7 +55,8 @@ final class Witnesses {
 
   private long ticks;
 
-  Witnesses(Replica replica) {
+  Witnesses(Replica replica, Network.Channel<LogMessage> clients) {
+    this.clients = clients;
     this.replica = replica;
   }
 
@@ -85,7 +90,7 @@ final class Witnesses {
     Witness witness = witnesses.computeIfAbsent(client, _ -> new Witness(ticks));
     if (!witness.heard && ticks - witness.lastAskedTick >= TICKS_BETWEEN_SUMMONSES) {
       witness.lastAskedTick = ticks;
-      replica.host().clients().send(client, new LogMessage.Summons(replica.log().topic()));
+      clients.send(client, new LogMessage.Summons(replica.log().topic()));
     }
   }
 

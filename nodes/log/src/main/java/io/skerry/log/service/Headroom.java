@@ -1,6 +1,9 @@
-package io.skerry.log.raft;
+package io.skerry.log.service;
 
 import io.skerry.base.env.Address;
+import io.skerry.log.raft.Host;
+import io.skerry.log.raft.Leader;
+import io.skerry.log.raft.Replica;
 import io.skerry.logclient.LogMessage;
 import java.util.List;
 
@@ -12,6 +15,7 @@ final class Headroom {
   private static final int TICKS_PER_NOTICE = 10;
 
   private final Replica replica;
+  private final Clients clients;
   private final Leader leader;
 
   /** What the owners were last given between them, rounded down to a power of two. */
@@ -20,7 +24,8 @@ final class Headroom {
   private long shareBytes;
   private int ticks;
 
-  Headroom(Replica replica, Leader leader) {
+  Headroom(Replica replica, Leader leader, Clients clients) {
+    this.clients = clients;
     this.replica = replica;
     this.leader = leader;
   }
@@ -40,17 +45,14 @@ final class Headroom {
       toldBytes = Long.highestOneBit(bytes);
       List<Address> owners = replica.log().state().ownerAddresses();
       // Those that append to the node's other topics fill the same disk.
-      shareBytes = toldBytes / Math.max(1, Math.max(owners.size(), host.clients().appenders()));
+      shareBytes = toldBytes / Math.max(1, Math.max(owners.size(), clients.appenders()));
       owners.forEach(this::tell);
     }
   }
 
   void tell(Address owner) {
     if (toldBytes < Long.MAX_VALUE) {
-      replica
-          .host()
-          .clients()
-          .send(owner, new LogMessage.Headroom(replica.log().topic(), shareBytes));
+      clients.send(owner, new LogMessage.Headroom(replica.log().topic(), shareBytes));
     }
   }
 }

@@ -1,8 +1,10 @@
-package io.skerry.log.raft;
+package io.skerry.log.service;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
+import io.skerry.log.raft.Leader;
+import io.skerry.log.raft.Replica;
 import io.skerry.log.store.LogStore;
 import io.skerry.log.store.ReadPriority;
 import io.skerry.log.store.RegionIndex;
@@ -50,12 +52,14 @@ final class RegionReads {
   private final Set<Asker> reading = new HashSet<>();
 
   private final Replica replica;
+  private final Clients clients;
   private final Leader leader;
   private final TopicLog log;
   private final Metrics.Counter replayedBytes;
   private List<Waiting> waiting = new ArrayList<>();
 
-  RegionReads(Replica replica, Leader leader) {
+  RegionReads(Replica replica, Leader leader, Clients clients) {
+    this.clients = clients;
     this.replica = replica;
     this.leader = leader;
     log = replica.log();
@@ -128,10 +132,8 @@ final class RegionReads {
 
   private void answer(Waiting reader, RegionState state, Slice entries) {
     replayedBytes.add(entries.length());
-    replica
-        .host()
-        .clients()
-        .send(reader.client, new LogMessage.Entries(log.topic(), reader.read.id(), state, entries));
+    clients.send(
+        reader.client, new LogMessage.Entries(log.topic(), reader.read.id(), state, entries));
   }
 
   void forEachWaiting(BiConsumer<Address, Long> action) {

@@ -1,9 +1,15 @@
-package io.skerry.log.raft;
+package io.skerry.log.rollback;
 
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
-import io.skerry.log.raft.Neighbours.Standing;
+import io.skerry.base.env.Network;
+import io.skerry.log.members.StoredMembership;
+import io.skerry.log.raft.Guard;
+import io.skerry.log.raft.Leader;
+import io.skerry.log.raft.Recovery;
+import io.skerry.log.raft.Replica;
+import io.skerry.log.rollback.Neighbours.Standing;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.HighWaterMark;
 import io.skerry.log.state.Position;
@@ -15,6 +21,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * wait for the store. A topic that is behind logs nothing and keeps its members, so the right disks
  * can still be put back.
  */
-public final class RollbackGuard {
+public final class RollbackGuard implements Guard {
   /** How a replica's {@code waiting} starts while its topic is blocked. */
   public static final String BEHIND = "its log is behind the object store";
 
@@ -59,6 +67,7 @@ public final class RollbackGuard {
   private final ProgressNotes notes;
   private final ProgressNotes checkpointNotes;
   private final BaselineAdvance baselineAdvance;
+  private LossNotes losses;
 
   /** Those that have restarted since the topic last had a leader. */
   private final Set<String> restartedPeers = new HashSet<>();
@@ -99,17 +108,26 @@ public final class RollbackGuard {
   private long advancedInTerm = -1;
   private String complaint = "";
 
-  RollbackGuard(Replica replica) {
+  /** {@code guards} gives those of all the replicas on the node. */
+  public RollbackGuard(
+      Replica replica,
+      Network.Channel<LogMessage> clients,
+      Supplier<Stream<RollbackGuard>> guards) {
     this.replica = replica;
-    witnesses = new Witnesses(replica);
-    neighbours = new Neighbours(replica);
+    witnesses = new Witnesses(replica, clients);
+    neighbours = new Neighbours(replica, guards);
     notes = ProgressNotes.ofEntries(replica);
     checkpointNotes = ProgressNotes.ofCheckpoints(replica);
     baselineAdvance = new BaselineAdvance(replica);
+    losses = new LossNotes(replica);
   }
 
-  /** Forgets what it knew, as at a start. */
-  void restart() {
+  Replica replica() {
+    return replica;
+  }
+
+  @Override
+  public void restart() {
     mark = null;
     markReached = false;
     reached = false;
@@ -123,26 +141,33 @@ public final class RollbackGuard {
   }
 
   /** If every other voter has restarted, they may have been rolled back while this one lagged. */
-  void onPeerRestarted(String peer) {
+  @Override
+  public void onPeerRestarted(String peer) {
     if (restartedPeers.add(peer)
         && restartedPeers.containsAll(replica.othersAmong(replica.membership().voters()))) {
       restart();
     }
   }
 
-  void onLeaderKnown() {
+  @Override
+  public void onLeaderKnown() {
     restartedPeers.clear();
   }
 
-  /** A leader has committed an entry of the present term, and so was found fit to log. */
-  void onInService() {
+  @Override
+  public void onElected() {
+    losses = new LossNotes(replica);
+  }
+
+  @Override
+  public void onInService() {
     inService = true;
   }
 
   /**
    * Appends are spared the look-up: a client finds each new leader with another kind of request.
    */
-  void onRequest(Address client, LogMessage.Request request) {
+  public void onRequest(Address client, LogMessage.Request request) {
     if (!(request instanceof LogMessage.Append)) {
       witnesses.summon(client);
     }
@@ -154,7 +179,8 @@ public final class RollbackGuard {
     reached = reached && witnesses.against(baselineEpoch).isEmpty();
   }
 
-  void tick() {
+  @Override
+  public void tick() {
     standing = null;
     neighbours.tick();
     witnesses.tick(!reached);
@@ -164,10 +190,14 @@ public final class RollbackGuard {
   }
 
   /** Runs each tick of a leader, whose notes raise the mark to its state or to its witnesses'. */
-  void noteProgress(Leader leader) {
+  @Override
+  public void noteProgress(Leader leader) {
     if (reached) {
       notes.tick();
       checkpointNotes.tick();
+      if (leader.established()) {
+        losses.tick();
+      }
       return;
     }
     Proof proof =
@@ -186,22 +216,23 @@ public final class RollbackGuard {
       complaint =
           neighbour
               .map(other -> OLD_DISKS + other.log().topic() + wayOut(other))
-              .orElseGet(() -> BEHIND_CLIENTS + ", such as " + proof.example() + wayOut(replica));
+              .orElseGet(() -> BEHIND_CLIENTS + ", such as " + proof.example() + wayOut());
       LOG.error("topic {} serves nothing: {}", replica.log().topic(), complaint);
     }
   }
 
-  /** Whether it could judge its state without the store, and so is fit to lead. */
-  boolean informed() {
+  @Override
+  public boolean informed() {
     return markReached || mark != null;
   }
 
-  boolean reached() {
+  @Override
+  public boolean reached() {
     return reached;
   }
 
-  /** Judges a new leader's log by the state that it leads to, before anything is added to it. */
-  boolean mayLog() {
+  @Override
+  public boolean mayLog() {
     beyondTheLog = Proof.NONE;
     if (reached || !informed()) {
       return reached;
@@ -260,8 +291,8 @@ public final class RollbackGuard {
     return witnesses.allHeard() ? Standing.SOUND : Standing.UNKNOWN;
   }
 
-  /** Judges a leader's state. Says whether it has just been found fit to serve. */
-  boolean review(Leader leader) {
+  @Override
+  public boolean review(Leader leader) {
     if (reached) {
       return false;
     } else if (mark != null) {
@@ -313,13 +344,17 @@ public final class RollbackGuard {
     } else if (ticksUntilReading == 0 && !reading) {
       ticksUntilReading = TICKS_BETWEEN_READS_WHILE_BLOCKED;
       int topic = replica.log().topic();
-      complaint = BEHIND + ", which holds " + proof + wayOut(replica);
+      complaint = BEHIND + ", which holds " + proof + wayOut();
       LOG.error("topic {} serves nothing: {}", topic, complaint);
     }
   }
 
-  /** What to do about a topic whose log is lost, or older than it should be. */
-  static String wayOut(Replica replica) {
+  @Override
+  public String wayOut() {
+    return wayOut(replica);
+  }
+
+  private static String wayOut(Replica replica) {
     return (". %s If it last served from other directories, skerry unflushed exports their writes."
             + " To keep all that was flushed and give up the rest, stop the storage nodes,"
             + " controllers and gateways and run: skerry force-recovery --store STORE --topic %d"
@@ -372,7 +407,8 @@ public final class RollbackGuard {
   }
 
   /** Why a leader serves nothing yet. */
-  String waiting() {
+  @Override
+  public String waiting() {
     if (!complaint.isEmpty()) {
       return complaint;
     }

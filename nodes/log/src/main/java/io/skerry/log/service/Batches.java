@@ -1,4 +1,4 @@
-package io.skerry.log.raft;
+package io.skerry.log.service;
 
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
@@ -18,12 +18,12 @@ public final class Batches {
 
   private final ClusterSpec cluster;
   private final Clients clients;
-  private final IntFunction<@Nullable Replica> replicas;
+  private final IntFunction<@Nullable Topic> topics;
 
-  public Batches(ClusterSpec cluster, Clients clients, IntFunction<@Nullable Replica> replicas) {
+  public Batches(ClusterSpec cluster, Clients clients, IntFunction<@Nullable Topic> topics) {
     this.cluster = cluster;
     this.clients = clients;
-    this.replicas = replicas;
+    this.topics = topics;
   }
 
   public void onBatch(Address client, LogMessage.Batch message) {
@@ -61,8 +61,8 @@ public final class Batches {
   }
 
   private void give(int topic, Stretch stretch, byte[] source, int offset) {
-    Replica replica = replicas.apply(topic);
-    Requests requests = replica == null ? null : replica.requests();
+    Topic held = topics.apply(topic);
+    Requests requests = held == null ? null : held.requests();
     if (requests == null) {
       stretch.batch().fail();
     } else {

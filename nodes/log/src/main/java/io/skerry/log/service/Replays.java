@@ -1,8 +1,10 @@
-package io.skerry.log.raft;
+package io.skerry.log.service;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Metrics;
+import io.skerry.log.raft.Host;
+import io.skerry.log.raft.Replica;
 import io.skerry.log.store.LogStore;
 import io.skerry.log.store.ReadPriority;
 import io.skerry.log.store.RegionIndex;
@@ -22,9 +24,11 @@ public final class Replays {
   private record Queued(Replica replica, LogMessage.Read read) {}
 
   private final Map<Address, Queued> queued = new LinkedHashMap<>();
+  private final Clients clients;
   private final Metrics.Counter replayedBytes;
 
-  public Replays(Metrics metrics) {
+  public Replays(Metrics metrics, Clients clients) {
+    this.clients = clients;
     replayedBytes = replayedBytes(metrics);
   }
 
@@ -98,7 +102,7 @@ public final class Replays {
   private void answer(Address client, Queued asked, RegionState state, Slice entries) {
     replayedBytes.add(entries.length());
     var page = new LogMessage.Entries(asked.read.topic(), asked.read.id(), state, entries);
-    asked.replica.host().clients().send(client, page);
+    clients.send(client, page);
   }
 
   /** A replay of an entry that is lost everywhere waits for one, and only the store tells of it. */
@@ -108,17 +112,16 @@ public final class Replays {
     }
   }
 
-  private static void tell(Address client, Queued asked, Cause cause) {
+  private void tell(Address client, Queued asked, Cause cause) {
     tell(client, asked, cause, 0);
   }
 
-  private static void tell(Address client, Queued asked, Cause cause, long lacksThrough) {
+  private void tell(Address client, Queued asked, Cause cause, long lacksThrough) {
     Host host = asked.replica.host();
     var replicas = host.directory().addressesOf(asked.replica.membership().members());
-    host.clients()
-        .send(
-            client,
-            new LogMessage.Unserved(
-                asked.read.topic(), asked.read.id(), cause, replicas, lacksThrough));
+    clients.send(
+        client,
+        new LogMessage.Unserved(
+            asked.read.topic(), asked.read.id(), cause, replicas, lacksThrough));
   }
 }
