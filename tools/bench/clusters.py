@@ -57,3 +57,13 @@ def counts(nodes, role, pattern):
 
 def moves_by_reason(nodes):
     return counts(nodes, "controller", r'moves_total\{.*reason="(\w+)".*}')
+
+
+def read_stat(path):
+    """Returns the name and CPU seconds of a process or thread, which may have ended."""
+    try:
+        name, _, rest = path.read_text().partition("(")[2].rpartition(")")
+    except (FileNotFoundError, ProcessLookupError):
+        return "", 0
+    user, system = rest.split()[11:13]
+    return name, (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")

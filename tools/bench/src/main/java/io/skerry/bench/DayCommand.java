@@ -7,6 +7,7 @@ import io.skerry.bench.day.DayReport;
 import io.skerry.bench.day.DayReport.Period;
 import io.skerry.bench.day.Plan;
 import io.skerry.bench.day.Plan.Scenario;
+import io.skerry.bench.day.Shard;
 import io.skerry.bench.store.StoreKind;
 import java.io.IOException;
 import java.time.Duration;
@@ -82,6 +83,23 @@ public final class DayCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Decides all values, orders and reads (default: 1).")
   private long seed = 1;
 
+  @Option(names = "--shards", description = "How many generators share the day (default: 1).")
+  private int shards = 1;
+
+  @Option(names = "--shard", description = "This generator's number, from 0.")
+  private int shard;
+
+  @Option(
+      names = "--start",
+      paramLabel = "SECOND",
+      description = "The Unix time at which all the generators start.")
+  private long startSecond;
+
+  @Option(
+      names = "--health-checks",
+      description = "Leave a gateway while /ready takes over 1 s, as a load balancer does.")
+  private boolean healthChecks;
+
   @Option(names = "--progress", description = "Print a line to standard error every 5 s.")
   private boolean progress;
 
@@ -134,6 +152,8 @@ public final class DayCommand implements Callable<Integer> {
         duration,
         storm != null ? storm : 1,
         checkSites,
-        seed);
+        seed + shard,
+        new Shard(shard, shards, startSecond),
+        healthChecks);
   }
 }

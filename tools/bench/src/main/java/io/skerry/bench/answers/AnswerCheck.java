@@ -63,6 +63,10 @@ public final class AnswerCheck {
     AnswerCheck check = new AnswerCheck(read);
     try {
       List<Answer> answer = Answer.read(body, timesMillis::contains);
+      Selection selection = read.query.selection();
+      if (selection.isShared()) {
+        answer.removeIf(series -> !selection.ownGrid().equals(series.labels().remove("grid")));
+      }
       // The peer's rate is another function than Prometheus'.
       if (!read.peer || read.query.over() != Over.RATE) {
         timesMillis.forEach(time -> check.compare(answer, time));

@@ -2,6 +2,8 @@ package io.skerry.bench.answers;
 
 import io.skerry.bench.answers.Selection.Label;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A PromQL expression whose answer can be worked out from the grid.
@@ -68,7 +70,12 @@ public record Query(
       text = over.name().toLowerCase(Locale.ROOT) + "(" + text + "[" + windowMinutes + "m])";
     }
     if (across != Across.EACH) {
-      String grouping = by == Label.NONE ? "" : " by (" + by.text + ") ";
+      // Each generator can check only its own grid's part.
+      String labels =
+          Stream.of(selection.isShared() ? "grid" : "", by.text)
+              .filter(label -> !label.isEmpty())
+              .collect(Collectors.joining(","));
+      String grouping = labels.isEmpty() ? "" : " by (" + labels + ") ";
       text = across.name().toLowerCase(Locale.ROOT) + grouping + "(" + text + ")";
     }
     return Double.isFinite(below) ? text + " < " + below : text;

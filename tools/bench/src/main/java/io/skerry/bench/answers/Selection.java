@@ -8,8 +8,10 @@ import java.util.List;
  * The devices that a selector matches.
  *
  * @param label the label that narrows it, or {@code NONE} for all devices of one measurement
+ * @param devices those that this generator writes
+ * @param grids the names of the grids that it matches: one for each generator
  */
-public record Selection(Label label, List<Devices> devices) {
+public record Selection(Label label, List<Devices> devices, List<String> grids) {
   /** A label to select or group by. */
   public enum Label {
     NONE(""),
@@ -53,13 +55,15 @@ public record Selection(Label label, List<Devices> devices) {
           case ZONE ->
               sites(feed, fleet.kind().measurement(), fleet.zone(device), feed.grid().zones());
           case NONE -> throw new IllegalArgumentException("a label is needed");
-        });
+        },
+        List.of(feed.grid().workload().name()));
   }
 
-  public static Selection all(List<Feed> feeds, String measurement) {
+  public static Selection all(List<Feed> feeds, String measurement, List<String> grids) {
     return new Selection(
         Label.NONE,
-        feeds.stream().flatMap(feed -> sites(feed, measurement, 0, 1).stream()).toList());
+        feeds.stream().flatMap(feed -> sites(feed, measurement, 0, 1).stream()).toList(),
+        grids);
   }
 
   private static List<Devices> sites(Feed feed, String measurement, int first, int stride) {
@@ -74,11 +78,20 @@ public record Selection(Label label, List<Devices> devices) {
     return sites;
   }
 
+  /** Whether it takes in other generators' devices, of which this one knows nothing. */
+  boolean isShared() {
+    return grids.size() > 1;
+  }
+
+  String ownGrid() {
+    return devices.getFirst().feed.grid().workload().name();
+  }
+
   String selector(String field) {
     Devices any = devices.getFirst();
     String narrowing =
         label == Label.NONE ? "" : "," + label.text + "=\"" + any.valueOf(label, any.first) + '"';
-    return any.fleet.kind().measurement()
-        + ('_' + field + "{grid=\"" + any.feed.grid().workload().name() + '"' + narrowing + '}');
+    String grid = (isShared() ? "grid=~\"" : "grid=\"") + String.join("|", grids) + '"';
+    return any.fleet.kind().measurement() + '_' + field + '{' + grid + narrowing + '}';
   }
 }

@@ -33,13 +33,14 @@ final class Catalogue {
   private final Selection allSubstations;
   private final Selection allMeters;
 
-  Catalogue(List<Feed> feeds) {
+  /** The whole fleet is all of {@code grids}, though other generators write some. */
+  Catalogue(List<Feed> feeds, List<String> grids) {
     sources =
         feeds.stream()
             .flatMap(feed -> feed.grid().fleets().stream().map(fleet -> new Source(feed, fleet)))
             .toList();
-    allSubstations = Selection.all(feeds, Fleet.Kind.FEEDER.measurement());
-    allMeters = Selection.all(feeds, Fleet.Kind.METER.measurement());
+    allSubstations = Selection.all(feeds, Fleet.Kind.FEEDER.measurement(), grids);
+    allMeters = Selection.all(feeds, Fleet.Kind.METER.measurement(), grids);
   }
 
   /**

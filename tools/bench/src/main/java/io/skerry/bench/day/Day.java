@@ -8,6 +8,7 @@ import io.skerry.bench.day.DayReport.Cost;
 import io.skerry.bench.day.DayReport.Period;
 import io.skerry.bench.load.Mover;
 import io.skerry.bench.load.Pacer;
+import io.skerry.bench.store.HealthChecks;
 import io.skerry.bench.store.ProcessMeter;
 import io.skerry.bench.store.Store;
 import io.skerry.bench.store.StoreKind;
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
 public final class Day {
   private static final int PERIOD_SECONDS = 5;
   private static final int CHECK_THREADS = 4;
+  private static final Duration LONGEST_LEAD = Duration.ofHours(1);
 
   /** VictoriaMetrics shows its newest points and series only some seconds after a flush. */
   private static final Duration PEER_SETTLING = Duration.ofSeconds(15);
@@ -51,13 +53,21 @@ public final class Day {
     this.plan = plan;
     this.store = store;
     // Each of the writers renders its first request meanwhile.
-    this.start = Start.after(Duration.ofMillis(500 + plan.pointsPerSecond(5000)));
+    Start earliest = Start.after(Duration.ofMillis(500 + plan.pointsPerSecond(5000)));
+    this.start = plan.shard().startSecond() == 0 ? earliest : Start.at(plan.shard().startSecond());
+    long spareMillis = start.millis() - earliest.millis();
+    if (spareMillis < 0 || spareMillis > LONGEST_LEAD.toMillis()) {
+      throw new IllegalArgumentException(
+          "--start must be in the hour from second " + earliest.millis() / 1000);
+    }
     this.senders =
         IntStream.range(0, Sender.Traffic.of(plan).size())
             .mapToObj(number -> new Sender(plan, number, start, store.client()))
             .toList();
     this.answers = new AnswerTally(start, store.kind() == StoreKind.VICTORIA_METRICS);
-    var catalogue = new Catalogue(senders.stream().map(sender -> sender.feed).toList());
+    var catalogue =
+        new Catalogue(
+            senders.stream().map(sender -> sender.feed).toList(), plan.shard().grids(start));
     this.readers = new Readers(plan, start, catalogue, store.client(), answers);
     this.mover = new Mover(store.client(), senders.getFirst().tally, plan.seed(), false);
   }
@@ -68,7 +78,8 @@ public final class Day {
     store.client().get("/api/v1/query?query=1");
     store.files().takeCounts();
     try (answers;
-        readers) {
+        readers;
+        var _ = checkHealth()) {
       drive(progress);
     }
     Map<String, Long> files = store.files().takeCounts();
@@ -102,6 +113,16 @@ public final class Day {
         points,
         unchecked,
         timeline());
+  }
+
+  private HealthChecks checkHealth() {
+    return new HealthChecks(
+        plan.healthChecks() ? store.client().urls() : List.of(),
+        (url, ready) -> {
+          store.client().setReady(url, ready);
+          senders.forEach(Sender::abortIfUnready);
+          readers.abortIfUnready();
+        });
   }
 
   private void drive(Consumer<Period> progress) {

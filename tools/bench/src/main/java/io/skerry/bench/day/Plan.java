@@ -12,6 +12,8 @@ import java.time.Duration;
  * @param warmup the time before the measured part. In an incident it counts from the first read.
  * @param stormFactor how many times the usual dashboards are open during a storm
  * @param checkedSites how many sites of each kind and sender are read back afterwards
+ * @param shard this generator's part of it all
+ * @param healthChecks whether clients leave a gateway that is not ready, as behind a load balancer
  */
 public record Plan(
     Scenario scenario,
@@ -22,7 +24,9 @@ public record Plan(
     Duration duration,
     double stormFactor,
     int checkedSites,
-    long seed) {
+    long seed,
+    Shard shard,
+    boolean healthChecks) {
   /** What happens in a run. */
   public enum Scenario {
     /** Three kinds of sender, rules and dashboards. */
@@ -50,20 +54,24 @@ public record Plan(
     }
   }
 
+  private double share() {
+    return scale / shard.count();
+  }
+
   long series(long atTidewire) {
-    return Math.round(atTidewire * scale * (national ? 160 / 30.0 : 1));
+    return Math.round(atTidewire * share() * (national ? 160 / 30.0 : 1));
   }
 
   long pointsPerSecond(long atTidewire) {
-    return Math.round(atTidewire * scale * (national ? 2 : 1));
+    return Math.round(atTidewire * share() * (national ? 2 : 1));
   }
 
   int siteReaders(double atTidewire) {
-    return (int) Math.ceil(atTidewire * scale * (national ? 4 : 1));
+    return (int) Math.ceil(atTidewire * share() * (national ? 4 : 1));
   }
 
   int readersOfAllNodes(double atTidewire) {
-    return (int) Math.ceil(atTidewire * (slice ? 1 : scale) * (national ? 4 : 1));
+    return (int) Math.ceil(atTidewire * (slice ? 1 : scale) * (national ? 4 : 1) / shard.count());
   }
 
   int devicesPerZone() {
@@ -71,7 +79,7 @@ public record Plan(
   }
 
   double movesPerSecond() {
-    return 10 * scale;
+    return 10 * share();
   }
 
   int firstReadSecond() {

@@ -74,8 +74,11 @@ final class ReadClient implements AutoCloseable {
   private final ConnectionPool connections;
   private final AnswerTally answers;
   private final Semaphore open = new Semaphore(MAX_OPEN_READS);
+  private final int attempts;
 
-  ReadClient(StoreClient client, AnswerTally answers) {
+  /** If {@code balanced}, a read that got no answer goes to another gateway, as nginx sends it. */
+  ReadClient(StoreClient client, AnswerTally answers, boolean balanced) {
+    this.attempts = balanced ? client.urls().size() : 1;
     this.connections = new ConnectionPool(client);
     this.answers = answers;
   }
@@ -88,8 +91,7 @@ final class ReadClient implements AutoCloseable {
     }
     try {
       long askedNanos = System.nanoTime();
-      byte[] form = request.form.getBytes(UTF_8);
-      Connection.Reply reply = connections.post(request.path, request.headers, form, form.length);
+      Connection.Reply reply = post(request);
       if (reply.status() == 200) {
         answers.check(request, askedNanos, reply);
         return Outcome.ANSWERED;
@@ -103,6 +105,23 @@ final class ReadClient implements AutoCloseable {
     } finally {
       open.release();
     }
+  }
+
+  private Connection.Reply post(Request request) throws IOException {
+    byte[] form = request.form.getBytes(UTF_8);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return connections.post(request.path, request.headers, form, form.length);
+      } catch (IOException e) {
+        if (attempt == attempts) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  void abortIfUnready() {
+    connections.abortIfUnready();
   }
 
   @Override

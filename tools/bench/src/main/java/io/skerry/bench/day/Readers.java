@@ -61,8 +61,8 @@ final class Readers implements AutoCloseable {
     this.plan = plan;
     this.start = start;
     this.catalogue = catalogue;
-    this.vmalert = new ReadClient(client, answers);
-    this.grafana = new ReadClient(client, answers);
+    this.vmalert = new ReadClient(client, answers, plan.healthChecks());
+    this.grafana = new ReadClient(client, answers, plan.healthChecks());
     this.random = new SplittableRandom(plan.seed());
     siteRules = waits("a site's rule", 100);
     otherRules = waits("another rule", 1000);
@@ -202,6 +202,11 @@ final class Readers implements AutoCloseable {
           turns.forEach(CompletableFuture::join);
         };
     readers.add(CompletableFuture.runAsync(reader, threads));
+  }
+
+  void abortIfUnready() {
+    vmalert.abortIfUnready();
+    grafana.abortIfUnready();
   }
 
   @Override

@@ -100,7 +100,7 @@ final class Sender implements Writer.Listener {
     List<Traffic> all = Traffic.of(plan);
     Traffic traffic = all.get(number);
     return new Workload(
-        Long.toString(start.millis() / 1000, Character.MAX_RADIX),
+        plan.shard().grids(start).get(plan.shard().number()),
         plan.seed(),
         plan.series(traffic.series),
         FIELDS,
@@ -110,8 +110,8 @@ final class Sender implements Writer.Listener {
         /* even= */ traffic.devices == Devices.METERS,
         /* orderly= */ false,
         /* hotPercent= */ 0,
-        number,
-        all.size(),
+        plan.shard().number() * all.size() + number,
+        plan.shard().count() * all.size(),
         start.millis(),
         Schedule.newPointsOf(plan.pointsPerSecond(traffic.rate)),
         /* extraLabels= */ 0,
@@ -141,6 +141,10 @@ final class Sender implements Writer.Listener {
 
   void abortIfOverdue() {
     writers.forEach(writer -> writer.abortIfOverdue(schedule));
+  }
+
+  void abortIfUnready() {
+    writers.forEach(Writer::abortIfUnready);
   }
 
   @Override

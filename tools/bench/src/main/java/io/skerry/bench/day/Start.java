@@ -7,8 +7,12 @@ import java.util.concurrent.locks.LockSupport;
 record Start(long millis, long nanos) {
   /** The first whole second that is at least this far off. */
   static Start after(Duration lead) {
+    return at(Math.ceilDiv(System.currentTimeMillis() + lead.toMillis(), 1000));
+  }
+
+  static Start at(long unixSecond) {
     long now = System.currentTimeMillis();
-    long millis = Math.ceilDiv(now + lead.toMillis(), 1000) * 1000;
+    long millis = unixSecond * 1000;
     return new Start(millis, System.nanoTime() + (millis - now) * 1_000_000);
   }
 

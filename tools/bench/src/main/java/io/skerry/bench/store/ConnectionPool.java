@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class ConnectionPool implements AutoCloseable {
   private final StoreClient client;
   private final Map<URI, Deque<Connection>> idle = new ConcurrentHashMap<>();
+  private final Map<Connection, URI> busy = new ConcurrentHashMap<>();
   private final AtomicInteger turn = new AtomicInteger();
 
   public ConnectionPool(StoreClient client) {
@@ -33,18 +34,31 @@ public final class ConnectionPool implements AutoCloseable {
     }
     connection = connection != null ? connection : new Connection(url);
     boolean reusable = false;
+    busy.put(connection, url);
     try {
       Connection.Reply reply =
           connection.post(path, headers + client.authorizationHeader(), body, length);
       reusable = reply.keepAlive();
       return reply;
     } finally {
+      busy.remove(connection);
       if (reusable) {
         pool.addFirst(connection);
       } else {
         connection.close();
       }
     }
+  }
+
+  /** Breaks off the requests to gateways that are out of use. */
+  public void abortIfUnready() {
+    List<URI> usable = client.urls();
+    busy.forEach(
+        (connection, url) -> {
+          if (!usable.contains(url)) {
+            connection.close();
+          }
+        });
   }
 
   @Override

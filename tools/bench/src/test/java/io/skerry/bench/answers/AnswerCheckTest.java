@@ -16,6 +16,7 @@ import io.skerry.bench.wire.LineProtocolEncoder;
 import java.io.ByteArrayInputStream;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -102,6 +103,23 @@ class AnswerCheckTest {
     feed.acknowledged(PASSES, false);
     assertThat(check(sum, NOW, _ -> without).mistake()).isNotEmpty();
     assertThat(check(sum, NOW, json -> json).mistake()).isEmpty();
+  }
+
+  @Test
+  void checksItsOwnPartOfAFleetThatSeveralGeneratorsWrite() {
+    Query sum =
+        Query.of(Selection.all(List.of(feed), "meter", List.of("g", "h")), "voltage")
+            .across(Across.SUM, Label.SITE);
+    assertThat(sum.text()).isEqualTo("sum by (grid,site) (meter_voltage{grid=~\"g|h\"})");
+    String other = "{\"metric\":{\"grid\":\"h\"},\"value\":[" + NOW / 1000 + ",\"1\"]},";
+    UnaryOperator<String> shared =
+        json ->
+            json.replace("{\"site", "{\"grid\":\"g\",\"site").replace(":[{", ":[" + other + "{");
+
+    assertThat(check(sum, NOW, shared)).isEqualTo(new Finding(6, 6, ""));
+    assertThat(check(sum, NOW, json -> shared.apply(json.replaceFirst("\"]", "1\"]"))).mistake())
+        .contains(", not ");
+    assertThat(check(sum, NOW, json -> json).mistake()).contains("is missing");
   }
 
   @Test
