@@ -15,12 +15,16 @@ class Node:
 
     def __init__(self, launcher, work, role, number, port, options):
         self.role, self.id, self.zone, self.port = role, f"{role[0]}{number + 1}", "abc"[number % 3], port
-        self.url, self.log, self.process = f"http://127.0.0.1:{port}", work / f"{self.id}.log", None
-        self.command = [launcher, role, "--id", self.id, "--zone", self.zone, "--dir", work / self.id,
-                        "--listen", f"127.0.0.1:{port}", *options]
+        self.host, self.log, self.process = "127.0.0.1", work / f"{self.id}.log", None
+        self.command = [launcher, role, "--id", self.id, "--zone", self.zone, "--dir", work / self.id, *options]
+
+    @property
+    def url(self):
+        return f"http://{self.host}:{self.port}"
 
     def start(self):
-        self.process = subprocess.Popen(self.command, stdout=self.log.open("a"), stderr=subprocess.STDOUT)
+        self.process = subprocess.Popen([*self.command, "--listen", f"{self.host}:{self.port}"],
+                                        stdout=self.log.open("a"), stderr=subprocess.STDOUT)
 
     def kill(self):
         if self.process:
