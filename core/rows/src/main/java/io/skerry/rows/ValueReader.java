@@ -20,7 +20,7 @@ public final class ValueReader {
    * too), {@link Values#UNSIGNED}, {@link Values#DOUBLE} or {@link Values#STRING}.
    */
   public int next() {
-    long word = position <= array.length - Long.BYTES ? Bytes.getLong(array, position) : lastWord();
+    long word = Values.wordAt(array, position);
     int payloadBytes = (int) word & 7;
     long payload = (word >>> 8) & ((1L << (payloadBytes << 3)) - 1);
     tag = ((int) word & 0xFF) >>> 3;
@@ -56,13 +56,5 @@ public final class ValueReader {
   /** The offset of the next value. */
   public int position() {
     return position;
-  }
-
-  private long lastWord() {
-    long word = 0;
-    for (int index = array.length - 1; index >= position; index--) {
-      word = word << 8 | (array[index] & 0xFF);
-    }
-    return word;
   }
 }

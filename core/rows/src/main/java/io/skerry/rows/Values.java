@@ -86,10 +86,7 @@ public final class Values {
   }
 
   public static int putInteger(byte[] array, int offset, long value) {
-    long zigzag = Bytes.zigzag(value);
-    return zigzag >>> 56 == 0
-        ? putPacked(array, offset, INTEGER, zigzag)
-        : putWide(array, offset, WIDE_INTEGER, value);
+    return putNumber(array, offset, INTEGER, value);
   }
 
   public static int putUnsigned(byte[] array, int offset, long value) {
@@ -99,6 +96,33 @@ public final class Values {
   /** Writes what precedes a string's bytes. */
   public static int putStringHead(byte[] array, int offset, int length) {
     return putPacked(array, offset, STRING, length);
+  }
+
+  /** Writes what a {@link ValueReader} has read, unless that is a string. */
+  static int putNumber(byte[] array, int offset, int tag, long number) {
+    long zigzag = Bytes.zigzag(number);
+    return tag <= INTEGER && zigzag >>> 56 == 0
+        ? putPacked(array, offset, tag, zigzag)
+        : putWide(array, offset, tag == INTEGER ? WIDE_INTEGER : tag, number);
+  }
+
+  static int headAndPayloadBytes(byte head) {
+    return 1 + (head & 7);
+  }
+
+  /** Eight bytes, with zeros for any that lie past the array's end. */
+  static long wordAt(byte[] array, int offset) {
+    return offset <= array.length - Long.BYTES
+        ? Bytes.getLong(array, offset)
+        : lastWord(array, offset);
+  }
+
+  private static long lastWord(byte[] array, int offset) {
+    long word = 0;
+    for (int index = array.length - 1; index >= offset; index--) {
+      word = word << 8 | (array[index] & 0xFF);
+    }
+    return word;
   }
 
   private static boolean isDecimal(long bits, long mantissa, int scale) {

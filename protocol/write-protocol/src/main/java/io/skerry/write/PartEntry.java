@@ -7,6 +7,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.format.Since;
 import io.skerry.logclient.AppendRecords;
+import io.skerry.rows.DeltaRows;
 import java.util.List;
 
 /**
@@ -19,8 +20,9 @@ import java.util.List;
  *
  * <p>The rows are {@link io.skerry.rows.NumberedRows}, and the definitions are texts that get the
  * next numbers, each after its length. In version 4 the numbers are those of the region's table.
- * The low two bits of {@code head} are its {@link Start}, and the rest is the length of the
- * definitions. With none, the version has the bit {@link AppendRecords#ROUTINE}.
+ * The low two bits of {@code head} are its {@link Start}, the next says that the rows are coded as
+ * {@link DeltaRows}, and the rest is the length of the definitions. With none, the version has the
+ * bit {@link AppendRecords#ROUTINE}.
  *
  * <p>In version 3 the numbers are provisional, and one bit says that they start again from 0.
  * Version 2 has no {@link Place}. Version 1 has a batch after its third number.
@@ -63,7 +65,17 @@ public final class PartEntry {
   private static final int UNPLACED_VERSION = 2;
   private static final int BATCH_VERSION = 1;
 
+  private static final int CODED = 4;
+
+  /** Larger rows stay plain, so that applying them needs no second copy on the heap. */
+  private static final int MAX_CODED_BYTES = 4 << 20;
+
+  private static final int KEPT_BYTES = 512 << 10;
+
   private final ByteReader in = new ByteReader(Slice.EMPTY);
+  private final DeltaRows decoder = new DeltaRows();
+  private ByteWriter decoded = new ByteWriter();
+  private boolean coded;
   private boolean numbered;
   private int slot;
   private long generation;
@@ -102,9 +114,14 @@ public final class PartEntry {
       ByteWriter rows) {
     int routine = definitions.size() == 0 ? AppendRecords.ROUTINE : 0;
     writeSender(out, TABLE_VERSION | routine, frame.slot(), frame.generation(), frame.cut());
+    int head = out.size();
     writePlace(out, place, definitions.size());
     out.write(definitions.array(), 0, definitions.size());
-    out.write(rows.array(), 0, rows.size());
+    if (rows.size() <= MAX_CODED_BYTES && DeltaRows.encode(rows.slice(), out)) {
+      out.array()[head] |= CODED;
+    } else {
+      out.write(rows.array(), 0, rows.size());
+    }
   }
 
   /** An entry that is no part, and only starts the table again. */
@@ -125,7 +142,7 @@ public final class PartEntry {
 
   private static void writePlace(ByteWriter out, TablePlace place, int definitionsLength) {
     boolean fromTable = place.start == Start.FROM_TABLE;
-    out.writeVarInt(definitionsLength << 2 | STARTS.indexOf(place.start));
+    out.writeVarInt(definitionsLength << 3 | STARTS.indexOf(place.start));
     out.writeInt(place.numbering);
     if (definitionsLength > 0 || fromTable) {
       out.writeVarInt(place.first);
@@ -152,7 +169,8 @@ public final class PartEntry {
     cut = in.readVarLong();
     int head = numbered ? in.readVarInt() : 0;
     start = STARTS.get(head & (usesTable ? 3 : 1));
-    definitionsLength = head >>> (usesTable ? 2 : 1);
+    definitionsLength = head >>> (usesTable ? 3 : 1);
+    coded = usesTable && (head & CODED) != 0;
     boolean fromTable = start == Start.FROM_TABLE;
     numbering = placed ? Bytes.getInt(in.array(), in.skip(Integer.BYTES)) : 0;
     firstNumber = (placed && defines()) || fromTable ? in.readVarInt() : 0;
@@ -232,7 +250,17 @@ public final class PartEntry {
     return new Slice(in.array(), definitionsOffset, definitionsLength);
   }
 
+  /** Valid until the next call. */
   public Slice rows() {
-    return new Slice(in.array(), in.position(), in.remaining());
+    Slice rows = new Slice(in.array(), in.position(), in.remaining());
+    if (coded) {
+      decoded.reset();
+      decoder.decode(rows, decoded);
+      rows = decoded.slice();
+      if (decoded.array().length > KEPT_BYTES) {
+        decoded = new ByteWriter();
+      }
+    }
+    return rows;
   }
 }

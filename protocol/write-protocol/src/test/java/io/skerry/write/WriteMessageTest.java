@@ -10,6 +10,8 @@ import io.skerry.logclient.CommitPoint;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Digests;
+import io.skerry.rows.HashedRows;
+import io.skerry.rows.NumberedRows;
 import io.skerry.rows.Numbering;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
@@ -61,6 +63,28 @@ class WriteMessageTest {
         .isEqualTo(List.of(200, 1L << 40, 128L, true));
     assertThat(entry.definitions()).isEqualTo(definitions.slice());
     assertThat(entry.rows()).isEqualTo(numbered.slice());
+  }
+
+  @Test
+  void anEntryWithTheTablesNumbersHoldsItsRowsInLessRoom() {
+    BatchBuilder batch = new BatchBuilder();
+    for (int device = 0; device < 100; device++) {
+      batch.point("kwh", Map.of("device", "d" + device), device * 1_000_000L, 5_000_000 + device);
+    }
+    ByteWriter rows = new ByteWriter();
+    new Numbering().write(HashedRows.of(batch.build()), 0, 100, new ByteWriter(), rows);
+    var frame =
+        new WriteMessage.Frame(1, 1, 1, new Deadline(0, 0), Slice.EMPTY, Slice.EMPTY, false, 1);
+    var place = new PartEntry.TablePlace(PartEntry.Start.BUFFER, 7, 0, 7, 0);
+    ByteWriter out = new ByteWriter();
+    PartEntry.write(out, frame, place, new ByteWriter(), rows);
+    assertThat(out.size()).isLessThan(rows.size() / 2);
+
+    PartEntry entry = new PartEntry();
+    entry.reset(Slice.of(out.toArray()));
+    assertThat(entry.followsFlush()).isTrue();
+    assertThat(NumberedRows.filter(entry.rows(), _ -> true))
+        .isEqualTo(NumberedRows.filter(rows.slice(), _ -> true));
   }
 
   @Test
