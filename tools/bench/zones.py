@@ -54,16 +54,18 @@ def start(launcher, work, store, nodes, regions, topics):
     for node in nodes:
         node.start()
     for node in nodes:
-        await_answer(node.url + "/ready")
+        await_answer(node.url + "/ready", node)
     (work / "cluster.json").write_text(json.dumps({"urls": [node.url for node in nodes if node.role == "gateway"],
                                                    "processes": [node.described() for node in nodes]}))
 
 
-def await_answer(url):
+def await_answer(url, node=None):
     for _ in range(900):
         try:
             return urllib.request.urlopen(url, timeout=5).read()
         except OSError:
+            if node and node.process.poll() is not None:
+                sys.exit(node.log.read_text()[-1500:])
             time.sleep(0.2)
     sys.exit(f"no answer from {url}")
 

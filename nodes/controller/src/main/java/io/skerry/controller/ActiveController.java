@@ -394,7 +394,7 @@ final class ActiveController implements ControllerNode.Duty {
 
   private Placer placer() {
     if (placer == null) {
-      placer = new Placer(roster, around.ticks(), regions.all().size());
+      placer = new Placer(roster, around, regions.all().size());
     }
     return placer;
   }

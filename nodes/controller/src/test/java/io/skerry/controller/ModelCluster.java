@@ -87,6 +87,14 @@ final class ModelCluster {
     }
   }
 
+  /** The nodes take the zones a, b and c in turn. */
+  void addStorageInZones(int count) {
+    for (int i = 0; i < count; i++) {
+      String zone = Character.toString('a' + storage.size() % 3);
+      start(world.addHost(Role.STORAGE, "s" + (storage.size() + 1), zone));
+    }
+  }
+
   void start(SimHost host) {
     switch (host.info().role()) {
       case STORAGE -> storage.put(host.id(), host.start(node -> new ModelStorage(this, node)));

@@ -115,6 +115,31 @@ class TopicKeeperTest {
   }
 
   @Test
+  void leadsEachTopicInItsRegionsZoneUntilThoseAreScattered() {
+    cluster.addStorageInZones(3);
+    cluster.run(30_000);
+    List<String> atHome = List.of("a1", "a1", "b1", "b1", "c0", "c0");
+    assertThat(topics).extracting(topic -> topic.leader).isEqualTo(atHome);
+    int settled = steps;
+    swapLeaders(0, 2);
+    cluster.restartControllers();
+    bytesPerSecond = 20_000_000;
+    cluster.run(60_000);
+    assertThat(steps).isEqualTo(settled);
+
+    bytesPerSecond = 0;
+    swapLeaders(1, 4);
+    cluster.run(60_000);
+    assertThat(topicsByLeader()).containsExactly(6L);
+  }
+
+  private void swapLeaders(int region, int other) {
+    var there = cluster.send(new AdminRequest.Move(region, cluster.leader(other)));
+    cluster.call(new AdminRequest.Move(other, cluster.leader(region)));
+    cluster.finish(there);
+  }
+
+  @Test
   void leavesLeadersAloneForAWhileAfterALoss() {
     cluster.run(30_000);
     cluster.world.host("a1").kill();

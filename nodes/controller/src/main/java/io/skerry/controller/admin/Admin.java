@@ -265,8 +265,8 @@ public final class Admin {
     String leader = region.placement.leader();
     return leader.isEmpty()
         ? null
-        : new Placer(roster, around.ticks(), regions.all().size())
-            .leaderFor(region, node -> !node.id().equals(leader));
+        : new Placer(roster, around, regions.all().size())
+            .targetFor(region, node -> !node.id().equals(leader));
   }
 
   /** An operator lifts a hold by moving the region to the node that already leads it. */

@@ -35,6 +35,9 @@ final class BalancePlan {
 
   private static final int MANY_TIMES = 8;
 
+  /** A region that would go to its home zone is worth so many times its own weight more. */
+  private static final double HOME_WORTH = 3;
+
   /**
    * A region is lean for a node if its memory for its load is under this share of the node's. It
    * takes twice as much to be moved for memory's sake, so it does not go back.
@@ -106,8 +109,9 @@ final class BalancePlan {
           movable.getOrDefault(from, List.of()).stream()
               .filter(region -> relieves(region, from, to))
               .max(
-                  Comparator.comparingDouble(
-                      region -> memory.share(region) / placer.weight(region, from)));
+                  Comparator.comparing((Region region) -> isHome(to, region))
+                      .thenComparingDouble(
+                          region -> memory.share(region) / placer.weight(region, from)));
       if (best.isPresent()) {
         add(best.get(), from, to);
         return true;
@@ -210,7 +214,10 @@ final class BalancePlan {
     double bestCost = Double.POSITIVE_INFINITY;
     for (Region region : Objects.requireNonNull(movable.get(from))) {
       double moved = placer.weight(region, from);
-      double cost = Math.abs(moved - ideal) - (hasTopic(to, region) ? moved / 2 : 0);
+      double cost =
+          Math.abs(moved - ideal)
+              - (hasTopic(to, region) ? moved / 2 : 0)
+              - (isHome(to, region) ? HOME_WORTH * Math.min(moved, ideal) : 0);
       if (moved < MAX_SHARE_OF_GAP * gap && cost < bestCost && hasRoom(to, region, from)) {
         best = region;
         bestCost = cost;
@@ -219,15 +226,23 @@ final class BalancePlan {
     return best;
   }
 
-  /** A node that already writes the region's topic, if the region fits there under the mean. */
+  /** A node in the region's home zone or with its topic, if it fits there under the mean. */
   private Optional<Member> preferNeighbour(
       Region region, double moved, Member from, Predicate<Member> takes) {
     return targets.stream()
         .filter(takes)
-        .filter(node -> weight(node) + moved <= mean && hasTopic(node, region))
+        .filter(node -> weight(node) + moved <= mean)
+        .filter(node -> isHome(node, region) || hasTopic(node, region))
         .filter(node -> hasRoom(node, region, from))
         .filter(node -> moved < MAX_SHARE_OF_GAP * (weight(from) - weight(node)))
-        .min(Comparator.comparingDouble(this::weight));
+        .min(
+            Comparator.comparing((Member node) -> !isHome(node, region))
+                .thenComparing(node -> !hasTopic(node, region))
+                .thenComparingDouble(this::weight));
+  }
+
+  private boolean isHome(Member node, Region region) {
+    return placer.homes().favours(region.topic, node);
   }
 
   private boolean hasTopic(Member node, Region region) {

@@ -66,7 +66,7 @@ public final class Drainer {
         return;
       } else if (movable(region)) {
         // Waiting for the best target, rather than taking the next, keeps the result even.
-        Member target = placer.get().leaderFor(region, _ -> true);
+        Member target = placer.get().targetFor(region, _ -> true);
         if (target == null || target.movesIn >= MAX_MOVES_IN) {
           return;
         }

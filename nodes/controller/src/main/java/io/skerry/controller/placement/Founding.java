@@ -3,6 +3,7 @@ package io.skerry.controller.placement;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
+import io.skerry.controller.cluster.HomeZones;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Region;
 import io.skerry.controller.cluster.RegionMap;
@@ -12,9 +13,12 @@ import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,7 +96,9 @@ public final class Founding {
       first.addAll(nodes);
       toPlace.addAll(regions.all());
       first.sort(
-          Comparator.<Member>comparingInt(node -> node.id().length()).thenComparing(Member::id));
+          Comparator.comparing(Member::zone)
+              .thenComparingInt(node -> node.id().length())
+              .thenComparing(Member::id));
       LOG.info("placing {} regions on {} storage nodes", regions.all().size(), first.size());
       placeSome();
     } else if (roster.withRole(Role.STORAGE).size() > founders && queue.isEmpty()) {
@@ -135,17 +141,41 @@ public final class Founding {
     List<Member> fullestFirst = new ArrayList<>(nodes);
     fullestFirst.sort(Comparator.comparingInt(node -> -node.leads.size()));
     int total = nodes.stream().mapToInt(node -> node.leads.size()).sum();
-    Deque<Region> spare = new ArrayDeque<>();
-    List<Step> steps = new ArrayList<>();
+    HomeZones homes = new HomeZones(roster, around.cluster());
+    Map<String, Deque<Region>> spareByHome = new TreeMap<>();
+    // A node once for each region that it lacks.
+    List<Member> takers = new ArrayList<>();
     for (int rank = 0; rank < nodes.size(); rank++) {
       Member node = fullestFirst.get(rank);
       int share = total / nodes.size() + (rank < total % nodes.size() ? 1 : 0);
-      node.leads.stream().skip(share).map(regions::get).forEach(spare::add);
-      for (int led = node.leads.size(); led < share && !spare.isEmpty(); led++) {
-        Region region = spare.remove();
-        steps.add(new Step(region, roster.get(region.placement.leader()), node));
+      node.leads.stream()
+          .map(regions::get)
+          .sorted(Comparator.comparing(region -> !homes.isHome(region.topic, node)))
+          .skip(share)
+          .forEach(
+              region ->
+                  spareByHome
+                      .computeIfAbsent(homes.of(region.topic), _ -> new ArrayDeque<>())
+                      .add(region));
+      takers.addAll(Collections.nCopies(Math.max(0, share - node.leads.size()), node));
+    }
+    List<Step> steps = new ArrayList<>();
+    Deque<Member> unserved = new ArrayDeque<>();
+    for (Member node : takers) {
+      Deque<Region> spare = spareByHome.get(node.zone());
+      if (spare == null || spare.isEmpty()) {
+        unserved.add(node);
+      } else {
+        steps.add(step(spare.remove(), node));
       }
     }
+    spareByHome.values().stream()
+        .flatMap(Deque::stream)
+        .forEach(region -> steps.add(step(region, unserved.remove())));
     return steps;
+  }
+
+  private Step step(Region region, Member to) {
+    return new Step(region, roster.get(region.placement.leader()), to);
   }
 }

@@ -1,11 +1,12 @@
 package io.skerry.controller.placement;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.controller.cluster.HomeZones;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Region;
 import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
-import io.skerry.controller.process.Ticks;
+import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.state.Change.Placement;
 import java.util.List;
 import java.util.function.Predicate;
@@ -13,8 +14,9 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses nodes for regions, from one look at the loads. Regions go with their topic's neighbours
- * where that costs little balance, since a node sends one append to each topic that it writes.
+ * Chooses nodes for regions, from one look at the loads. Regions go to their topic's home zone and
+ * with its neighbours where that costs little balance, since a node sends a batch to each log node
+ * that leads one of its topics.
  */
 public final class Placer {
   /** How far above the lightest node, as a share of the mean, one with the topic still wins. */
@@ -26,6 +28,9 @@ public final class Placer {
   /** Likewise for a follower, which has nothing to replay. */
   private static final double FOLLOWER_BONUS = 0.25;
 
+  /** Likewise for a node in the topic's home zone. */
+  private static final double HOME_BONUS = 0.4;
+
   /** What a region weighs with no traffic, so that an idle cluster is even by count. */
   private static final double IDLE_BYTES_PER_SECOND = 64;
 
@@ -33,14 +38,16 @@ public final class Placer {
 
   private final Roster roster;
   private final List<Member> nodes;
+  private final HomeZones homes;
   private final long now;
   private final double idleWeight;
   private final double mean;
 
-  public Placer(Roster roster, Ticks ticks, int regions) {
+  public Placer(Roster roster, Surroundings around, int regions) {
     this.roster = roster;
     nodes = roster.usable(Role.STORAGE);
-    now = ticks.now();
+    homes = new HomeZones(roster, around.cluster());
+    now = around.ticks().now();
     double rate = 0;
     for (Member node : roster.withRole(Role.STORAGE)) {
       rate += node.leads.isEmpty() ? 0 : (double) node.bytesPerSecond;
@@ -52,6 +59,10 @@ public final class Placer {
   /** The nodes that may be given regions. */
   public List<Member> nodes() {
     return nodes;
+  }
+
+  public HomeZones homes() {
+    return homes;
   }
 
   public double mean() {
@@ -67,22 +78,31 @@ public final class Placer {
   }
 
   /** How much lighter than it is a node counts when it competes for this region. */
-  private double bonus(Region region, double regionWeight, Member node) {
-    boolean neighbour = node.leadsIn(region.topic) > 0;
-    return neighbour && weight(node) + regionWeight <= TOPIC_CEILING * mean
-        ? mean * TOPIC_BONUS
-        : 0;
+  private double bonus(Region region, double regionWeight, Member node, double homeBonus) {
+    double share =
+        (node.leadsIn(region.topic) > 0 ? TOPIC_BONUS : 0)
+            + (homes.favours(region.topic, node) ? homeBonus : 0);
+    return weight(node) + regionWeight <= TOPIC_CEILING * mean ? mean * share : 0;
   }
 
-  /** The best node to lead a region next, among those allowed. */
+  /** The best node to move a region to, among those allowed. */
+  public @Nullable Member targetFor(Region region, Predicate<Member> allowed) {
+    return leaderFor(region, allowed, HOME_BONUS);
+  }
+
+  /** The same for a failover. It favours no zone, since the rest of that may be failing too. */
   public @Nullable Member leaderFor(Region region, Predicate<Member> allowed) {
+    return leaderFor(region, allowed, 0);
+  }
+
+  private @Nullable Member leaderFor(Region region, Predicate<Member> allowed, double homeBonus) {
     double regionWeight = weight(region, roster.get(region.placement.leader()));
     List<String> followers = region.placement.followers();
     return lowest(
         allowed,
         node ->
             weight(node)
-                - bonus(region, regionWeight, node)
+                - bonus(region, regionWeight, node, homeBonus)
                 - (followers.contains(node.id()) ? mean * FOLLOWER_BONUS : 0)
                 + (node.avoidUntil > now || node.storage.storeTroubled() ? mean : 0));
   }

@@ -1,6 +1,10 @@
 package io.skerry.controller.topics;
 
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.Role;
+import io.skerry.controller.cluster.HomeZones;
 import io.skerry.controller.cluster.Member;
+import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Topics;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>But a leader sends each byte to both followers, so under heavy writing its network matters
  * more than messages do, and then every log node leads. See journal/ten-times.md.
+ *
+ * <p>While most regions are led in their topics' {@link HomeZones}, so are the topics.
  */
 final class LeaderPlan {
   /**
@@ -27,7 +34,22 @@ final class LeaderPlan {
    */
   private static final long MAX_BYTES_PER_SECOND = 16 << 20;
 
+  /** Leaders go home once this share of the regions is, and stay until it falls to the second. */
+  private static final double SHARE_TO_GO_HOME = 0.75;
+
+  private static final double SHARE_TO_STAY_HOME = 0.6;
+
+  private final Roster roster;
+  private final ClusterSpec cluster;
   private boolean spread;
+
+  /** True at first, so that a new controller leaves leaders that are at home there. */
+  private boolean atHome = true;
+
+  LeaderPlan(Roster roster, ClusterSpec cluster) {
+    this.roster = roster;
+    this.cluster = cluster;
+  }
 
   /**
    * For each topic its leader, or null if no voter is fit. The plan ignores who leads now, so it is
@@ -36,22 +58,52 @@ final class LeaderPlan {
   @Nullable Member[] review(Topics topics, List<Member> fit) {
     double mean = fit.stream().mapToLong(node -> node.journalBytesPerSecond).average().orElse(0);
     spread = mean * (spread ? 2 : 1) > MAX_BYTES_PER_SECOND;
-    return spread ? even(topics, fit) : gathered(topics, fit);
+    HomeZones homes = new HomeZones(roster, cluster);
+    atHome = shareAtHome(topics, homes) >= (atHome ? SHARE_TO_STAY_HOME : SHARE_TO_GO_HOME);
+    List<List<Member>> preferred = new ArrayList<>();
+    for (int topic = 0; topic < topics.count(); topic++) {
+      List<Member> voters = fitVoters(topics, topic, fit);
+      String home = homes.of(topic);
+      List<Member> there = voters.stream().filter(node -> node.zone().equals(home)).toList();
+      preferred.add(atHome && !there.isEmpty() ? there : voters);
+    }
+    return spread ? even(topics, fit, preferred) : gathered(fit, preferred);
   }
 
-  /** Gives each topic in turn to the voter that has the fewest. */
-  private static @Nullable Member[] even(Topics topics, List<Member> fit) {
+  private double shareAtHome(Topics topics, HomeZones homes) {
+    long led = 0;
+    long away = 0;
+    for (Member node : roster.withRole(Role.STORAGE)) {
+      led += node.leads.size();
+      for (int topic = 0; topic < topics.count(); topic++) {
+        away += homes.isHome(topic, node) ? 0 : node.leadsIn(topic);
+      }
+    }
+    return 1 - (double) away / Math.max(1, led);
+  }
+
+  private static List<Member> fitVoters(Topics topics, int topic, List<Member> fit) {
+    List<String> voters = topics.voters(topic);
+    return fit.stream().filter(node -> voters.contains(node.id())).toList();
+  }
+
+  /** Gives each topic to a preferred voter that lacks its share, or to the one with the fewest. */
+  private static @Nullable Member[] even(
+      Topics topics, List<Member> fit, List<List<Member>> preferred) {
     @Nullable Member[] leaders = new Member[topics.count()];
     Map<Member, Integer> led = new HashMap<>();
     for (int topic = 0; topic < leaders.length; topic++) {
-      List<String> voters = topics.voters(topic);
+      List<Member> first =
+          preferred.get(topic).stream()
+              .filter(node -> led.getOrDefault(node, 0) * fit.size() < leaders.length)
+              .toList();
       Member leader =
-          fit.stream()
-              .filter(node -> voters.contains(node.id()))
-              .min(
-                  Comparator.<Member>comparingInt(node -> led.getOrDefault(node, 0))
-                      .thenComparing(Member::id))
-              .orElse(null);
+          (first.isEmpty() ? fitVoters(topics, topic, fit) : first)
+              .stream()
+                  .min(
+                      Comparator.<Member>comparingInt(node -> led.getOrDefault(node, 0))
+                          .thenComparing(Member::id))
+                  .orElse(null);
       leaders[topic] = leader;
       if (leader != null) {
         led.merge(leader, 1, Integer::sum);
@@ -61,17 +113,15 @@ final class LeaderPlan {
   }
 
   /** A greedy cover that takes a zone at a time, since each zone holds every topic. */
-  private static @Nullable Member[] gathered(Topics topics, List<Member> fit) {
-    @Nullable Member[] leaders = new Member[topics.count()];
+  private static @Nullable Member[] gathered(List<Member> fit, List<List<Member>> preferred) {
+    @Nullable Member[] leaders = new Member[preferred.size()];
     Map<Member, List<Integer>> uncovered = new LinkedHashMap<>();
     fit.stream()
         .sorted(Comparator.comparing(Member::id))
         .forEach(node -> uncovered.put(node, new ArrayList<>()));
-    Map<String, List<Integer>> byId = new HashMap<>();
-    uncovered.forEach((node, itsTopics) -> byId.put(node.id(), itsTopics));
-    for (int topic = 0; topic < topics.count(); topic++) {
-      for (String voter : topics.voters(topic)) {
-        byId.getOrDefault(voter, new ArrayList<>()).add(topic);
+    for (int topic = 0; topic < leaders.length; topic++) {
+      for (Member voter : preferred.get(topic)) {
+        Objects.requireNonNull(uncovered.get(voter)).add(topic);
       }
     }
     Set<String> zones = new HashSet<>();

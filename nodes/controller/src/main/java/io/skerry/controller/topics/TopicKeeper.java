@@ -49,12 +49,13 @@ public final class TopicKeeper {
   private final Map<Integer, List<Member>> goals = new TreeMap<>();
 
   private final Map<Member, Integer> copying = new HashMap<>();
-  private final LeaderPlan leaderPlan = new LeaderPlan();
+  private final LeaderPlan leaderPlan;
   private int transfersLeft;
 
   public TopicKeeper(Surroundings around, Roster roster) {
     this.around = around;
     this.roster = roster;
+    leaderPlan = new LeaderPlan(roster, around.cluster());
     activatedAt = around.ticks().now();
   }
 
