@@ -1,6 +1,7 @@
 """Starts, inspects and ends the local clusters of the scripts beside this file."""
 import contextlib
 import json
+import math
 import os
 import re
 import signal
@@ -12,6 +13,11 @@ from collections import Counter
 from pathlib import Path
 
 GENERATOR = Path(__file__).resolve().parents[2] / "bin/skerry"
+
+
+def log_nodes(scale):
+    """How many a share of the full shape has."""
+    return max(3, math.ceil(int(os.getenv("LOG_NODES", 14)) * scale))
 
 
 def start(launcher, work, layout):

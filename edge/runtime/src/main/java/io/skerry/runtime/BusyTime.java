@@ -1,16 +1,20 @@
 package io.skerry.runtime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 
 /** The time that this process has lost to its own work, as opposed to faults around it. */
 final class BusyTime {
   /** Linux's count of a thread's nanoseconds on a core, and in the queue for one. */
-  private static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
+  private static final String SCHEDULER = "/proc/thread-self/schedstat";
+
+  /** Opening the file costs several times as much as reading it, so each thread keeps its own. */
+  private static final ThreadLocal<RandomAccessFile> OPENED = new ThreadLocal<>();
 
   /** A collector that runs beside the program has a second bean, which counts whole cycles. */
   private static final List<GarbageCollectorMXBean> PAUSERS =
@@ -25,7 +29,14 @@ final class BusyTime {
 
   static ThreadTime ofThread() {
     try {
-      String[] fields = Files.readString(SCHEDULER).split(" ", 3);
+      RandomAccessFile file = OPENED.get();
+      if (file == null) {
+        file = new RandomAccessFile(SCHEDULER, "r");
+        OPENED.set(file);
+      }
+      byte[] line = new byte[64];
+      file.seek(0);
+      String[] fields = new String(line, 0, file.read(line), ISO_8859_1).split(" ", 3);
       return new ThreadTime(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
     } catch (IOException _) {
       return new ThreadTime(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(), 0);
@@ -39,7 +50,11 @@ final class BusyTime {
   }
 
   static long gcPauseMillis() {
-    return PAUSERS.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+    long millis = 0;
+    for (GarbageCollectorMXBean collector : PAUSERS) {
+      millis += collector.getCollectionTime();
+    }
+    return millis;
   }
 
   static long gcPauses() {

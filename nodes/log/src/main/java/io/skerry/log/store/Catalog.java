@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -63,7 +64,7 @@ final class Catalog {
     awaitedByImage.put(imageGeneration, contents.segmentsAwaited);
   }
 
-  Collection<StoredFile> files() {
+  NavigableSet<StoredFile> files() {
     return files;
   }
 
@@ -91,9 +92,9 @@ final class Catalog {
     return new StoredFile(kind, generation, numbered ? ++serial : 0);
   }
 
-  /** Names the file that takes over the entries of the segment just closed, and so has its age. */
-  StoredFile describeRegrouped() {
-    return new StoredFile(StoredFile.Kind.COPY, generation - 1, ++serial);
+  /** Names a file that takes over the entries of others, and so has the age of the oldest. */
+  StoredFile describeCopy(long oldest) {
+    return new StoredFile(StoredFile.Kind.COPY, oldest, ++serial);
   }
 
   void add(StoredFile file, long size) {
@@ -172,7 +173,11 @@ final class Catalog {
   }
 
   long retainedBytes(int topic) {
-    return files.stream().mapToLong(file -> file.bytesOf(topic)).sum();
+    long bytes = 0;
+    for (StoredFile file : files) {
+      bytes += file.bytesOf(topic);
+    }
+    return bytes;
   }
 
   void tick() {
@@ -184,10 +189,13 @@ final class Catalog {
     if (deleting) {
       return;
     }
+    long liveBytes = 0;
+    for (StoredFile file : files) {
+      liveBytes += dead(file) ? 0 : file.size;
+    }
     long spareBytes =
         room.plenty() && ticksSinceSegment < SPARE_TICKS
-            ? topics.size() * settings.topicBudgetBytes()
-                - files.stream().filter(file -> !dead(file)).mapToLong(file -> file.size).sum()
+            ? topics.size() * settings.topicBudgetBytes() - liveBytes
             : 0;
     while (!spares.isEmpty() && (long) spares.size() * settings.segmentBytes() > spareBytes) {
       files.add(spares.removeLast());

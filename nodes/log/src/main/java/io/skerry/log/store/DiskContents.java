@@ -262,7 +262,10 @@ public final class DiskContents implements TopicLog.Recorder {
           .filter(cut -> cut.file().equals(file.name()))
           .forEach(cut -> topics.values().forEach(cut::applyTo));
     }
-    topics.values().forEach(log -> log.regions().forEach(RegionIndex::dropMovedExtents));
+    for (TopicLog log : topics.values()) {
+      log.regions().forEach(RegionIndex::dropMovedExtents);
+      log.regions().forEach(RegionIndex::dropMergedExtents);
+    }
   }
 
   private void loadExtent(Layout.Placed placed, StoredFile file) {

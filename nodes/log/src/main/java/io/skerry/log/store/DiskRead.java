@@ -1,7 +1,6 @@
 package io.skerry.log.store;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import java.io.IOException;
 import java.util.Arrays;
@@ -78,13 +77,13 @@ final class DiskRead {
     }
   }
 
-  private final Disk disk;
+  private final Opener disk;
   private final PageBuilder page;
   private final Slots checker = new Slots();
   private byte[] span = new byte[0];
   private long bytesRead;
 
-  DiskRead(Disk disk, PageBuilder page) {
+  DiskRead(Opener disk, PageBuilder page) {
     this.disk = disk;
     this.page = page;
   }
@@ -135,7 +134,7 @@ final class DiskRead {
   }
 
   private byte[] slotsOf(Piece piece) throws IOException {
-    byte[] slots = piece.loadSlots(disk::open);
+    byte[] slots = piece.loadSlots(disk);
     bytesRead += piece.slots == null ? slots.length : 0;
     return slots;
   }

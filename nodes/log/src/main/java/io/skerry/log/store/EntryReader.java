@@ -146,7 +146,7 @@ final class EntryReader {
         .loop()
         .offload(
             Loop.Pool.REPLAY,
-            () -> new DiskRead(context.disk(), page).run(pieces),
+            () -> new DiskRead(context.disk()::open, page).run(pieces),
             bytes -> {
               diskBytes.add(bytes);
               finish(request, pieces, page, asLarge);

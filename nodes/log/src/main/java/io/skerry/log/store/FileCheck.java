@@ -63,14 +63,16 @@ final class FileCheck {
     window = new byte[(int) Math.min(WINDOW_BYTES, syncedBytes)];
     boolean framingIntact = false;
     try (DiskFile file = disk.open(stored.name())) {
+      ReadAhead runs = new ReadAhead(disk, stored.name(), WINDOW_BYTES / 4);
       boolean anySlots = false;
       for (Cursor cursor : cursors) {
         int[] chunks = cursor.piece.chunks();
         anySlots |= chunks == null;
         if (chunks != null) {
-          checkChunks(cursor, new ChunkCursor(cursor.piece, chunks), file);
+          checkChunks(cursor, new ChunkCursor(cursor.piece, chunks), runs);
         }
       }
+      bytesRead += runs.bytesRead();
       for (long start = 0; start < syncedBytes && anySlots; start += WINDOW_BYTES) {
         slideTo(start, file);
         for (Cursor cursor : cursors) {
@@ -98,7 +100,6 @@ final class FileCheck {
 
   private void checkChunks(Cursor cursor, ChunkCursor chunk, DiskFile file) throws IOException {
     for (; chunk.more(); chunk.advance()) {
-      bytesRead += chunk.length();
       byte[] buffer = chunk.length() <= window.length ? window : new byte[chunk.length()];
       if (chunk.read(file, buffer) == null) {
         @Nullable Slice[] entries = chunk.salvage(file, buffer);

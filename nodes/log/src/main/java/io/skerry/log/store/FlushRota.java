@@ -42,18 +42,23 @@ final class FlushRota {
     this.budgetBytes = budgetBytes;
   }
 
-  /** Takes the files that are ahead of the horizon, oldest first. */
-  void measure(List<StoredFile> files, Collection<TopicLog> topics) {
+  /**
+   * Takes the files that are ahead of the horizon, oldest first, and returns the fullest topic's
+   * bytes in them.
+   */
+  long measure(List<StoredFile> files, Collection<TopicLog> topics) {
     ageBytes.clear();
     oldestBytes = 0;
-    for (TopicLog log : topics) {
-      long bytes = 0;
-      for (StoredFile file : files.reversed()) {
-        bytes += file.bytesOf(log.topic());
-        ageBytes.merge(file, bytes, Math::max);
+    int[] ids = topics.stream().mapToInt(TopicLog::topic).toArray();
+    long[] bytes = new long[ids.length];
+    for (StoredFile file : files.reversed()) {
+      for (int i = 0; i < ids.length; i++) {
+        bytes[i] += file.bytesOf(ids[i]);
+        oldestBytes = Math.max(oldestBytes, bytes[i]);
       }
-      oldestBytes = Math.max(oldestBytes, bytes);
+      ageBytes.put(file, oldestBytes);
     }
+    return oldestBytes;
   }
 
   /** The topic's regions whose turn has come. */

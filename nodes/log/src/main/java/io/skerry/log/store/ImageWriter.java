@@ -120,7 +120,8 @@ final class ImageWriter {
         }
       }
     }
-    var regrouped = new Regrouped(catalog.describeRegrouped(), unwritten, memory.close());
+    StoredFile runs = catalog.describeCopy(catalog.generation() - 1);
+    var regrouped = new Regrouped(runs, unwritten, memory.close());
     StoredFile file = catalog.describe(StoredFile.Kind.INDEX);
     catalog.onImageTaken(file.generation, image);
     pendingBytes += image.unappliedBytes();

@@ -82,6 +82,11 @@ public record LogSettings(
     return Math.min(32 << 10, segmentBytes() / 8);
   }
 
+  /** How many extents a region has on average before the {@link Merger} joins them. */
+  int extentsPerRegion() {
+    return Math.clamp(segmentBytes() >> 13, 2, 32);
+  }
+
   /** About how much one message carries between replicas. */
   public int pageBytes() {
     return tailBytes / 8;

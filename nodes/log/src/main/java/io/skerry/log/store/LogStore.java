@@ -39,6 +39,7 @@ public final class LogStore {
   private final CopyWriter copies;
   private final FetchBudget fetchBudget;
   private final Trimmer trimmer;
+  private final Merger merger;
   private final Scrubber scrubber;
   private final Aside aside;
   private final Cuts cuts;
@@ -82,6 +83,7 @@ public final class LogStore {
     images =
         new ImageWriter(context, settings, memory, catalog, journal, space, this::onImageWritten);
     scrubber = new Scrubber(context, catalog, damage, this::holdsUnapplied, () -> roll(false));
+    merger = new Merger(context, settings, catalog);
     cuts = new Cuts(context);
     aside = new Aside(context, this, catalog, contents.aside);
     wiper = new Wiper(catalog, trimmer, aside, () -> roll(false));
@@ -267,6 +269,7 @@ public final class LogStore {
     journal.tick();
     reader.tick();
     trimmer.tick();
+    merger.tick(topics.values(), trimmer.horizon(), room());
     scrubber.tick(reader.replaysWait());
     countUncommitted();
   }

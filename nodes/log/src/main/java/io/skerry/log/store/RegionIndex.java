@@ -1,10 +1,9 @@
 package io.skerry.log.store;
 
-import static java.util.stream.Collectors.toCollection;
-
 import io.skerry.base.bytes.ByteWriter;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -190,6 +189,54 @@ public final class RegionIndex {
     }
   }
 
+  /** The extents that a merge may take, in order. They are on disk, sound, and the only copies. */
+  List<Extent> mergeable() {
+    List<Extent> sorted = new ArrayList<>(extents);
+    sorted.sort(Comparator.comparingLong(extent -> extent.first));
+    List<Extent> found = new ArrayList<>();
+    long reached = 0;
+    for (int i = 0; i < sorted.size() && damaged <= floor; i++) {
+      Extent extent = sorted.get(i);
+      boolean alone =
+          reached < extent.first
+              && (i + 1 == sorted.size() || extent.last() < sorted.get(i + 1).first);
+      if (alone && extent.slotFile != null && extent.damaged.isEmpty()) {
+        found.add(extent);
+      }
+      reached = Math.max(reached, extent.last());
+    }
+    return found;
+  }
+
+  /** Takes a merged run in place of its parts, unless they have all been flushed or moved. */
+  void replace(List<Extent> parts, Layout.Placed placed, StoredFile file) {
+    int place = extents.indexOf(parts.getLast());
+    if (place >= 0) {
+      extents.add(place, durable(placed, file, file));
+      drop(Set.copyOf(parts)::contains);
+    }
+  }
+
+  /** At a start, lets go of the parts of merged runs, whose files other topics have kept. */
+  void dropMergedExtents() {
+    List<Extent> sorted = new ArrayList<>(extents);
+    sorted.removeIf(extent -> extent.slotFile == null || !extent.data.shared());
+    sorted.sort(
+        Comparator.comparingLong(Extent::firstLive).thenComparingLong(it -> -it.data.serial));
+    Set<Extent> merged = new HashSet<>();
+    Extent cover = null;
+    for (Extent extent : sorted) {
+      if (cover != null
+          && extent.last() <= cover.last()
+          && extent.data.serial < cover.data.serial) {
+        merged.add(extent);
+      } else {
+        cover = extent;
+      }
+    }
+    drop(merged::contains);
+  }
+
   /** The side files and copies that hold the sequence or a later one. */
   List<String> filesReaching(long sequence) {
     return extents.stream()
@@ -239,11 +286,14 @@ public final class RegionIndex {
   }
 
   private void drop(Predicate<Extent> dead) {
-    Set<Extent> dropped = extents.stream().filter(dead).collect(toCollection(LinkedHashSet::new));
-    extents.removeAll(dropped);
-    dropped.forEach(Extent::release);
-    if (dropped.contains(open)) {
-      open = null;
-    }
+    extents.removeIf(
+        extent -> {
+          boolean dropped = dead.test(extent);
+          if (dropped) {
+            extent.release();
+            open = open == extent ? null : open;
+          }
+          return dropped;
+        });
   }
 }

@@ -28,7 +28,7 @@ final class StoredFile {
     INDEX,
     /** One region's entries, moved out of segments that they pinned. */
     SIDE,
-    /** Several regions' runs: a regrouped segment, or what was fetched from a peer. */
+    /** Several regions' runs: a regrouped segment, a merge, or what was fetched from a peer. */
     COPY
   }
 
@@ -65,6 +65,7 @@ final class StoredFile {
 
   long entryBytes;
 
+  private final String name;
   private long[] weightByTopic = {};
   private long weight;
 
@@ -72,6 +73,8 @@ final class StoredFile {
     this.kind = kind;
     this.generation = generation;
     this.serial = serial;
+    name =
+        kind.name().toLowerCase(Locale.ROOT) + "-" + generation + (serial > 0 ? "-" + serial : "");
   }
 
   static Optional<StoredFile> parse(String name) {
@@ -87,10 +90,7 @@ final class StoredFile {
   }
 
   String name() {
-    return kind.name().toLowerCase(Locale.ROOT)
-        + "-"
-        + generation
-        + (serial > 0 ? "-" + serial : "");
+    return name;
   }
 
   long syncedBytes() {

@@ -58,7 +58,6 @@ final class Trimmer {
     failed.clear();
     catalog.tick();
     trim();
-    rota.measure(catalog.files().stream().filter(this::ahead).toList(), store.topics());
   }
 
   FlushRota rota() {
@@ -70,8 +69,15 @@ final class Trimmer {
     if (!store.room().plenty()) {
       horizon = catalog.generation() - 1;
     }
-    store.topics().forEach(log -> advanceHorizon(log.topic()));
+    if (measure() > settings.topicBudgetBytes()) {
+      store.topics().forEach(log -> advanceHorizon(log.topic()));
+      measure();
+    }
     movePinnedEntries();
+  }
+
+  private long measure() {
+    return rota.measure(catalog.files().stream().filter(this::ahead).toList(), store.topics());
   }
 
   /**

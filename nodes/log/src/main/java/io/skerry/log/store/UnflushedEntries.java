@@ -78,7 +78,7 @@ public final class UnflushedEntries {
       inMemory.copyTo(page, from, until);
     } else if (extent != null) {
       int count = (int) Math.min(Math.min(until, extent.last()) - from + 1, PAGE_ENTRIES);
-      new DiskRead(disk, page).run(List.of(DiskRead.Piece.of(extent, from, count)));
+      new DiskRead(disk::open, page).run(List.of(DiskRead.Piece.of(extent, from, count)));
     }
     return page.entries();
   }
