@@ -2,7 +2,7 @@ package io.skerry.lsm;
 
 import io.skerry.base.Invariant;
 import io.skerry.series.retention.Erasure;
-import io.skerry.series.retention.RollupRange;
+import io.skerry.series.retention.TakenPoints;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -78,9 +78,9 @@ public record Compaction(
         inputs, retainFromNanos, coding, each, ofRegion.lastDelete(), settlesInto);
   }
 
-  /** The same merge, without what is being rolled up. */
-  Compaction without(RollupRange rolledUp) {
-    List<Erasure> each = erasures.stream().map(erasure -> erasure.and(rolledUp)).toList();
+  /** The same merge, without some more points. */
+  Compaction without(TakenPoints taken) {
+    List<Erasure> each = erasures.stream().map(erasure -> erasure.and(taken)).toList();
     return new Compaction(inputs, retainFromNanos, coding, each, purgedThrough, settlesInto);
   }
 

@@ -8,16 +8,23 @@ import io.skerry.lsm.cache.DiskCache;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.scan.ErasingSource;
+import io.skerry.lsm.scan.PointsBeneath;
+import io.skerry.lsm.scan.Source;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.RequiredLabels;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Erasure;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A node's way to the files of all its regions. Safe for any thread. It neither knows manifests nor
@@ -118,6 +125,34 @@ public final class FileStore {
       }
     }
     return false;
+  }
+
+  /**
+   * The rewrites that must be committed with a delete by replica, to take its {@link
+   * PointsBeneath}. Blocks.
+   */
+  public List<Compaction> rewritesBeneath(
+      Deletion deletion, List<FileInfo> regionFiles, Erasures erasures) {
+    List<FileInfo> inRange =
+        regionFiles.stream()
+            .filter(file -> file.overlaps(deletion.minNanos(), deletion.maxNanos()))
+            .toList();
+    List<Supplier<Source>> sources = new ArrayList<>();
+    for (FileInfo file : inRange) {
+      Erasure erasure = erasures.of(file, Long.MIN_VALUE, Long.MAX_VALUE);
+      sources.add(() -> ErasingSource.of(files.source(file), erasure));
+    }
+    var beneath = new PointsBeneath(deletion, sources);
+    Set<FileInfo> holders =
+        IntStream.range(0, inRange.size())
+            .filter(beneath::mayBeIn)
+            .mapToObj(inRange::get)
+            .collect(Collectors.toSet());
+    return CompactionPlanner.unitsOf(regionFiles)
+        .filter(unit -> unit.stream().anyMatch(holders::contains))
+        .map(unit -> new Compaction(unit, Long.MIN_VALUE, Compaction.Coding.THRIFTY))
+        .map(rewrite -> rewrite.erasing(erasures).without(beneath))
+        .toList();
   }
 
   /** Prepares to roll points up. Nothing is read or written yet. */

@@ -57,6 +57,7 @@ final class Deleter {
       long applied = missing.isEmpty() ? deletes.lastId() : missing.getFirst().id() - 1;
       if (leader != null) {
         missing.forEach(delete -> begin(leader, delete));
+        workers.files().compactor().offerForDelete(leader.checkpointer());
         String awaited = applied >= deletes.purgeThrough() ? purge(leader, deletes) : "a flush";
         long purged = awaited.isEmpty() ? deletes.purgeThrough() : 0;
         progress.add(new RegionProgress(region.id(), applied, purged, awaited));

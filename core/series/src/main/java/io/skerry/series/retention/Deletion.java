@@ -2,6 +2,7 @@ package io.skerry.series.retention;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.format.Since;
+import io.skerry.series.Condition;
 import io.skerry.series.Selection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,6 +32,13 @@ public record Deletion(
   /** Whether it names no points, as after its purge. */
   public boolean isEmpty() {
     return selectors.isEmpty() && lapses.isEmpty();
+  }
+
+  /** Whether it may take some of an HA pair's copies and spare others. */
+  public boolean isByReplica() {
+    return selectors.stream()
+        .flatMap(each -> each.conditions().stream())
+        .anyMatch(Condition::onReplica);
   }
 
   /** About its size, for limits. */

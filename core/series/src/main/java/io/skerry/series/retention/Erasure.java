@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param deleted null if no delete came after its writes
  * @param foreign for a file that regions share since a split, the series that are another's
  * @param lapsed the cutoffs of the {@link Lapses} that cover it
- * @param rolledUp what the rewrite at hand puts into rollups
+ * @param taken what the rewrite at hand takes besides
  */
 public record Erasure(
     Cutoffs cutoffs,
     @Nullable DeletedPoints deleted,
     @Nullable Predicate<SeriesKey> foreign,
     List<Cutoffs> lapsed,
-    @Nullable RollupRange rolledUp) {
+    @Nullable TakenPoints taken) {
   public static final Erasure NONE = new Erasure(Cutoffs.NONE, null, null);
 
   public Erasure(
@@ -36,17 +36,17 @@ public record Erasure(
     this(cutoffs, deleted, foreign, lapsed, null);
   }
 
-  public Erasure and(RollupRange range) {
-    return new Erasure(cutoffs, deleted, foreign, lapsed, range);
+  public Erasure and(TakenPoints points) {
+    return new Erasure(cutoffs, deleted, foreign, lapsed, points);
   }
 
   public Erasure withoutForeign() {
-    return new Erasure(cutoffs, deleted, null, lapsed, rolledUp);
+    return new Erasure(cutoffs, deleted, null, lapsed, taken);
   }
 
   public boolean isEmpty() {
     return lapsed.isEmpty()
-        && rolledUp == null
+        && taken == null
         && foreign == null
         && deleted == null
         && cutoffs.latestNanos() == Cutoffs.NEVER;
@@ -58,7 +58,7 @@ public record Erasure(
       return TimeRanges.NONE.with(Long.MIN_VALUE, Long.MAX_VALUE);
     }
     TimeRanges expired = before(highest(each -> each.of(key)));
-    TimeRanges gone = rolledUp == null ? expired : rolledUp.addTo(expired, key);
+    TimeRanges gone = taken == null ? expired : taken.addTo(expired, key);
     return deleted == null ? gone : deleted.addTo(gone, key);
   }
 
@@ -69,12 +69,12 @@ public record Erasure(
 
   /** Whether nothing but its deletes can single out a key. */
   public boolean onlyDeletesSingleOutKeys() {
-    return rolledUp == null && foreign == null && highest(Cutoffs::stepsPerKey) == 0;
+    return taken == null && foreign == null && highest(Cutoffs::stepsPerKey) == 0;
   }
 
   /** The series' metric makes no difference. */
   public boolean singlesOutKey(SeriesKey key) {
-    return rolledUp != null
+    return taken != null
         || (foreign != null && foreign.test(key))
         || any(each -> each.singlesOutKey(key.bytes(), key.offset(), key.length()))
         || (deleted != null
@@ -88,7 +88,7 @@ public record Erasure(
 
   /** Whether {@link #of} can differ between series with one key. */
   public boolean namesMetrics() {
-    return rolledUp != null
+    return taken != null
         || any(Cutoffs::namesMetrics)
         || (deleted != null && deleted.index().namesMetrics());
   }

@@ -4,7 +4,8 @@ import io.skerry.series.SeriesKey;
 import java.util.stream.LongStream;
 
 /** What one rewrite rolls up: all that is due within an inclusive range of time. */
-public record RollupRange(RollupCutoffs cutoffs, long minNanos, long maxNanos) {
+public record RollupRange(RollupCutoffs cutoffs, long minNanos, long maxNanos)
+    implements TakenPoints {
   /** For each level, the time before which a series' points are to have it, or a coarser one. */
   public long[] dueNanos(SeriesKey key) {
     return cutoffs.levels().stream()
@@ -21,7 +22,8 @@ public record RollupRange(RollupCutoffs cutoffs, long minNanos, long maxNanos) {
    * Adds the times at which a stored key's points give way to the new rollups. A bucket that the
    * end cuts is taken whole.
    */
-  TimeRanges addTo(TimeRanges gone, SeriesKey stored) {
+  @Override
+  public TimeRanges addTo(TimeRanges gone, SeriesKey stored) {
     long end = endNanos(stored);
     return end <= minNanos
         ? gone

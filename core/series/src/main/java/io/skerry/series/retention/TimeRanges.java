@@ -1,42 +1,41 @@
 package io.skerry.series.retention;
 
-import java.util.ArrayList;
-import java.util.List;
+import io.skerry.base.Invariant;
+import java.util.Arrays;
 
-/** A few inclusive ranges of time, which neither overlap nor touch. Immutable. */
+/** Inclusive ranges of time, which neither overlap nor touch. Immutable. */
 public final class TimeRanges {
-  public static final TimeRanges NONE = new TimeRanges(List.of());
+  public static final TimeRanges NONE = new TimeRanges(new long[0]);
 
-  private record Range(long min, long max) {
-    /** Whether some time lies between this range and a later one. */
-    boolean endsWellBefore(long nanos) {
-      return max < nanos && max + 1 < nanos;
-    }
+  /** The first and the last time of each, ascending. */
+  private final long[] bounds;
+
+  private TimeRanges(long[] bounds) {
+    this.bounds = bounds;
   }
 
-  private final List<Range> ranges;
-
-  private TimeRanges(List<Range> ranges) {
-    this.ranges = ranges;
-  }
-
-  public TimeRanges with(long minNanos, long maxNanos) {
-    Range joined = new Range(minNanos, maxNanos);
-    List<Range> all = new ArrayList<>(ranges.size() + 1);
-    for (Range range : ranges) {
-      if (range.endsWellBefore(minNanos)
-          || new Range(minNanos, maxNanos).endsWellBefore(range.min)) {
-        all.add(range);
-      } else {
-        joined = new Range(Math.min(joined.min, range.min), Math.max(joined.max, range.max));
+  /** Adds ranges, each given by its first and last time, in the order of their first times. */
+  public TimeRanges with(long... more) {
+    Invariant.check(more.length % 2 == 0, "a range has two bounds");
+    long[] all = new long[bounds.length + more.length];
+    int size = 0;
+    for (int mine = 0, theirs = 0; mine + theirs < all.length; ) {
+      boolean isMine =
+          theirs == more.length || (mine < bounds.length && bounds[mine] < more[theirs]);
+      long min = isMine ? bounds[mine++] : more[theirs++];
+      long max = isMine ? bounds[mine++] : more[theirs++];
+      if (size > 0 && (min <= all[size - 1] || min - 1 == all[size - 1])) {
+        all[size - 1] = Math.max(all[size - 1], max);
+      } else if (min <= max) {
+        all[size++] = min;
+        all[size++] = max;
       }
     }
-    all.add(joined);
-    return new TimeRanges(all);
+    return new TimeRanges(size == all.length ? all : Arrays.copyOf(all, size));
   }
 
   public boolean isEmpty() {
-    return ranges.isEmpty();
+    return bounds.length == 0;
   }
 
   public boolean contains(long nanos) {
@@ -45,21 +44,17 @@ public final class TimeRanges {
 
   /** Whether it holds every time of an inclusive range. */
   public boolean covers(long minNanos, long maxNanos) {
-    for (int index = 0; index < ranges.size(); index++) {
-      if (ranges.get(index).min <= minNanos && ranges.get(index).max >= maxNanos) {
-        return true;
-      }
-    }
-    return false;
+    return hasRange(minNanos, maxNanos);
   }
 
   /** Whether it holds any time of an inclusive range. */
   public boolean overlaps(long minNanos, long maxNanos) {
-    for (int index = 0; index < ranges.size(); index++) {
-      if (ranges.get(index).min <= maxNanos && ranges.get(index).max >= minNanos) {
-        return true;
-      }
-    }
-    return false;
+    return hasRange(maxNanos, minNanos);
+  }
+
+  private boolean hasRange(long beginsBy, long lastsUntil) {
+    int found = Arrays.binarySearch(bounds, beginsBy);
+    int bound = found >= 0 ? found : -found - 2;
+    return bound >= 0 && bounds[bound | 1] >= lastsUntil;
   }
 }

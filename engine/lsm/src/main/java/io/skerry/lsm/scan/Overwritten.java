@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +39,17 @@ public final class Overwritten {
    */
   public static final long VOID_BITS = 0x7ff0_0000_766f_6964L;
 
-  private record Copy(String metric, Slice key) {}
+  record Copy(String metric, Slice key) {
+    /** It shares the key's bytes. */
+    static Copy of(SeriesKey stored) {
+      return new Copy(stored.metric(), new Slice(stored.bytes(), stored.offset(), stored.length()));
+    }
+  }
+
+  /** Takes a series that has both a replica's copy and an unmarked one. */
+  interface MixedSink {
+    void accept(SeriesKey series, Copies copies, ToIntFunction<Copies.Piece> sourceOf);
+  }
 
   /** The last time of each run of such points, by its first. */
   private final Map<Copy, NavigableMap<Long, Long>> runs = new HashMap<>();
@@ -48,32 +59,35 @@ public final class Overwritten {
   /** Those of each of the sources, which come oldest first. Blocks. */
   public static List<Overwritten> in(List<Supplier<Source>> sources) {
     List<Overwritten> all = Stream.generate(Overwritten::new).limit(sources.size()).toList();
+    forEachMixed(
+        sources,
+        Selection.of(),
+        (series, copies, sourceOf) ->
+            copies
+                .pieces()
+                .forEach(piece -> all.get(sourceOf.applyAsInt(piece)).add(series, copies, piece)));
+    return all;
+  }
+
+  static void forEachMixed(List<Supplier<Source>> sources, Selection selection, MixedSink sink) {
     // One source at a time, so that without pairs their indexes are never held together.
     if (sources.stream()
-        .anyMatch(
-            source ->
-                source
-                    .get()
-                    .scan(Selection.of(), ScanGuard.NONE)
-                    .filter(SourceScan::hasCopies)
-                    .isPresent())) {
-      List<SourceScan> scans = new ArrayList<>();
-      List<Overwritten> ofScans = new ArrayList<>();
-      for (int index = 0; index < sources.size(); index++) {
-        Optional<SourceScan> scan = sources.get(index).get().scan(Selection.of(), ScanGuard.NONE);
-        if (scan.isPresent()) {
-          scans.add(scan.get());
-          ofScans.add(all.get(index));
-        }
-      }
-      MergingCursor.forEachMixed(
-          scans,
-          (series, copies) ->
-              copies
-                  .pieces()
-                  .forEach(piece -> ofScans.get(piece.source()).add(series, copies, piece)));
+        .flatMap(source -> source.get().scan(selection, ScanGuard.NONE).stream())
+        .noneMatch(SourceScan::hasCopies)) {
+      return;
     }
-    return all;
+    List<SourceScan> scans = new ArrayList<>();
+    List<Integer> ofScans = new ArrayList<>();
+    for (int index = 0; index < sources.size(); index++) {
+      Optional<SourceScan> scan = sources.get(index).get().scan(selection, ScanGuard.NONE);
+      if (scan.isPresent()) {
+        scans.add(scan.get());
+        ofScans.add(index);
+      }
+    }
+    MergingCursor.forEachMixed(
+        scans,
+        (series, copies) -> sink.accept(series, copies, piece -> ofScans.get(piece.source())));
   }
 
   private void add(SeriesKey series, Copies copies, Copies.Piece piece) {
@@ -114,8 +128,9 @@ public final class Overwritten {
 
   /** Takes them out of a column's points from an index on, which are those of a stored key. */
   public void takeOut(SeriesKey stored, Column points, int from) {
-    Slice key = new Slice(stored.bytes(), stored.offset(), stored.length());
-    NavigableMap<Long, Long> ofCopy = runs.get(new Copy(stored.metric(), key));
+    Copy copy = Copy.of(stored);
+    Slice key = copy.key;
+    NavigableMap<Long, Long> ofCopy = runs.get(copy);
     if (ofCopy == null) {
       return;
     }

@@ -13,6 +13,7 @@ import io.skerry.lsm.RollingUp;
 import io.skerry.lsm.RollupPlan;
 import io.skerry.lsm.Settling;
 import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.manifest.DeletePurge;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Purge;
@@ -93,6 +94,13 @@ public final class Compactor {
     offer(region);
   }
 
+  /** As {@link #offerForPurge}, if a delete by replica waits for a rewrite. */
+  public void offerForDelete(Checkpointer region) {
+    if (region.deletes().forRewrite(region.data().manifest()).isPresent()) {
+      offerForPurge(region);
+    }
+  }
+
   /** Words to follow the rewrite that a purge waits for; empty unless a file is damaged. */
   public String hindrance(Checkpointer region) {
     return region.rewriteTurns().damaged.hindrance(region.data().manifest().files());
@@ -131,6 +139,11 @@ public final class Compactor {
 
   private void rewrite(Checkpointer region, boolean mergesWait) {
     FileSet set = region.data().manifest().fileSet();
+    Optional<Delete> delete = region.deletes().forRewrite(region.data().manifest());
+    if (delete.isPresent()) {
+      deleteByReplica(region, set, delete.get());
+      return;
+    }
     Cutoffs cutoffs = services.removals().purgeable();
     long retainFromNanos = cutoffs.earliestNanos();
     List<FileInfo> expired = CompactionPlanner.expired(set.files(), retainFromNanos);
@@ -185,6 +198,31 @@ public final class Compactor {
                 queue.put(region.region(), region);
               }
             });
+  }
+
+  /** Adds its tombstone, and in the same manifest drops what its points have overwritten. */
+  private void deleteByReplica(Checkpointer region, FileSet set, Delete delete) {
+    running.add(region);
+    List<FileInfo> sound =
+        region.rewriteTurns().damaged.soundRuns(set.files(), services.loop().nowNanos()).stream()
+            .flatMap(List::stream)
+            .toList();
+    Erasures erasures = erasures(region, Cutoffs.NONE);
+    Outcome outcome =
+        _ -> current -> current.withDelete(delete.id(), delete.deletion(), set.serialsEnd());
+    services
+        .loop()
+        .offload(
+            Loop.Pool.BACKGROUND,
+            () -> services.files().rewritesBeneath(delete.deletion(), sound, erasures),
+            rewrites -> {
+              if (rewrites.isEmpty() || region.closed()) {
+                finish(region, List.of(), List.of(), outcome);
+              } else {
+                writeNext(region, new MergeBatch(services.files(), rewrites), outcome);
+              }
+            },
+            failure -> rest(region, "search its files", failure));
   }
 
   private MergeChoice choiceFor(Checkpointer region, FileSet set) {

@@ -2,11 +2,14 @@ package io.skerry.storage.files;
 
 import io.skerry.lsm.Tombstones;
 import io.skerry.series.retention.Deletes.Delete;
+import io.skerry.series.retention.Deletion;
 import io.skerry.storage.manifest.FileSet;
+import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.Mark;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,12 +77,29 @@ public final class RegionDeletes {
     return true;
   }
 
+  /** The next delete, if it is due and the compactor is to add it. */
+  Optional<Delete> forRewrite(Manifest committed) {
+    return begun.stream()
+        .filter(each -> each.delete.id() > committed.tombstones().appliedThrough())
+        .findFirst()
+        .filter(each -> each.afterSequence <= committed.sequence())
+        .map(Begun::delete)
+        .filter(delete -> needsRewrite(delete, committed.fileSet()));
+  }
+
+  private static boolean needsRewrite(Delete delete, FileSet set) {
+    Deletion deletion = delete.deletion();
+    return deletion.isByReplica()
+        && set.files().stream()
+            .anyMatch(file -> file.overlaps(deletion.minNanos(), deletion.maxNanos()));
+  }
+
   /** Adds those that are due to a set whose files hold the entries up to a sequence. */
   FileSet addTo(FileSet flushed, long sequence) {
     begun.removeIf(each -> each.delete.id() <= flushed.tombstones().appliedThrough());
     FileSet set = flushed;
     for (Begun each : begun) {
-      if (each.afterSequence > sequence) {
+      if (each.afterSequence > sequence || needsRewrite(each.delete, set)) {
         break;
       }
       set = set.withDelete(each.delete.id(), each.delete.deletion(), set.serialsEnd());

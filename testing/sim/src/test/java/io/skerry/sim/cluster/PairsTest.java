@@ -27,11 +27,13 @@ import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -131,6 +133,77 @@ final class PairsTest {
     assertThat(read(ofTheFirst.compile()).values())
         .hasSize(DEVICES)
         .containsOnly(left.subList(0, 5));
+  }
+
+  /** Writes of all three copies at the same few times, with flushes, merges and deletes between. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aDeleteByReplicaUncoversNothingThatWasOverwritten(long seed) {
+    start(seed);
+    call(new AdminRequest.Split(0));
+    Random random = new Random(seed);
+    List<String> replicas = List.of("", "a", "b");
+    Map<String, Map<Integer, Integer>> expected = new HashMap<>();
+    replicas.forEach(replica -> expected.put(replica, new TreeMap<>()));
+    for (int value = 0; value < 150; value++) {
+      String replica = replicas.get(random.nextInt(3));
+      int scrape = random.nextInt(4);
+      switch (random.nextInt(10)) {
+        case 0, 1, 2 -> call(new AdminRequest.FlushAll());
+        case 3 -> {
+          int last = scrape + random.nextInt(3);
+          deleteCopy(replica, scrape, last);
+          expected.get(replica).keySet().removeIf(each -> scrape <= each && each <= last);
+        }
+        default -> {
+          write(replica, scrape, value);
+          replicas.stream()
+              .filter(other -> other.isEmpty() != replica.isEmpty())
+              .forEach(other -> expected.get(other).remove(scrape));
+          expected.get(replica).put(scrape, value);
+        }
+      }
+      expected.forEach(
+          (name, points) ->
+              assertThat(read(copy(name).compile()).values())
+                  .as("replica '%s'", name)
+                  .containsExactlyElementsOf(
+                      Collections.nCopies(
+                          points.isEmpty() ? 0 : DEVICES, List.copyOf(points.values()))));
+    }
+
+    expected.forEach((name, points) -> points.keySet().forEach(at -> deleteCopy(name, at, at)));
+    assertThat(labels()).isEmpty();
+    call(new AdminRequest.Purge());
+    assertThat(labels()).isEmpty();
+  }
+
+  private static Selector copy(String replica) {
+    return Selector.of(List.of(new Matcher(Matcher.Type.EQUAL, "replica", replica).asOnReplica()));
+  }
+
+  private void deleteCopy(String replica, int first, int last) {
+    var deletion =
+        new Deletion(
+            List.of(copy(replica)),
+            ofSeconds(15L * first).toNanos(),
+            ofSeconds(15L * last).toNanos());
+    call(new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE));
+  }
+
+  private void write(String replica, int scrape, int value) {
+    BatchBuilder batch = new BatchBuilder();
+    for (int device = 0; device < DEVICES; device++) {
+      Map<String, String> labels =
+          replica.isEmpty()
+              ? Map.of("d", "m" + device)
+              : Map.of("d", "m" + device, "replica", replica);
+      batch.point("kwh", labels, ofSeconds(15L * scrape).toNanos(), value);
+    }
+    List<WriteResult> results = new ArrayList<>();
+    send(gateway(0), batch, results::add);
+    world.await("the write", PATIENCE, () -> !results.isEmpty());
+    assertThat(results).containsExactly(new WriteResult.Stored());
   }
 
   /** The first delete leaves the other replica's last sample. Later flushes bring merges. */
@@ -310,6 +383,10 @@ final class PairsTest {
     for (int device = 0; device < DEVICES; device++) {
       batch.point("kwh", Map.of("d", fleet + device, "replica", "r" + replica), nanos, scrape);
     }
+    send(host, batch, onResult);
+  }
+
+  private void send(SimHost host, BatchBuilder batch, Consumer<WriteResult> onResult) {
     GatewayNode gateway = (GatewayNode) cluster.node(host);
     RoutedRows sent = RoutedRows.of(batch.build(), gateway.partitioner());
     RoutedRows rows = Replicas.mark(sent, "replica", gateway.partitioner());

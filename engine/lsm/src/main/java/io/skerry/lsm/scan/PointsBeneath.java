@@ -1,0 +1,163 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.Column;
+import io.skerry.rows.ReplicaMarks;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.TakenPoints;
+import io.skerry.series.retention.TimeRanges;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/**
+ * What the points of a delete by replica have {@linkplain Overwritten overwritten} in the copies
+ * that it spares. Left in place, such a value would show again, and a void would keep its series'
+ * labels stored.
+ */
+public final class PointsBeneath implements TakenPoints {
+  private final List<Selection> deleted;
+  private final Map<Overwritten.Copy, long[]> runs = new HashMap<>();
+  private final BitSet holders = new BitSet();
+
+  /** Searches sources that come oldest first. It reads only series with both kinds. Blocks. */
+  public PointsBeneath(Deletion deletion, List<Supplier<Source>> sources) {
+    deleted = deletion.compile();
+    for (Selection each : deleted) {
+      var points =
+          new Selection(
+              each.matchers(), deletion.minNanos(), deletion.maxNanos(), Selection.Need.ALL_POINTS);
+      Overwritten.forEachMixed(
+          sources,
+          CopiesApart.ofAllCopies(points),
+          (series, copies, sourceOf) -> {
+            search(series, copies);
+            copies.pieces().stream()
+                .filter(piece -> mayHoldAny(series, piece))
+                .mapToInt(sourceOf)
+                .forEach(holders::set);
+          });
+    }
+  }
+
+  public boolean mayBeIn(int source) {
+    return holders.get(source);
+  }
+
+  @Override
+  public TimeRanges addTo(TimeRanges gone, SeriesKey stored) {
+    long[] bounds = runs.get(Overwritten.Copy.of(stored));
+    return bounds == null ? gone : gone.with(bounds);
+  }
+
+  private boolean mayHoldAny(SeriesKey series, Copies.Piece piece) {
+    TimeRanges times = addTo(TimeRanges.NONE, keyOf(series, piece.mark()));
+    return piece.stretches().stream()
+        .anyMatch(stretch -> times.overlaps(stretch.minNanos(), stretch.maxNanos()));
+  }
+
+  private void search(SeriesKey series, Copies copies) {
+    List<Walk> all = new ArrayList<>();
+    copies
+        .stored()
+        .forEach(
+            (mark, stretches) -> {
+              if (!ReplicaMarks.isClaim(mark)) {
+                all.add(new Walk(keyOf(series, mark), mark.length() > 0, stretches));
+              }
+            });
+    List<Walk> here = new ArrayList<>();
+    while (gatherEarliest(all, here)) {
+      boolean takesAny = false;
+      boolean takesUnmarked = false;
+      boolean leavesPoint = false;
+      for (Walk copy : here) {
+        takesAny |= copy.isDeleted;
+        takesUnmarked |= copy.isDeleted && !copy.isMarked;
+        leavesPoint |= !copy.isDeleted && !copy.isAtVoid();
+      }
+      // Only an unmarked point overwrites a replica's, but any replica's an unmarked one.
+      boolean takesVoids = takesUnmarked || (takesAny && !leavesPoint);
+      here.forEach(copy -> copy.pass(takesVoids && !copy.isDeleted && copy.isAtVoid()));
+    }
+    for (Walk copy : all) {
+      long[] bounds = copy.finish();
+      if (bounds.length > 0) {
+        runs.put(Overwritten.Copy.of(copy.key), bounds);
+      }
+    }
+  }
+
+  /** Returns false once no copy has a point left. */
+  private static boolean gatherEarliest(List<Walk> all, List<Walk> into) {
+    into.clear();
+    for (Walk copy : all) {
+      if (copy.hasPoint() && (into.isEmpty() || copy.nanos() <= into.getFirst().nanos())) {
+        into.removeIf(other -> other.nanos() > copy.nanos());
+        into.add(copy);
+      }
+    }
+    return !into.isEmpty();
+  }
+
+  private static SeriesKey keyOf(SeriesKey series, Slice mark) {
+    Slice key = Copies.keyOf(series, mark);
+    return new SeriesKey().set(series.metric(), key.array(), key.offset(), key.length());
+  }
+
+  /** Goes through one copy, in which all that is overwritten reads as voids. */
+  private final class Walk {
+    final SeriesKey key;
+    final boolean isMarked;
+    final boolean isDeleted;
+    private final Windows windows;
+    private final Column column = new Column();
+    private final LongStream.Builder bounds = LongStream.builder();
+    private int at;
+    private boolean inRun;
+    private long lastNanos;
+
+    Walk(SeriesKey key, boolean isMarked, List<Stretch> stretches) {
+      this.key = key;
+      this.isMarked = isMarked;
+      isDeleted = deleted.stream().anyMatch(each -> each.matches(key));
+      windows = new Windows(stretches, Copies.WINDOW_POINTS, ScanGuard.NONE);
+      windows.next(column);
+    }
+
+    boolean hasPoint() {
+      return at < column.size();
+    }
+
+    long nanos() {
+      return column.times()[at];
+    }
+
+    boolean isAtVoid() {
+      return Overwritten.isVoid(column, at);
+    }
+
+    void pass(boolean taken) {
+      if (taken != inRun) {
+        bounds.add(taken ? nanos() : lastNanos);
+      }
+      inRun = taken;
+      lastNanos = nanos();
+      if (++at == column.size()) {
+        at = 0;
+        windows.next(column);
+      }
+    }
+
+    long[] finish() {
+      return (inRun ? bounds.add(lastNanos) : bounds).build().toArray();
+    }
+  }
+}
