@@ -32,5 +32,6 @@ These were set aside on paper:
 - **No push-down for any matcher on the label** needs no listing, but every cluster would pay for it for good.
 - **Noting the time of the change** tells nothing of backfills, or of a label that 0.6.0 set.
 
-An export, a look-up and a range selector still give the series twice. Each point shows once, and an import joins them. An export streams each region's answer, so to join them it would have to hold or sort all series.
+A look-up, a range selector and a remote read hold their whole answer, and join it too. An export still gives the series twice. Each point shows once, and an import joins them. An export streams each region's answer, so to join them it would have to hold or sort all series.
+The gateway's temporary space is bounded, so that would refuse the large exports that work today, to spare them a repeated line.
 `PairCopiesTest.aSeriesFromBeforeTheLabelWasSetNeverCountsBesideItsCopy` failed without the change.

@@ -61,3 +61,9 @@ By reading, marked keys take the slow path of HA pairs, which lists every column
 copies. That was not timed, and no profile was taken.
 
 Keeping up to four points as they are was not in the plan. At 16 to 18 bytes a bucket and 1.4 a point, an hourly rollup of 15-minute meters would have tripled their size.
+
+## Extreme values
+
+An independent test found `increase` giving NaN over rollups where the raw points gave an infinity, since a reader subtracts what it has already seen of a bucket's falls. Means of values near 10<sup>308</sup>, which some devices send for "no reading", overflowed too.
+Mending each formula would have left the order of overflows wrong. So a value beyond 10<sup>290</sup> now stays a point, and the points on each side of it make buckets of their own. A series of nothing but such values is not made smaller.
+Three of the four cases of `RollupReadsTest.extremeValuesGiveWhatTheRawPointsGave` failed before.

@@ -1,6 +1,6 @@
 # A delete by replica uncovers an overwritten point
 
-**Open.** A point without the replica label is flushed. A replica overwrites it, and is then deleted by its label. The first value shows again. Had the two been in one buffer, or merged before the delete, nothing would show.
+A point without the replica label is flushed. A replica overwrites it, and is then deleted by its label. The first value shows again. Had the two been in one buffer, or merged before the delete, nothing would show.
 
 **Cause.** The two writes have different keys. Until a flush or a merge sees both and [writes a void](pair_correction_never_shows.md), the later point is the only record that the earlier one was replaced.
 Any other delete takes both keys. One by replica takes only that record. 081fdddc mended the other half of the report, a void that an export showed as `null`.
@@ -18,7 +18,7 @@ Any other delete takes both keys. One by replica takes only that record. 081fddd
 **A guard.** The gateway could refuse a delete that takes one kind of copy of a series that has both. A read cannot tell an overwritten point from none, so it would have to go by listings. That refuses every pair with a correction or with older data, and
 races with writes.
 
-**What would work:** a deleted point goes on replacing earlier ones until they are voids. That takes three changes, which must come together.
+**A lazy fix,** also on paper: a deleted point goes on replacing earlier ones until they are voids. That takes three changes, which must come together.
 
 1. Reads and merges look for a point's rivals before deletes are applied. Today `ErasingScan` does not even list a piece that is wholly deleted.
 2. No rewrite drops a point that was deleted by replica while an older file holds its loser. `ExpiryOrder` does the like for retention, by leaving expired points in place. A merge cannot leave deleted ones, since it mixes them with later writes that
@@ -30,4 +30,14 @@ The first alone is small, and worse than the bug. The value would stay hidden at
 **The void that stays.** Where the two writes did meet, the void has the unmarked key, which the delete does not select. So the series stays listed, and its labels outlive the purge (`void_keeps_labels_after_purge`).
 A merge may drop a void only if no older file has a point beneath it, which is the same knowledge that the second change needs.
 
-**Meanwhile,** a delete of that time without the replica matcher takes both the value and the labels.
+**The fix** does the work once, at the delete, so that reads, merges and purges need no new rule. A delete by replica becomes a job of the compactor, which has the region's one right to replace files.
+`PointsBeneath` walks the copies of each selected series that has both kinds, and finds what the deleted points had overwritten. The files that hold any are rewritten without it, and the same manifest gains the tombstone.
+A void goes with all that lies beneath it, so the labels go too. The wrong guess above was that the tombstone has to come first: a delete may take effect at any time before its answer.
+
+**Cost.** About 250 lines. Such a delete now waits for a compaction slot, reads the indexes of the files in its range, and takes a manifest of its own. Later deletes wait behind it. Other deletes are as before.
+A file that is known to be damaged is passed over, since it would otherwise hold up every later delete.
+
+**Test.** `PairsTest.aDeleteByReplicaUncoversNothingThatWasOverwritten` writes three copies at four times, with flushes, merges and deletes between, and compares every copy with a model after each step. All 8 seeds failed without the fix.
+
+**Still open:** `restore_uncovers_what_erased_replica_overwrote`. A restore applies a later erasure to an older backup as a bare tombstone, since it never writes to the backup, and `restore --match` has no place for rewritten files.
+It so shows the backup as if the erased replica had never written. Mending that takes the lazy fix.

@@ -150,6 +150,12 @@ class PairCopiesTest {
           .isThrownBy(() -> steps(query, 20, 20))
           .withMessageContaining("both before and after replica became the replica label");
     }
+    assertThat(data("/api/v1/series?match[]=" + escape(ofA))).hasSize(1);
+    JsonNode raw =
+        data("/api/v1/query?query=" + escape(ofA + "[1h]") + "&time=" + (START_SECONDS + 700));
+    assertThat(raw.path("result")).hasSize(1);
+    assertThat(raw.at("/result/0/values").valueStream().map(point -> point.get(1).asString()))
+        .containsExactly("10", "11", "12");
     assertThat(steps(ofA, 5, 605)).containsExactly(List.of(10, 11, 12));
     assertThat(steps("sum(" + ofA + ")", 5, 605)).containsExactly(List.of(10, 11, 12));
     assertThat(steps(name + "_v{replica='b'}", 20, 20)).containsExactly(List.of(21));

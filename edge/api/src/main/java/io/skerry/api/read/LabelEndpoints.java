@@ -7,11 +7,11 @@ import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Labels;
 import io.skerry.series.Selection;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** {@code series}, {@code labels} and {@code label/NAME/values}. */
@@ -23,26 +23,26 @@ final class LabelEndpoints {
   static void series(Request request, JsonResponse out) throws IOException {
     List<ReadTask.Filter> filters = filters(request.parameters(), false);
     int limit = request.parameters().limit();
-    List<Labels> found = new ArrayList<>();
+    // A series that is stored twice is listed by two regions.
+    NavigableSet<Labels> found = new TreeSet<>();
     request.stream(
         new ReadTask.ListSeries(request.throughBuckets(filters)),
         chunk -> {
           for (Labels series : Chunks.readLabels(chunk)) {
-            if (found.size() <= limit) {
-              found.add(series);
+            if (found.size() <= limit && found.add(series)) {
               request.budget().reserve(series.heapBytes());
             }
           }
           return found.size() <= limit;
         });
-    Collections.sort(found);
+    boolean truncated = found.size() > limit;
     out.beginData().raw('[');
-    for (int i = 0; i < Math.min(limit, found.size()); i++) {
-      out.comma(i).labels(found.get(i));
+    for (int i = 0; i < limit && !found.isEmpty(); i++) {
+      out.comma(i).labels(found.removeFirst());
       out.sendIfFull();
     }
     out.raw(']');
-    out.endData(new Notes(), found.size() > limit);
+    out.endData(new Notes(), truncated);
   }
 
   static void names(Request request, JsonResponse out) throws IOException {

@@ -64,8 +64,8 @@ final class RemoteReadEndpoint {
     request.setSubject(new Subject(query.selector(), query.endMillis() - query.startMillis()));
     ReadTask task = request.parameters().scope().narrow(rawPoints(query));
     List<RemoteSeries> all = new ArrayList<>();
-    for (Partial points :
-        Chunks.readPartials(request.fetch(task), 1, request.budget()).getFirst()) {
+    List<Partial> found = Chunks.readPartials(request.fetch(task), 1, request.budget()).getFirst();
+    for (Partial points : SeriesStoredTwice.joined(found, request.replicas().label())) {
       all.add(RemoteSeries.of(points));
       request.budget().reserve(all.getLast().labels().heapBytes());
     }

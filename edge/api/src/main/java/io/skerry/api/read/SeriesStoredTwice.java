@@ -1,5 +1,6 @@
 package io.skerry.api.read;
 
+import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.Row;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.query.protocol.Chunks;
@@ -8,10 +9,13 @@ import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.series.Labels;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A series that was written with a label both before and after that became the replica label is
@@ -35,23 +39,35 @@ final class SeriesStoredTwice {
     return !Chunks.readTexts(request.fetchAsItIs(listing), request.budget()).isEmpty();
   }
 
-  /** A bare selector's output, with each such series once. It fails if a step has two values. */
+  /** A bare selector's output, with each such series once. It fails if a time has two values. */
   static List<Partial> joined(List<Partial> output, String label) {
-    Map<Labels, Partial> byLabels = new HashMap<>();
-    List<Partial> joined = new ArrayList<>();
+    Map<Labels, Partial> byLabels = new LinkedHashMap<>();
     for (Partial series : output) {
-      boolean isRawPoints = series.nanos().length > 0;
-      Partial other = isRawPoints ? null : byLabels.putIfAbsent(series.labels(), series);
-      if (other == null) {
-        joined.add(series);
-      } else {
-        Row.join(
-            series.values(),
-            other.values(),
-            "%s was written both before and after %s became the replica label, and would count twice just after that change. Query the times before and after it apart"
-                .formatted(series.labels(), label));
+      byLabels.merge(series.labels(), series, (one, other) -> join(one, other, label));
+    }
+    return new ArrayList<>(byLabels.values());
+  }
+
+  private static Partial join(Partial one, Partial other, String label) {
+    String conflict =
+        "%s was written both before and after %s became the replica label, and would count twice just after that change. Query the times before and after it apart"
+            .formatted(one.labels(), label);
+    long[] nanos =
+        LongStream.concat(LongStream.of(one.nanos()), LongStream.of(other.nanos()))
+            .sorted()
+            .toArray();
+    if (nanos.length == 0) {
+      Row.join(other.values(), one.values(), conflict);
+      return one;
+    } else if (IntStream.range(1, nanos.length).anyMatch(at -> nanos[at] == nanos[at - 1])) {
+      throw QueryException.execution(conflict);
+    }
+    double[] values = new double[nanos.length];
+    for (Partial points : List.of(one, other)) {
+      for (int at = 0; at < points.nanos().length; at++) {
+        values[Arrays.binarySearch(nanos, points.nanos()[at])] = points.values()[at];
       }
     }
-    return joined;
+    return new Partial(one.labels(), nanos, values);
   }
 }

@@ -16,6 +16,9 @@ final class SeriesRollup {
   /** No more of an HA pair's samples after a time depend on those before it. */
   private static final int NEIGHBOURS_MAX = 256;
 
+  /** A larger value could overflow a bucket's sums, so it stays a point, and parts its bucket. */
+  private static final double SUMMED_MAX = 1e290;
+
   private final RollupRange range;
   private final long[] dueNanos;
   private final long endNanos;
@@ -85,7 +88,12 @@ final class SeriesRollup {
     long nanos = points.timestamps()[at];
     if (nanos < endNanos) {
       moveTo(nanos, resolutionAt(nanos));
-      open.add(points, at);
+      if (points.kinds()[at] == Points.FLOAT && Math.abs(points.number(at)) > SUMMED_MAX) {
+        open.close(openMillis, columns);
+        columns.addPoint(openMillis, nanos, Points.FLOAT, points.values()[at]);
+      } else {
+        open.add(points, at);
+      }
     } else if (shownNext.size() < NEIGHBOURS_MAX) {
       shownNext.add(nanos);
     }

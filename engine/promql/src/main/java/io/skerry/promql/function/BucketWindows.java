@@ -126,7 +126,7 @@ public final class BucketWindows {
     call.describe(step, window);
     return switch (call.function()) {
       case COUNT_OVER_TIME -> (double) points;
-      case AVG_OVER_TIME -> Statistics.sum(values, 0, size, 1) / points;
+      case AVG_OVER_TIME -> Statistics.mean(values, 0, size, points);
       default -> call.function().apply(window);
     };
   }

@@ -23,10 +23,13 @@ public final class Statistics {
   }
 
   static double mean(double[] values, int from, int to) {
+    return mean(values, from, to, to - from);
+  }
+
+  /** Of so many points, if some of the values are sums of several. */
+  static double mean(double[] values, int from, int to, long count) {
     double sum = sum(values, from, to, 1);
-    return Double.isFinite(sum)
-        ? sum / (to - from)
-        : sum(values, from, to, SHRINK) / (to - from) / SHRINK;
+    return Double.isFinite(sum) ? sum / count : sum(values, from, to, SHRINK) / count / SHRINK;
   }
 
   static double variance(double[] values, int from, int to) {

@@ -17,8 +17,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is finer than a bucket: short windows, deletes that cut one, and writes into one. */
 final class RollupReadsTest {
@@ -82,6 +86,35 @@ final class RollupReadsTest {
         .hasSize(171)
         .containsOnly(3600.0, 7200.0, 10800.0);
     assertThat(byMinute("quantile_over_time(0.5, kwh[5m])")).hasSize(171);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      doubles = {Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, Double.MAX_VALUE, -1e308})
+  void extremeValuesGiveWhatTheRawPointsGave(double extreme) throws IOException {
+    var other = new RolledUpRegion(16 << 20);
+    for (int minute = 1; minute <= 240; minute++) {
+      double value =
+          switch (minute) {
+            case 61, 62, 90, 130, 131 -> extreme;
+            case 190, 191 -> -extreme;
+            default -> minute;
+          };
+      other.write("kwh", "m", "", START + minute * MINUTE, value);
+    }
+    other.flush();
+    Supplier<List<Object>> answers =
+        () ->
+            Stream.of("increase", "delta", "sum_over_time", "avg_over_time", "count_over_time")
+                .<Object>map(
+                    each -> other.query(each + "(kwh[2h])", START + HOUR, START + 5 * HOUR, HOUR))
+                .toList();
+    List<Object> ofRawPoints = answers.get();
+
+    assertThat(other.rollUpOnce(HOURLY, START + 10 * HOUR)).isTrue();
+
+    assertThat(other.points(Selection.of(), ScanGuard.NONE).get("m")).hasSizeLessThan(20);
+    assertThat(answers.get()).isEqualTo(ofRawPoints);
   }
 
   @Test
