@@ -73,7 +73,7 @@ public final class Digests {
   }
 
   /** Writes the first two words alone. */
-  void putText(byte[] array, int offset, int length, long[] out, int at) {
+  public void putText(byte[] array, int offset, int length, long[] out, int at) {
     HashValue128 hash = hasher.hashBytesTo128Bits(array, offset, length);
     out[at + LOW] = hash.getLeastSignificantBits();
     out[at + HIGH] = hash.getMostSignificantBits() & HASH_MASK;

@@ -17,6 +17,9 @@ import java.util.function.IntPredicate;
  * <p>The low four bits of {@code lengths} count the step's bytes, and the rest the values'.
  */
 public final class NumberedRows {
+  /** The room that {@link #putHead} needs. */
+  public static final int HEAD_BYTES_MAX = 3 * 5 + Long.BYTES;
+
   static final int STEP_BITS = 4;
 
   private byte[] array = Slice.EMPTY.array();
@@ -26,6 +29,18 @@ public final class NumberedRows {
   private int key;
   private long nanos;
   private int valuesOffset;
+
+  /** Writes all of a row but its values, and returns where those go. */
+  public static int putHead(
+      byte[] out, int offset, int schema, int key, int valuesLength, long stepNanos) {
+    long step = Bytes.zigzag(stepNanos);
+    int stepBytes = (Long.SIZE + 7 - Long.numberOfLeadingZeros(step)) >>> 3;
+    int at = Bytes.putVarLong(out, offset, schema);
+    at = Bytes.putVarLong(out, at, key);
+    at = Bytes.putVarLong(out, at, valuesLength << STEP_BITS | stepBytes);
+    Bytes.putLong(out, at, step);
+    return at + stepBytes;
+  }
 
   /** How many bytes of a row follow its {@code lengths}. */
   static int bytesAfter(int lengths) {

@@ -76,7 +76,8 @@ public final class Partitioner {
     }
   }
 
-  boolean spreads() {
+  /** Whether rows without partition labels have begun to spread. */
+  public boolean spreads() {
     return spread != 0;
   }
 

@@ -1,7 +1,6 @@
 package io.skerry.gateway;
 
 import io.skerry.base.Invariant;
-import io.skerry.control.RegionTree;
 import io.skerry.rows.RoutedRows;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,10 @@ final class Admission {
   private static final int REGION_SHARES = 8;
 
   private final GatewaySettings settings;
-  private final RegionTree tree;
+
+  /** Routes rows again if regions have been split since they were packed. */
+  private final UnaryOperator<PackedRows> reroute;
+
   private final Destinations destinations;
   private final BiConsumer<Write, String> refuse;
 
@@ -51,11 +54,11 @@ final class Admission {
 
   Admission(
       GatewaySettings settings,
-      RegionTree tree,
+      UnaryOperator<PackedRows> reroute,
       Destinations destinations,
       BiConsumer<Write, String> refuse) {
     this.settings = settings;
-    this.tree = tree;
+    this.reroute = reroute;
     this.destinations = destinations;
     this.refuse = refuse;
   }
@@ -157,15 +160,14 @@ final class Admission {
     }
     shares.clear();
     boolean fits = true;
-    RoutedRows rows = write.rows;
-    for (int row = 0; row < rows.count(); row++) {
-      int region = tree.regionOf(rows.partition(row));
+    PackedRows packed = reroute.apply(write.packed);
+    write.packed = packed;
+    for (int run = 0; run < packed.runs(); run++) {
+      int region = packed.region(run);
       if (!isOpen(region, write, small)) {
         fits = block(write, region, false);
       } else if (limitOf(region) != null) {
-        shares
-            .computeIfAbsent(region, _ -> new RegionLimit.Share(write))
-            .add(rows.partition(row), rows.weight(row));
+        addShare(write, run);
       }
     }
     for (Map.Entry<Integer, RegionLimit.Share> share : shares.entrySet()) {
@@ -177,6 +179,15 @@ final class Admission {
       }
     }
     return fits;
+  }
+
+  private void addShare(Write write, int run) {
+    PackedRows packed = write.packed;
+    RoutedRows rows = write.rows;
+    var share = shares.computeIfAbsent(packed.region(run), _ -> new RegionLimit.Share(write));
+    for (int place = packed.firstPlace(run); place < packed.endPlace(run); place++) {
+      share.add(rows.partition(packed.row(place)), rows.weight(packed.row(place)));
+    }
   }
 
   private boolean isOpen(int region, Write write, boolean small) {
@@ -238,9 +249,9 @@ final class Admission {
   private void hold(Write write, long nowNanos) {
     admittedBytes += write.bytes;
     rowsInTick += write.rows.count();
-    RoutedRows rows = write.rows;
-    for (int row = 0; row < rows.count(); row++) {
-      destinations.hold(tree.regionOf(rows.partition(row)), rows.weight(row));
+    PackedRows packed = write.packed;
+    for (int run = 0; run < packed.runs(); run++) {
+      destinations.hold(packed.region(run), packed.weight(run));
     }
     shares.forEach(
         (region, share) -> Objects.requireNonNull(limitOf(region)).charge(share, nowNanos));

@@ -1,11 +1,9 @@
 package io.skerry.gateway;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.bytes.Slice;
 import io.skerry.control.RegionTree;
-import io.skerry.rows.Digests;
-import io.skerry.rows.HashedRows;
 import io.skerry.rows.RoutedRows;
-import io.skerry.rows.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,32 +15,32 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes that are sent together, with their rows sorted into one part for each region. It holds no
+ * Writes that are sent together, with their runs sorted into one part for each region. It holds no
  * bytes of its own: a part is encoded from its writes at each sending.
  */
 final class Cut {
-  // A row is its write's place in this cut, its index there, and its schema's place.
+  // A run is its write's place in this cut, and where that write's PackedRows have it.
   static final int WRITE = 0;
-  static final int INDEX = 1;
-  static final int SCHEMA = 2;
-  static final int ROW_INTS = 3;
+  static final int FIRST_PLACE = 1;
+  static final int END_PLACE = 2;
+  static final int OFFSET = 3;
+  static final int RUN_INTS = 4;
 
   private static final int CLOSED = 0;
   private static final int CACHE_LINE_BYTES = 64;
 
   final long number;
   final long nanos;
-  final Schema[] schemas;
 
   /** A write is cleared once it ends, so that a stuck part keeps only its own writes alive. */
   private final @Nullable Write[] writes;
 
   /** Part by part, and in the order of arrival within each. */
-  private int[] rows;
+  private int[] runs;
 
-  // For each part, in the order of the regions. One more row ends the last.
+  // For each part, in the order of the regions. One more run ends the last.
   private int[] regions;
-  private int[] firstRows;
+  private int[] firstRuns;
   private int[] bytes;
   private int openParts;
 
@@ -51,18 +49,16 @@ final class Cut {
       long number,
       long nanos,
       Write[] writes,
-      Schema[] schemas,
-      int[] rows,
+      int[] runs,
       int[] regions,
-      int[] firstRows,
+      int[] firstRuns,
       int[] bytes) {
     this.number = number;
     this.nanos = nanos;
     this.writes = writes;
-    this.schemas = schemas;
-    this.rows = rows;
+    this.runs = runs;
     this.regions = regions;
-    this.firstRows = firstRows;
+    this.firstRuns = firstRuns;
     this.bytes = bytes;
     openParts = regions.length;
   }
@@ -93,72 +89,69 @@ final class Cut {
     return openParts == 0;
   }
 
-  int firstRow(int part) {
-    return firstRows[part];
+  int firstRun(int part) {
+    return firstRuns[part];
   }
 
-  int endRow(int part) {
-    return firstRows[part + 1];
+  int endRun(int part) {
+    return firstRuns[part + 1];
   }
 
-  /** The array that holds a row's body. */
-  byte[] array(int row) {
-    return write(row).rows.bodies();
-  }
-
-  /** Whether its rows are {@link RoutedRows#mostlyKeys}. Only until a write has ended. */
-  boolean mostlyKeys() {
-    long rowBytes = 0;
-    long points = 0;
-    for (Write write : writes) {
-      rowBytes += Objects.requireNonNull(write).rows.bodies().length;
-      points += write.rows.points();
+  int rowCount(int part) {
+    int rows = 0;
+    for (int run = firstRun(part); run < endRun(part); run++) {
+      rows += length(run);
     }
-    return RoutedRows.mostlyKeys(rowBytes, points);
+    return rows;
   }
 
-  /** Adds its schemas and rows in order, to rows that are empty. Only until a write has ended. */
-  void addTo(HashedRows out, Digests hasher) {
-    long[][] digests = new long[writes.length][];
-    int[][] offsets = new int[writes.length][];
-    for (int write = 0; write < writes.length; write++) {
-      RoutedRows own = Objects.requireNonNull(writes[write]).rows;
-      out.addSource(own.bodies());
-      offsets[write] = own.offsets();
-      digests[write] =
-          own.digests().length > 0
-              ? own.digests()
-              : hasher.of(own.bodies(), own.offsets(), own.count());
+  /** The key of a part's row. */
+  Slice key(int part, int row) {
+    int run = firstRun(part);
+    int skip = row;
+    for (; skip >= length(run); run++) {
+      skip -= length(run);
     }
-    for (Schema schema : schemas) {
-      out.addSchema(schema.bytes().array(), schema.bytes().offset(), schema.bytes().length());
-    }
-    // Other cores wrote the digests. With no branch in this loop, many are fetched at once.
-    for (int at = 0; at < rows.length; at += ROW_INTS) {
-      int write = rows[at + WRITE];
-      int index = rows[at + INDEX];
-      out.addRow(rows[at + SCHEMA], write, offsets[write][index], digests[write], index);
-    }
+    return rows(run).rows().key(rows(run).row(firstPlace(run) + skip));
   }
 
-  /** Other cores wrote the rows. Fetching them in order is quicker than as frames need them. */
+  /** The request that a run is of. */
+  PackedRows rows(int run) {
+    return write(run).packed;
+  }
+
+  int firstPlace(int run) {
+    return runs[run * RUN_INTS + FIRST_PLACE];
+  }
+
+  int endPlace(int run) {
+    return runs[run * RUN_INTS + END_PLACE];
+  }
+
+  /** As {@link PackedRows#offset}. Only for the cut's first sending. */
+  int offset(int run) {
+    return runs[run * RUN_INTS + OFFSET];
+  }
+
+  /** Other cores packed the runs. Fetching them in order is quicker than as frames need them. */
   int warm() {
     int sum = 0;
     for (Write write : writes) {
-      byte[] bodies = Objects.requireNonNull(write).rows.bodies();
-      for (int at = 0; at < bodies.length; at += CACHE_LINE_BYTES) {
-        sum += bodies[at];
+      byte[] packed = Objects.requireNonNull(write).packed.bytes;
+      for (int at = 0; at < packed.length; at += CACHE_LINE_BYTES) {
+        sum += packed[at];
       }
     }
     return sum;
   }
 
-  int body(int row) {
-    return write(row).rows.offsets()[indexInWrite(row)];
-  }
-
-  int schema(int row) {
-    return rows[row * ROW_INTS + SCHEMA];
+  /** Whether over an eighth of its runs are not packed, as when a gateway has just started. */
+  boolean hasManyLooseRuns() {
+    int loose = 0;
+    for (int at = OFFSET; at < runs.length; at += RUN_INTS) {
+      loose += runs[at] == PackedRows.LOOSE ? 1 : 0;
+    }
+    return loose > runs.length / RUN_INTS / 8;
   }
 
   /**
@@ -170,13 +163,14 @@ final class Cut {
     Invariant.check(isOpen(part), "a part is closed once");
     bytes[part] = CLOSED;
     openParts--;
-    for (int row = firstRow(part); row < endRow(part); row++) {
-      Write write = write(row);
+    for (int run = firstRun(part); run < endRun(part); run++) {
+      Write write = write(run);
       if (doubt != null) {
         write.doubt = doubt;
       }
-      if (--write.openRows == 0) {
-        writes[rows[row * ROW_INTS + WRITE]] = null;
+      write.openRows -= length(run);
+      if (write.openRows == 0) {
+        writes[runs[run * RUN_INTS + WRITE]] = null;
         onEnd.accept(write);
       }
     }
@@ -193,85 +187,98 @@ final class Cut {
     int[] open = IntStream.range(0, parts()).filter(this::isOpen).toArray();
     int[] starts = new int[open.length + 1];
     for (int i = 0; i < open.length; i++) {
-      starts[i + 1] = starts[i] + endRow(open[i]) - firstRow(open[i]);
+      starts[i + 1] = starts[i] + endRun(open[i]) - firstRun(open[i]);
     }
-    int[] kept = new int[starts[open.length] * ROW_INTS];
+    int[] kept = new int[starts[open.length] * RUN_INTS];
     for (int i = 0; i < open.length; i++) {
-      int ints = (starts[i + 1] - starts[i]) * ROW_INTS;
-      System.arraycopy(rows, firstRow(open[i]) * ROW_INTS, kept, starts[i] * ROW_INTS, ints);
+      int ints = (starts[i + 1] - starts[i]) * RUN_INTS;
+      System.arraycopy(runs, firstRun(open[i]) * RUN_INTS, kept, starts[i] * RUN_INTS, ints);
     }
-    rows = kept;
-    firstRows = starts;
+    runs = kept;
+    firstRuns = starts;
     regions = Arrays.stream(open).map(this::region).toArray();
     bytes = Arrays.stream(open).map(this::bytes).toArray();
     return shrinkWrites();
   }
 
   private long shrinkWrites() {
-    // For each write that has mostly closed rows: its open ones, and where this cut has them.
+    // For each write that has mostly closed rows, the places of its open ones.
     int[][] places = new int[writes.length][];
-    for (int row = 0; row < firstRows[parts()]; row++) {
-      Write write = write(row);
+    int[] counts = new int[writes.length];
+    for (int run = 0; run < firstRuns[parts()]; run++) {
+      Write write = write(run);
       if (2 * write.openRows <= write.rows.count()) {
-        int place = rows[row * ROW_INTS + WRITE];
-        if (places[place] == null) {
-          places[place] = new int[write.rows.count()];
+        int index = runs[run * RUN_INTS + WRITE];
+        if (places[index] == null) {
+          places[index] = new int[write.openRows];
         }
-        places[place][indexInWrite(row)] = row + 1;
+        int first = counts[index];
+        for (int place = firstPlace(run); place < endPlace(run); place++) {
+          places[index][counts[index]++] = place;
+        }
+        runs[run * RUN_INTS + FIRST_PLACE] = first;
+        runs[run * RUN_INTS + END_PLACE] = counts[index];
       }
     }
     long freedBytes = 0;
-    for (int write = 0; write < writes.length; write++) {
-      if (places[write] != null) {
-        freedBytes += shrinkWrite(Objects.requireNonNull(writes[write]), places[write]);
+    for (int index = 0; index < writes.length; index++) {
+      if (places[index] != null) {
+        freedBytes += Objects.requireNonNull(writes[index]).keepOnly(places[index]);
       }
     }
     return freedBytes;
   }
 
-  /** Takes, for each of the write's rows, one more than its place in this cut, or 0 if closed. */
-  private long shrinkWrite(Write write, int[] places) {
-    int[] open = new int[write.openRows];
-    for (int index = 0, kept = 0; index < places.length; index++) {
-      if (places[index] > 0) {
-        rows[(places[index] - 1) * ROW_INTS + INDEX] = kept;
-        open[kept++] = index;
-      }
-    }
-    return write.keepOnly(open);
-  }
-
   /** Replaces the open part of a region that has been split with parts for its children. */
   void divide(int parent, RegionTree tree) {
-    Map<Integer, List<Integer>> rowsByRegion = new TreeMap<>();
+    Map<Integer, NewPart> parts = new TreeMap<>();
     for (int part = 0; part < parts(); part++) {
-      for (int row = firstRow(part); isOpen(part) && row < endRow(part); row++) {
-        int region =
-            part == parent
-                ? tree.regionOf(write(row).rows.partition(indexInWrite(row)))
-                : region(part);
-        rowsByRegion.computeIfAbsent(region, _ -> new ArrayList<>()).add(row);
+      for (int run = firstRun(part); isOpen(part) && run < endRun(part); run++) {
+        RoutedRows rows = rows(run).rows();
+        for (int place = firstPlace(run); place < endPlace(run); place++) {
+          int row = rows(run).row(place);
+          int region = part == parent ? tree.regionOf(rows.partition(row)) : region(part);
+          parts
+              .computeIfAbsent(region, _ -> new NewPart())
+              .add(runs[run * RUN_INTS + WRITE], place, rows.weight(row));
+        }
       }
     }
-    int[] divided = new int[rows.length];
-    openParts = rowsByRegion.size();
-    regions = rowsByRegion.keySet().stream().mapToInt(Integer::intValue).toArray();
-    firstRows = new int[openParts + 1];
-    bytes = new int[openParts];
-    for (int part = 0, next = 0; part < openParts; firstRows[++part] = next) {
-      for (int row : Objects.requireNonNull(rowsByRegion.get(regions[part]))) {
-        System.arraycopy(rows, row * ROW_INTS, divided, next++ * ROW_INTS, ROW_INTS);
-        bytes[part] += write(row).rows.weight(indexInWrite(row));
-      }
+    openParts = parts.size();
+    regions = parts.keySet().stream().mapToInt(Integer::intValue).toArray();
+    bytes = parts.values().stream().mapToInt(part -> part.bytes).toArray();
+    runs =
+        parts.values().stream()
+            .flatMap(part -> part.runs.stream())
+            .flatMapToInt(Arrays::stream)
+            .toArray();
+    firstRuns = new int[openParts + 1];
+    int next = 0;
+    for (NewPart part : parts.values()) {
+      firstRuns[next + 1] = firstRuns[next] + part.runs.size();
+      next++;
     }
-    rows = divided;
   }
 
-  private int indexInWrite(int row) {
-    return rows[row * ROW_INTS + INDEX];
+  /** A part that is being gathered row by row. */
+  private static final class NewPart {
+    final List<int[]> runs = new ArrayList<>();
+    int bytes;
+
+    void add(int write, int place, int weight) {
+      bytes += weight;
+      if (runs.isEmpty() || runs.getLast()[WRITE] != write || runs.getLast()[END_PLACE] != place) {
+        runs.add(new int[] {write, place, place, PackedRows.LOOSE});
+      }
+      runs.getLast()[END_PLACE]++;
+    }
   }
 
-  private Write write(int row) {
-    return Objects.requireNonNull(writes[rows[row * ROW_INTS + WRITE]]);
+  private int length(int run) {
+    return endPlace(run) - firstPlace(run);
+  }
+
+  private Write write(int run) {
+    return Objects.requireNonNull(writes[runs[run * RUN_INTS + WRITE]]);
   }
 }

@@ -7,7 +7,6 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.wire.GatewayIdentity;
-import io.skerry.write.FrameWriter;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +27,7 @@ final class Frames {
   private final GatewayIdentity identity;
   private final long lifetimeNanos;
   private final IntSupplier wantedPeriods;
-  private final FrameWriter frame = new FrameWriter();
+  private final PartWriter writer;
   private final KeyNumbers numbers;
   private final List<Peer> begun = new ArrayList<>();
   private final Set<Peer> toAsk = new LinkedHashSet<>();
@@ -40,14 +39,8 @@ final class Frames {
   private int[] nextParts = {};
   private long[] previousCuts = {};
 
-  // The parts of the frame in hand, and their gaps.
+  /** The parts of the frame in hand. */
   private int[] parts = {};
-  private long[] gaps = {};
-
-  // For each of the cut's schemas: the last frame that defined it, and its number there.
-  private long[] schemaFrames = {};
-  private int[] schemaNumbers = {};
-  private long frames;
 
   /** Keeps the reads that warm the cache from being dropped. */
   @SuppressWarnings("UnusedVariable")
@@ -64,6 +57,7 @@ final class Frames {
     loop = context.loop();
     this.channel = channel;
     this.numbers = numbers;
+    writer = new PartWriter(numbers);
     this.identity = identity;
     lifetimeNanos = partLifetime.toNanos();
 
@@ -77,7 +71,6 @@ final class Frames {
     nextParts = new int[regions];
     previousCuts = new long[regions];
     parts = new int[regions];
-    gaps = new long[regions];
   }
 
   /** Adds a part of the cut that is flushed next. It follows {@code previousCut}, or none for 0. */
@@ -95,22 +88,17 @@ final class Frames {
 
   /** Sends the parts that were added, of a cut that has just been made. */
   void send(Cut cut, TickTimer.Timing timing) {
-    boolean numbered = cut.mostlyKeys();
-    if (numbered) {
-      numbers.begin(cut);
-    } else {
-      warmed += cut.warm();
-    }
-    flush(cut, timing, numbered, timing == TickTimer.Timing.WAVE);
-    numbers.end();
+    warmed += cut.warm();
+    flush(cut, timing, true);
+    numbers.endCut(cut.number);
   }
 
   /**
-   * Sends the parts that were added, of an earlier cut. They depend on no numbers. A failover
-   * resends dozens of cuts to every node, so a node's frames leave together, at the turn's end.
+   * Sends the parts that were added, of an earlier cut. Each stands alone. A failover resends
+   * dozens of cuts to every node, so a node's frames leave together, at the turn's end.
    */
   void resend(Cut cut) {
-    flush(cut, TickTimer.Timing.AT_ONCE, false, true);
+    flush(cut, TickTimer.Timing.AT_ONCE, false);
   }
 
   /** The leader may have missed some of the region's numbers, or be another node. */
@@ -118,44 +106,62 @@ final class Frames {
     numbers.forget(region);
   }
 
-  private void flush(Cut cut, TickTimer.Timing timing, boolean numbered, boolean together) {
-    if (schemaFrames.length < cut.schemas.length) {
-      schemaFrames = new long[cut.schemas.length];
-      schemaNumbers = new int[cut.schemas.length];
-    }
+  private void flush(Cut cut, TickTimer.Timing timing, boolean isNew) {
+    boolean manyNewKeys = isNew && cut.hasManyLooseRuns();
     // All gateways take the nodes in one order, so that each node hears them at one moment.
     begun.sort(Peer.SENDING_ORDER);
     for (Peer peer : begun) {
       while (peer.firstPart != END) {
-        sendFrame(peer, cut, timing, numbered && peer.takesNumbers, together);
+        int count = takeParts(peer, cut);
+        if (manyNewKeys) {
+          writer.warm(cut, parts, count);
+        }
+        Slice packed = pack(cut, count, isNew && peer.takesNumbers);
+        sendFrame(peer, cut, packed, timing, !isNew || timing == TickTimer.Timing.WAVE);
+        partsSent.add(count);
       }
     }
     begun.clear();
   }
 
-  /** Takes as many of the node's parts as fit. */
-  private void sendFrame(
-      Peer peer, Cut cut, TickTimer.Timing timing, boolean numbered, boolean together) {
+  /** Takes as many of the node's parts as fit a frame, and returns their count. */
+  private int takeParts(Peer peer, Cut cut) {
     int count = 0;
     for (long bytes = 0; peer.firstPart != END && bytes < FULL_FRAME_BYTES; count++) {
-      int part = peer.firstPart;
-      peer.firstPart = nextParts[part];
-      bytes += cut.bytes(part);
-      parts[count] = part;
-      gaps[count] = previousCuts[part] == 0 ? 0 : cut.number - previousCuts[part];
+      parts[count] = peer.firstPart;
+      bytes += cut.bytes(peer.firstPart);
+      peer.firstPart = nextParts[peer.firstPart];
     }
-    Slice packed = numbered ? numbers.pack(cut, parts, gaps, count) : spell(cut, count);
+    return count;
+  }
+
+  private Slice pack(Cut cut, int count, boolean keepsNumbers) {
+    writer.beginFrame();
+    for (int index = 0; index < count; index++) {
+      int part = parts[index];
+      long gap = previousCuts[part] == 0 ? 0 : cut.number - previousCuts[part];
+      if (keepsNumbers) {
+        writer.write(cut, part, gap);
+      } else {
+        writer.writeAlone(cut, part, gap);
+      }
+    }
+    return writer.parts();
+  }
+
+  private void sendFrame(
+      Peer peer, Cut cut, Slice packed, TickTimer.Timing timing, boolean together) {
     var content =
         new WriteMessage.Frame(
             identity.slot(),
             identity.generation(),
             cut.number,
             peer.clock.noLaterThan(cut.nanos + lifetimeNanos - peer.clock.leapSince(cut.nanos)),
-            frame.schemas(),
+            Slice.EMPTY,
             packed,
             timing != TickTimer.Timing.AT_ONCE,
             wantedPeriods.getAsInt());
-    WriteMessage message = numbered ? new WriteMessage.Numbered(content) : content;
+    WriteMessage message = new WriteMessage.Numbered(content);
     if (together) {
       channel.send(peer.address, message);
     } else {
@@ -164,29 +170,7 @@ final class Frames {
     }
     framesSent.increment();
     peer.sentFrame(cut.nanos);
-    frame.reset();
-    partsSent.add(count);
     bytesSent.add(packed.length());
-  }
-
-  private Slice spell(Cut cut, int count) {
-    frames++;
-    for (int index = 0; index < count; index++) {
-      spell(cut, parts[index], gaps[index]);
-    }
-    return frame.parts();
-  }
-
-  private void spell(Cut cut, int part, long gap) {
-    frame.beginPart(cut.region(part), gap, cut.endRow(part) - cut.firstRow(part));
-    for (int row = cut.firstRow(part); row < cut.endRow(part); row++) {
-      int schema = cut.schema(row);
-      if (schemaFrames[schema] != frames) {
-        schemaFrames[schema] = frames;
-        schemaNumbers[schema] = frame.addSchema(cut.schemas[schema]);
-      }
-      frame.addRow(schemaNumbers[schema], cut.array(row), cut.body(row));
-    }
   }
 
   /** Asks about a node's unconfirmed regions before a write needs them, once in this turn. */

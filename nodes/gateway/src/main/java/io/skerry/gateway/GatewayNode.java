@@ -54,6 +54,7 @@ public final class GatewayNode implements Node {
   private final Destinations destinations;
   private final Cutter cutter;
   private final KeyNumbers numbers;
+  private final Packer packer;
   private final Admission admission;
   private final TickTimer ticks;
   private final WriteMeters meters;
@@ -63,6 +64,7 @@ public final class GatewayNode implements Node {
   private final UnconfirmedRoutes unconfirmedRoutes;
   private final MissingRoutes missingRoutes;
   private final List<Runnable> beforeTick = new ArrayList<>();
+  private volatile Packer.Routing routing;
   private @Nullable Sender sender;
   private boolean superseded;
   private boolean sweeping;
@@ -86,14 +88,16 @@ public final class GatewayNode implements Node {
     link = new GatewayLink(context, this::identified);
     link.onSpread(partitioner::spreadOver);
     destinations = new Destinations();
-    cutter = new Cutter(routes().tree());
-    numbers = new KeyNumbers(loop, partitioner.digests(), settings.memoryBytes());
+    cutter = new Cutter();
+    numbers = new KeyNumbers(loop, settings.memoryBytes());
     resize();
+    routing = currentRouting();
+    packer = newPacker();
     meters = new WriteMeters(context.metrics());
     admission =
         new Admission(
             settings,
-            routes().tree(),
+            rows -> rows.routing.equals(routing) ? rows : packer.pack(rows.rows()),
             destinations,
             (write, why) -> end(write, new WriteResult.Refused(why)));
     ticks = new TickTimer(loop, settings.coalesce(), this::tick);
@@ -130,6 +134,20 @@ public final class GatewayNode implements Node {
     return settings;
   }
 
+  /** Safe to call from any thread, which may then use the result. */
+  public Packer newPacker() {
+    return new Packer(() -> routing, numbers);
+  }
+
+  /** Packs rows on the loop. A thread with a {@linkplain #newPacker packer} spares it that. */
+  public PackedRows pack(RoutedRows rows) {
+    return packer.pack(rows);
+  }
+
+  private Packer.Routing currentRouting() {
+    return new Packer.Routing(routes().tree().snapshot(), partitioner.spreads());
+  }
+
   /**
    * The time from which a request's deadlines count. One that lay unread for long is older than it
    * looks: its client may have given up on it, and sent a correction by another way.
@@ -153,14 +171,14 @@ public final class GatewayNode implements Node {
 
   /** Writes rows that have only just been read, and may have waited this long for that. */
   public void write(RoutedRows rows, Duration held, WriteListener listener) {
-    write(rows, arrivalOf(loop.nowNanos(), held), listener);
+    write(pack(rows), arrivalOf(loop.nowNanos(), held), listener);
   }
 
   /** Writes rows whose deadlines count from an earlier moment. */
-  public void write(RoutedRows rows, long arrivedNanos, WriteListener listener) {
+  public void write(PackedRows rows, long arrivedNanos, WriteListener listener) {
     Write write = new Write(writesBegun++, rows, listener, arrivedNanos);
     writesOpen++;
-    if (rows.count() == 0 || superseded) {
+    if (rows.runs() == 0 || superseded) {
       WriteResult result = superseded ? new WriteResult.Refused(SUPERSEDED) : STORED;
       loop.post(() -> end(write, result));
       return;
@@ -219,15 +237,16 @@ public final class GatewayNode implements Node {
     beforeTick.forEach(Runnable::run);
     beforeTick.clear();
     gathering = false;
+    resize();
+    routing = currentRouting();
     long nowNanos = loop.nowNanos();
     Sender current = sender;
     List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
     if (current != null && !admitted.isEmpty()) {
       int parts = 0;
-      int rows = 0;
+      int rows = admitted.stream().mapToInt(write -> write.openRows).sum();
       for (Cut cut : cutter.cut(admitted, nowNanos)) {
         parts += cut.parts();
-        rows += cut.firstRow(cut.parts());
         current.retransmitter.send(cut, ticks.timing());
       }
       int nodesReached = destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS);

@@ -1,54 +1,74 @@
 package io.skerry.gateway;
 
-import io.skerry.base.bytes.Slice;
+import io.skerry.base.Invariant;
 import io.skerry.base.env.Loop;
-import io.skerry.rows.Digests;
-import io.skerry.rows.HashedRows;
-import io.skerry.rows.Numbering;
-import io.skerry.write.NumberedFrameWriter;
+import io.skerry.rows.NumberSlots;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers each region's keys, so that its leader is sent a key once and not with every row. The
- * numbers mean something only between this process and that leader, and either may forget them at
- * any time: the leader then drops the part, and a resend spells its keys out.
+ * Each region's numbers for keys and schemas, so that its leader is sent a text once and not with
+ * every row. The numbers mean something only between this process and that leader, and either may
+ * forget them at any time: the leader then drops the part, and a resend stands alone.
+ *
+ * <p>Only the loop gives and forgets numbers. Any thread may look them up in {@link #tables}.
  */
 final class KeyNumbers {
-  private static final long MAX_DEFINED_BYTES = 64 << 20;
+  private static final int MAX_DEFINED_BYTES = 64 << 20;
 
   /** By then the leader has long forgotten, even if it was held up. */
   private static final long ALONE_NANOS = WriteMessage.Renumber.NOTICE.toNanos() * 10;
 
+  /** The table of every region that has no numbering. Nothing is added to it. */
+  private static final long[] NONE = NumberSlots.withRoomFor(0);
+
   private final Loop loop;
   private final long limitBytes;
-  private final Digests hasher;
-  private final HashedRows rows;
-  private final NumberedFrameWriter frame = new NumberedFrameWriter();
 
-  // By region: its numbering, the cut that began it, and until when each part must stand alone.
-  private @Nullable Numbering[] numberings = {};
+  private volatile long[][] tables = {};
+  private volatile long lastCut;
+
+  // By region: its numbering's texts, their size, and the cut that began it.
+  private int[] counts = {};
+  private int[] definedBytes = {};
   private long[] firstCuts = {};
+
+  /** By region, until when each part must stand alone. */
   private long[] aloneUntilNanos = {};
 
   private long heapBytes;
   private int nextToForget;
 
-  /** Keeps the reads that warm the cache from being dropped. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmed;
-
-  KeyNumbers(Loop loop, Digests hasher, long limitBytes) {
-    this.hasher = hasher;
+  KeyNumbers(Loop loop, long limitBytes) {
     this.loop = loop;
     this.limitBytes = limitBytes;
-    rows = new HashedRows(hasher);
+  }
+
+  /** By region, its {@link NumberSlots}. Safe to read from any thread. */
+  long[][] tables() {
+    return tables;
+  }
+
+  /**
+   * The last cut that has been sent. A thread reads it before it looks numbers up, so that the loop
+   * can tell whether they are {@linkplain #isUnchangedSince still good}.
+   */
+  long lastCut() {
+    return lastCut;
+  }
+
+  /** Whether the numbering that the region's part continues is the one that it had after a cut. */
+  boolean isUnchangedSince(int region, long cut) {
+    return firstCuts[region] <= cut;
   }
 
   void resize(int regions) {
-    int known = numberings.length;
-    numberings = Arrays.copyOf(numberings, regions);
+    int known = counts.length;
+    long[][] more = Arrays.copyOf(tables, regions);
+    Arrays.fill(more, known, regions, NONE);
+    tables = more;
+    counts = Arrays.copyOf(counts, regions);
+    definedBytes = Arrays.copyOf(definedBytes, regions);
     firstCuts = Arrays.copyOf(firstCuts, regions);
     aloneUntilNanos = Arrays.copyOf(aloneUntilNanos, regions);
     Arrays.fill(aloneUntilNanos, known, regions, loop.nowNanos());
@@ -60,10 +80,11 @@ final class KeyNumbers {
 
   /** The region's next part begins a new numbering. */
   void forget(int region) {
-    Numbering known = numberings[region];
-    if (known != null) {
-      heapBytes -= known.heapBytes();
-      numberings[region] = null;
+    if (counts[region] > 0) {
+      heapBytes -= (long) Long.BYTES * tables[region].length;
+      tables[region] = NONE;
+      counts[region] = 0;
+      definedBytes[region] = 0;
     }
   }
 
@@ -73,63 +94,47 @@ final class KeyNumbers {
     aloneUntilNanos[region] = loop.nowNanos() + ALONE_NANOS;
   }
 
-  /** Takes the new cut whose frames follow. */
-  void begin(Cut cut) {
-    cut.addTo(rows, hasher);
+  /** Readies a region's numbering for a part, and returns how many cuts ago it began. */
+  int beginPart(int region, long cut) {
+    if (counts[region] == 0 || cut - firstCuts[region] > Integer.MAX_VALUE) {
+      forget(region);
+      firstCuts[region] = cut;
+    }
+    return (int) (cut - firstCuts[region]);
   }
 
-  /** Lets go of the cut, and of as many numberings as the limit calls for. */
-  void end() {
-    rows.clear();
+  /** How many texts have a number. */
+  int count(int region) {
+    return counts[region];
+  }
 
-    for (; heapBytes > limitBytes; nextToForget = (nextToForget + 1) % numberings.length) {
+  /**
+   * Takes in the texts that a new cut's part has defined.
+   *
+   * @param table the region's own with those added, or another that replaces it
+   */
+  void keep(int region, Cut cut, long[] table, int count, int textBytes) {
+    Invariant.check(cut.number > lastCut, "only a new cut gives numbers that last");
+    if (count >= NumberSlots.FULL_COUNT
+        || textBytes >= MAX_DEFINED_BYTES - definedBytes[region]
+        || cut.nanos - aloneUntilNanos[region] < 0) {
+      forget(region);
+      return;
+    }
+    int wordsBefore = counts[region] == 0 ? 0 : tables[region].length;
+    if (table.length != wordsBefore) {
+      heapBytes += (long) Long.BYTES * (table.length - wordsBefore);
+      tables[region] = table;
+    }
+    counts[region] = count;
+    definedBytes[region] += textBytes;
+  }
+
+  /** Ends a new cut, and lets go of as many numberings as the limit calls for. */
+  void endCut(long cut) {
+    for (; heapBytes > limitBytes; nextToForget = (nextToForget + 1) % counts.length) {
       forget(nextToForget);
     }
-  }
-
-  /** Packs some of the cut's parts, each with its gap. The result is valid until the next call. */
-  Slice pack(Cut cut, int[] parts, long[] gaps, int count) {
-    // A new array, since each store into an old one costs the collector a fence and a card.
-    Numbering[] ofParts = new Numbering[count];
-    for (int index = 0; index < count; index++) {
-      ofParts[index] = numberingOf(cut.region(parts[index]), cut.number);
-    }
-    // Each loop follows one more pointer for every part, so that their cache misses overlap.
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += ofParts[index].touch();
-    }
-    for (int index = 0; index < count; index++) {
-      sum += ofParts[index].warm(rows, cut.firstRow(parts[index]), cut.endRow(parts[index]));
-    }
-    warmed = sum;
-    frame.reset();
-    for (int index = 0; index < count; index++) {
-      int region = cut.region(parts[index]);
-      int from = cut.firstRow(parts[index]);
-      int to = cut.endRow(parts[index]);
-      Numbering numbering = ofParts[index];
-      int age = (int) (cut.number - firstCuts[region]);
-      frame.beginPart(region, gaps[index], to - from, cut.bytes(parts[index]), age);
-      long bytesBefore = numbering.heapBytes();
-      frame.addRows(rows, from, to, numbering);
-      heapBytes += numbering.heapBytes() - bytesBefore;
-      if (numbering.isFull(MAX_DEFINED_BYTES) || cut.nanos - aloneUntilNanos[region] < 0) {
-        forget(region);
-      }
-    }
-    return frame.parts();
-  }
-
-  private Numbering numberingOf(int region, long cut) {
-    Numbering known = numberings[region];
-    if (known == null || cut - firstCuts[region] > Integer.MAX_VALUE) {
-      forget(region);
-      known = new Numbering();
-      numberings[region] = known;
-      firstCuts[region] = cut;
-      heapBytes += known.heapBytes();
-    }
-    return known;
+    lastCut = cut;
   }
 }

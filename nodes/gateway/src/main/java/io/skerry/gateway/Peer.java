@@ -31,7 +31,7 @@ final class Peer {
   /** False from a broken connection until the next reply. */
   boolean reachable = true;
 
-  /** Whether it has said that it reads numbered frames. */
+  /** Whether it has said that it keeps numbers from one part to the next. */
   boolean takesNumbers;
 
   /** Whether it has said that it answers inquiries. Otherwise overdue parts are sent again. */

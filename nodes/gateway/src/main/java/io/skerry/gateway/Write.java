@@ -9,13 +9,16 @@ final class Write {
 
   private static final int OVERHEAD_BYTES = 1024;
 
-  /** In its own arrays, and in those of its {@link Cut} if each row is a part. */
-  private static final int BYTES_PER_ROW = 24;
+  /** In the arrays of its {@link Cut}, if each run is a part. */
+  private static final int BYTES_PER_RUN = 28;
 
   /** Rises with the order of arrival. */
   final long number;
 
-  /** Once it is overdue, only those that are still open. */
+  /** Once it is overdue, only the rows that are still open. */
+  PackedRows packed;
+
+  /** Those of {@link #packed}. */
   RoutedRows rows;
 
   final WriteListener listener;
@@ -39,26 +42,32 @@ final class Write {
   /** Once admitted: why some of its rows were abandoned. */
   @Nullable String doubt;
 
-  Write(long number, RoutedRows rows, WriteListener listener, long arrivedNanos) {
+  /** The most runs that its cut holds of it. */
+  private int runs;
+
+  Write(long number, PackedRows packed, WriteListener listener, long arrivedNanos) {
     this.number = number;
-    this.rows = rows;
+    this.packed = packed;
+    rows = packed.rows();
     this.listener = listener;
     this.arrivedNanos = arrivedNanos;
-
-    bytes = weigh(rows);
+    runs = packed.runs();
+    bytes = weigh();
     openRows = rows.count();
   }
 
-  /** Lets go of all rows but these, and returns the memory that this frees. */
-  long keepOnly(int[] indexes) {
+  /** Lets go of all rows but those at some places, and returns the memory that this frees. */
+  long keepOnly(int[] places) {
     long before = bytes;
-    rows = rows.only(indexes);
-    bytes = weigh(rows);
+    packed = packed.only(places);
+    rows = packed.rows();
+    runs = Math.min(runs, places.length);
+    bytes = Math.min(before, weigh());
     listener.onOverdue();
     return before - bytes;
   }
 
-  private static long weigh(RoutedRows rows) {
-    return OVERHEAD_BYTES + rows.heapBytes() + (long) BYTES_PER_ROW * rows.count();
+  private long weigh() {
+    return OVERHEAD_BYTES + packed.heapBytes() + (long) BYTES_PER_RUN * runs;
   }
 }

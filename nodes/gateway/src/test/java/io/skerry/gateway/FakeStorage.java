@@ -6,9 +6,6 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.logclient.ReceiptRecords;
-import io.skerry.rows.Digests;
-import io.skerry.rows.Rows;
-import io.skerry.write.FrameReader;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
@@ -21,6 +18,12 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   /** What the log would hold. */
   static final class Region {
     final List<Long> timestamps = new ArrayList<>();
+    final List<Slice> keys = new ArrayList<>();
+
+    /** The gateway's numbering, and the cut that began it. */
+    final List<Slice> texts = new ArrayList<>();
+
+    long numbering;
     Address leader;
     long epoch = 1;
     long mark;
@@ -40,6 +43,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
 
   boolean supersedes;
   boolean keepsDeadlines;
+  boolean takesNumbers = true;
 
   /** False for a node of 0.4.0. */
   boolean takesInquiries = true;
@@ -63,7 +67,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   @Override
   public void onMessage(Address from, WriteMessage message) {
     frames++;
-    framesWithRows += message instanceof WriteMessage.Frame ? 1 : 0;
+    framesWithRows += message instanceof WriteMessage.Numbered ? 1 : 0;
     if (nanosPerMessage == 0) {
       answer(from, message);
     } else {
@@ -82,7 +86,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     } else if (message instanceof WriteMessage.Inquiry inquiry) {
       answerInquiry(from, inquiry);
     } else {
-      answerFrame(from, (WriteMessage.Frame) message);
+      answerFrame(from, ((WriteMessage.Numbered) message).frame());
     }
   }
 
@@ -106,19 +110,18 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   private void answerFrame(Address from, WriteMessage.Frame frame) {
     ByteWriter done = new ByteWriter();
     List<WriteMessage.Notice> notices = new ArrayList<>();
-    FrameReader parts = new FrameReader(new Digests(1));
-    parts.read(frame);
-    for (int part = 0; part < parts.parts(); part++) {
-      int id = parts.region(part);
+    for (SentPart part : SentPart.allOf(frame)) {
+      int id = part.region();
       Region region = regions.get(id);
       if (supersedes) {
         notices.add(new WriteMessage.Superseded(id));
       } else if (region.opening || !region.leader.equals(context.self().address())) {
         notices.add(whoLeads(id));
-      } else if (parts.previousCut(part) > region.mark || isLate(frame)) {
+      } else if (part.previousCut() > region.mark
+          || isLate(frame)
+          || !apply(region, frame.cut(), part)) {
         notices.add(new WriteMessage.Wait(id));
       } else {
-        apply(region, frame.cut(), parts, part);
         ReceiptRecords.write(done, id, frame.cut());
       }
     }
@@ -142,7 +145,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             room,
             clockNanos,
             periods,
-            false,
+            takesNumbers,
             takesInquiries,
             List.of()));
   }
@@ -154,12 +157,23 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
         : new WriteMessage.Leader(id, region.epoch, "", region.leader);
   }
 
-  private static void apply(Region region, long cut, FrameReader parts, int part) {
-    if (cut > region.mark) {
-      region.mark = cut;
-      for (int row = parts.firstRow(part); row < parts.endRow(part); row++) {
-        region.timestamps.add(Rows.timestamp(parts.rows().array(row), parts.rows().body(row)));
-      }
+  /** Returns false if the part is new, and builds on numbers that the region lacks. */
+  private static boolean apply(Region region, long cut, SentPart part) {
+    if (cut <= region.mark) {
+      return true;
     }
+    if (part.known() == 0) {
+      region.texts.clear();
+      region.numbering = part.numbering();
+    } else if (part.numbering() != region.numbering || part.known() != region.texts.size()) {
+      return false;
+    }
+    region.mark = cut;
+    region.texts.addAll(part.definitions());
+    for (SentPart.Row row : part.rows()) {
+      region.timestamps.add(row.nanos());
+      region.keys.add(region.texts.get(row.key()));
+    }
+    return true;
   }
 }

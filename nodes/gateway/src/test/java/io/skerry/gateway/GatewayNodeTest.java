@@ -25,6 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GatewayNodeTest {
   private final Rig rig = new Rig(1, GatewaySettings.defaults().withMemory(1 << 20, 2048));
 
+  /** Ten such writes nearly fill its memory. */
+  private final int largeRows = rig.rowsHolding(95_000);
+
   @Test
   void writesThatArriveTogetherShareTheirFrames() {
     List<Sent> all = Stream.generate(() -> rig.write(0, 1, 2, 3)).limit(100).toList();
@@ -43,7 +46,7 @@ class GatewayNodeTest {
         .network()
         .addFilter(
             (_, _, message) -> {
-              if (message instanceof WriteMessage.Frame frame) {
+              if (message instanceof WriteMessage.Numbered(var frame)) {
                 sizes.add(frame.schemas().length() + frame.parts().length());
               }
               return true;
@@ -107,7 +110,7 @@ class GatewayNodeTest {
   void aLostPartIsSentAgainWhetherOrNotItsNodeTakesInquiries(boolean takesInquiries) {
     Rig lossy =
         new Rig(1, GatewaySettings.defaults(), node -> node.takesInquiries = takesInquiries);
-    SimNetwork.Filter noFrames = (_, _, message) -> !(message instanceof WriteMessage.Frame);
+    SimNetwork.Filter noFrames = (_, _, message) -> !(message instanceof WriteMessage.Numbered);
     lossy.world.network().addFilter(noFrames);
     Sent sent = lossy.write(0);
     lossy.world.runFor(ofMillis(100));
@@ -289,12 +292,12 @@ class GatewayNodeTest {
     announceRoom(0);
     Sent small = rig.write(0);
     List<Sent> large = new ArrayList<>();
-    Stream.generate(() -> rig.writeMany(0, 1650)).limit(10).forEach(large::add);
+    Stream.generate(() -> rig.writeMany(0, largeRows)).limit(10).forEach(large::add);
     rig.world.runFor(ofMillis(200));
     assertThat(large)
         .as("nothing is admitted, so all memory is theirs")
         .allMatch(sent -> sent.result == null);
-    Stream.generate(() -> rig.writeMany(0, 1650)).limit(5).forEach(large::add);
+    Stream.generate(() -> rig.writeMany(0, largeRows)).limit(5).forEach(large::add);
     rig.world.runFor(ofMillis(200));
     assertThat(large).filteredOn(sent -> sent.result instanceof Refused).hasSizeBetween(4, 7);
     assertThat(rig.gateway.isSaturated()).as("one full node leaves room for others").isFalse();
@@ -306,12 +309,12 @@ class GatewayNodeTest {
   @Test
   void aStoppedNodesBacklogLeavesRoomForTheOthers() {
     rig.hosts.getFirst().pause();
-    Stream.generate(() -> rig.writeMany(0, 1650)).limit(20).forEach(_ -> {});
+    Stream.generate(() -> rig.writeMany(0, largeRows)).limit(20).forEach(_ -> {});
     rig.world.runFor(ofMillis(600));
 
     assertThat(rig.gateway.isSaturated()).isFalse();
 
-    Sent healthy = rig.writeMany(1, 1650);
+    Sent healthy = rig.writeMany(1, largeRows);
     assertThat(rig.await(healthy)).isInstanceOf(Stored.class);
     assertThat(healthy.took).isLessThan(ofMillis(20));
   }
@@ -319,8 +322,10 @@ class GatewayNodeTest {
   @Test
   void aWriteThatWaitsForOneNodeHoldsOnlyItsRowsForThatNode() {
     rig.hosts.getFirst().pause();
+    // Once its keys have numbers, it also holds its rows packed.
+    int rows = rig.rowsHolding(80_000);
     int[] regions =
-        IntStream.range(0, 1650).map(row -> row % 100 == 0 ? 0 : 1 + 2 * (row % 4)).toArray();
+        IntStream.range(0, rows).map(row -> row % 100 == 0 ? 0 : 1 + 2 * (row % 4)).toArray();
     List<Sent> all = new ArrayList<>();
     for (int write = 0; write < 30; write++) {
       all.add(rig.write(regions));
@@ -330,13 +335,13 @@ class GatewayNodeTest {
 
     rig.hosts.getFirst().resume();
     all.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
-    assertThat(all).allMatch(sent -> rig.rowsStored(sent, 0) == 17);
+    assertThat(all).allMatch(sent -> rig.rowsStored(sent, 0) == Math.ceilDiv(rows, 100));
   }
 
   @Test
   void isSaturatedWhileUnansweredWritesFillItsMemory() {
     rig.hosts.forEach(SimHost::pause);
-    Stream.generate(() -> rig.write(IntStream.range(0, 1650).map(row -> row % 2).toArray()))
+    Stream.generate(() -> rig.write(IntStream.range(0, largeRows).map(row -> row % 2).toArray()))
         .limit(20)
         .forEach(_ -> {});
     rig.world.runFor(ofMillis(200));

@@ -124,7 +124,7 @@ class LimiterTest implements Sender {
       batch.point("m", Map.of("id", "d" + device), 1, 1.5);
     }
     RoutedRows rows = RoutedRows.of(batch.build(), rig.gateway.partitioner());
-    rig.host.post(() -> limiter.write(rows, rig.context.loop().nowNanos(), this));
+    rig.host.post(() -> limiter.write(rig.gateway.pack(rows), rig.context.loop().nowNanos(), this));
     rig.world.runFor(time);
   }
 

@@ -122,6 +122,14 @@ final class Rig {
     return write(IntStream.range(0, rows).map(_ -> region).toArray());
   }
 
+  /** How many rows for one region hold about so much memory, before their keys have numbers. */
+  int rowsHolding(int bytes) {
+    BatchBuilder batch = new BatchBuilder();
+    IntStream.range(0, 1000).forEach(_ -> batch.point("m0", labels.getFirst(), 1, 1.5));
+    PackedRows rows = gateway.pack(RoutedRows.of(batch.build(), gateway.partitioner()));
+    return (int) (1000L * bytes / rows.heapBytes());
+  }
+
   WriteResult await(Sent sent) {
     world.await("an answer", Duration.ofSeconds(30), () -> sent.result != null);
     return sent.result;

@@ -6,6 +6,7 @@ import io.skerry.base.cluster.RegionLayout;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The splits that a gateway knows of, and so which region owns each partition. It learns of a split
@@ -26,6 +27,7 @@ public final class RegionTree {
 
   private int depth;
   private boolean anySplit;
+  private @Nullable RegionTree snapshot;
 
   RegionTree(int formatted) {
     this.formatted = formatted;
@@ -44,6 +46,19 @@ public final class RegionTree {
     }
     int owner = owners[(int) (position >>> (32 - depth))];
     return owner != DEEPER ? owner : RegionLayout.descend(partition, this::firstChild, formatted);
+  }
+
+  /** A copy that never changes, and that any thread may read. It is the same until a split. */
+  public RegionTree snapshot() {
+    if (snapshot == null) {
+      snapshot = new RegionTree(formatted);
+      snapshot.firstChildren = firstChildren.clone();
+      snapshot.leaves.clear();
+      snapshot.leaves.or(leaves);
+      snapshot.anySplit = anySplit;
+      snapshot.tabulate();
+    }
+    return snapshot;
   }
 
   /** Whether the region owns partitions now. */
@@ -70,6 +85,7 @@ public final class RegionTree {
     leaves.set(firstChild, firstChild + 2);
     owners = new int[0];
     anySplit = true;
+    snapshot = null;
   }
 
   private int firstChild(int region) {

@@ -1,9 +1,9 @@
 package io.skerry.write;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
-import io.skerry.rows.HashedRows;
-import io.skerry.rows.Numbering;
+import io.skerry.rows.NumberedRows;
 
 /**
  * Builds the parts of a {@link WriteMessage.Numbered} frame. Reusable.
@@ -13,9 +13,10 @@ import io.skerry.rows.Numbering;
  *        sample:sized definitions:sized row*
  * </pre>
  *
- * <p>The rows are {@link io.skerry.rows.NumberedRows}, in a numbering that the gateway began {@code
- * age} cuts ago and that had {@code known} texts before this part's definitions. {@code spelled} is
- * the size that they would have with their keys, and the sample has some of those keys.
+ * <p>The rows are {@link NumberedRows}, in a numbering that the gateway began {@code age} cuts ago
+ * and that had {@code known} texts before this part's definitions. A gap is the frame's cut less
+ * that of the part which this one follows, or 0 for none. {@code spelled} is the size that the rows
+ * would have with their keys, and the sample has some of those keys.
  */
 public final class NumberedFrameWriter {
   /** A leader learns which keys are hot from one key in so many spelled bytes. */
@@ -23,42 +24,80 @@ public final class NumberedFrameWriter {
 
   private static final int KEPT_BYTES = 2 << 20;
 
+  /** The two lengths of a part that has no sample and no definitions. */
+  private static final int NO_TEXTS_BYTES = 2;
+
   private ByteWriter parts = new ByteWriter();
   private ByteWriter definitions = new ByteWriter();
-  private ByteWriter numbered = new ByteWriter();
   private final ByteWriter sample = new ByteWriter();
+  private int rowsOffset;
   private int bytesUntilSample = BYTES_PER_SAMPLE;
+  private int samples;
 
   public void reset() {
     if (parts.array().length > KEPT_BYTES) {
       parts = new ByteWriter();
       definitions = new ByteWriter();
-      numbered = new ByteWriter();
     }
     parts.reset();
   }
 
-  /** {@link #addRows} must follow. */
-  public void beginPart(int region, long gap, int rows, int spelledBytes, int age) {
+  /** The part's samples, definitions and rows follow in any order, and then {@link #endPart}. */
+  public void beginPart(int region, long gap, int rows, int spelledBytes, int age, int known) {
     FrameWriter.writeHead(parts, region, gap, rows);
     parts.writeVarInt(spelledBytes);
     parts.writeVarInt(age);
+    parts.writeVarInt(known);
+    parts.writeByte(0);
+    parts.writeByte(0);
+    rowsOffset = parts.size();
     bytesUntilSample -= spelledBytes;
   }
 
-  public void addRows(HashedRows rows, int from, int to, Numbering numbering) {
-    parts.writeVarInt(numbering.count());
-    sample.reset();
-    for (int row = from; bytesUntilSample < 0; bytesUntilSample += BYTES_PER_SAMPLE) {
-      row = from + Math.floorMod(row - bytesUntilSample * 31, to - from);
-      sample.writeSized(rows.key(row));
+  public boolean wantsSample() {
+    return bytesUntilSample < 0;
+  }
+
+  /** Which of a part's rows should give the next sample. The choices are spread evenly. */
+  public int rowToSample(int rows) {
+    return (int) ((Integer.toUnsignedLong(samples * 0x9E3779B9) * rows) >>> Integer.SIZE);
+  }
+
+  public void addSample(Slice key) {
+    sample.writeSized(key);
+    bytesUntilSample += BYTES_PER_SAMPLE;
+    samples++;
+  }
+
+  /** Takes the texts that get a number, each after its length. */
+  public ByteWriter definitions() {
+    return definitions;
+  }
+
+  /** Takes the part's rows, after what it holds. */
+  public ByteWriter rows() {
+    return parts;
+  }
+
+  /** Most parts have no texts. For the others, it moves the rows to make room. */
+  public void endPart() {
+    if (sample.size() + definitions.size() == 0) {
+      return;
     }
-    definitions.reset();
-    numbered.reset();
-    numbering.write(rows, from, to, definitions, numbered);
+    int rowBytes = parts.size() - rowsOffset;
+    int shift = sizedBytes(sample) + sizedBytes(definitions) - NO_TEXTS_BYTES;
+    byte[] array = parts.reserve(shift);
+    System.arraycopy(array, rowsOffset, array, rowsOffset + shift, rowBytes);
+    parts.setSize(rowsOffset - NO_TEXTS_BYTES);
     parts.writeSized(sample);
     parts.writeSized(definitions);
-    parts.write(numbered.array(), 0, numbered.size());
+    parts.setSize(parts.size() + rowBytes);
+    sample.reset();
+    definitions.reset();
+  }
+
+  private static int sizedBytes(ByteWriter texts) {
+    return Bytes.varLongSize(texts.size()) + texts.size();
   }
 
   /** Valid until the next {@link #reset}. */

@@ -445,7 +445,7 @@ public final class Run {
     Duration delay = Duration.ofMillis(world.random().nextInt(19_000, 28_000));
     world
         .network()
-        .delay(world.pick(world.hosts(Role.GATEWAY)).id(), WriteMessage.Frame.class, delay);
+        .delay(world.pick(world.hosts(Role.GATEWAY)).id(), WriteMessage.Numbered.class, delay);
     world.runFor(delay.plusSeconds(4));
     world.network().heal();
   }

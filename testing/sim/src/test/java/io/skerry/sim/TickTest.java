@@ -10,6 +10,7 @@ import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteResult;
 import io.skerry.logclient.LogMessage;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Digests;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
@@ -20,11 +21,13 @@ import io.skerry.sim.cluster.Shape;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
+import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +45,7 @@ class TickTest {
   private final List<Object> messages = new ArrayList<>();
   private final List<WriteResult> results = new ArrayList<>();
   private int writes;
+  private long partsThatStandAlone;
 
   @BeforeEach
   void warmUp() {
@@ -49,7 +53,7 @@ class TickTest {
     cluster.awaitReady(PATIENCE);
     new Clients(cluster).writeEveryRegion(PATIENCE);
     write(40);
-    world.network().addFilter((_, _, message) -> messages.add(message));
+    world.network().addFilter((_, _, message) -> note(message));
   }
 
   @Test
@@ -68,7 +72,7 @@ class TickTest {
 
     long bytesPerRow = (cluster.count("skerry_gateway_sent_bytes_total") - before) / (10 * KEYS);
     assertThat(bytesPerRow).isBetween(1L, KEY_BYTES / 5L);
-    assertThat(count(WriteMessage.Frame.class)).isZero();
+    assertThat(partsThatStandAlone).isZero();
   }
 
   @Test
@@ -92,6 +96,7 @@ class TickTest {
 
   @Test
   void aGatewayThatMissesTheNoticeOfANewTableSpellsItsKeysOut() {
+    long before = cluster.count("skerry_gateway_resends_total");
     world
         .network()
         .addFilter(
@@ -100,7 +105,8 @@ class TickTest {
                     && reply.notices().stream().anyMatch(WriteMessage.Renumber.class::isInstance)));
     flushWhileWriting(this::purge);
 
-    assertThat(count(WriteMessage.Frame.class)).isPositive();
+    assertThat(cluster.count("skerry_gateway_resends_total")).isGreaterThan(before);
+    assertThat(partsThatStandAlone).isPositive();
   }
 
   @Test
@@ -161,6 +167,16 @@ class TickTest {
     Slice rows = batch.build();
     SimHost host = world.hosts(Role.GATEWAY).getFirst();
     host.post(() -> ((GatewayNode) cluster.node(host)).write(rows, results::add));
+  }
+
+  private boolean note(Object message) {
+    if (message instanceof WriteMessage.Numbered(var frame)) {
+      NumberedFrameReader parts = new NumberedFrameReader(new Digests(1));
+      parts.read(frame);
+      partsThatStandAlone +=
+          IntStream.range(0, parts.parts()).filter(part -> parts.knownTexts(part) == 0).count();
+    }
+    return messages.add(message);
   }
 
   private long count(Class<?> kind) {

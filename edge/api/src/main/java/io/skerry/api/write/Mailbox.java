@@ -2,17 +2,17 @@ package io.skerry.api.write;
 
 import io.skerry.base.env.Loop;
 import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.PackedRows;
 import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.limits.Sender;
-import io.skerry.rows.RoutedRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Hands writes from the HTTP threads to the gateway's loop, waking it once a tick. */
 final class Mailbox {
-  record Letter(RoutedRows rows, long arrivedNanos, Sender listener) {}
+  record Letter(PackedRows rows, long arrivedNanos, Sender listener) {}
 
   private static final Duration SATURATION_POLL = Duration.ofMillis(5);
 

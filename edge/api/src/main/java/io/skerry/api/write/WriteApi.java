@@ -10,6 +10,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.GatewayLink;
 import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.Packer;
 import io.skerry.gateway.limits.LeftOut;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.replicas.Replicas;
@@ -59,6 +60,10 @@ public final class WriteApi {
   private final Loop loop;
   private final Limiter limiter;
   private final Parsers parsers;
+
+  @SuppressWarnings("ThreadLocalUsage") // A packer belongs to one gateway.
+  private final ThreadLocal<Packer> packers;
+
   private final int repeatingRowsBytes;
   private final Mailbox mailbox;
   private final Partitioner partitioner;
@@ -79,6 +84,7 @@ public final class WriteApi {
     expiry = new ClusterExpiry(gateway.controlLink());
     repeatingRowsBytes = Limits.repeatingRowsBytes(gateway.settings().memoryBytes());
     partitioner = gateway.partitioner();
+    packers = ThreadLocal.withInitial(gateway::newPacker);
     formatLevel = context.formats()::level;
     parsers =
         new Parsers(
@@ -253,7 +259,7 @@ public final class WriteApi {
         // Rows that differed only in a replica's label now go to one region.
         RegionShares.check(rows, partitioner);
       }
-      mailbox.post(new Mailbox.Letter(rows, arrivedNanos, answer));
+      mailbox.post(new Mailbox.Letter(packers.get().pack(rows), arrivedNanos, answer));
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.control.admin.Problem;
 import io.skerry.gateway.GatewayNode;
+import io.skerry.gateway.PackedRows;
 import io.skerry.gateway.WriteListener;
 import io.skerry.gateway.WriteResult;
 import io.skerry.rows.RoutedRows;
@@ -65,7 +66,8 @@ public final class Limiter {
   }
 
   /** As {@link GatewayNode#write}, but the sender may hear of a limit inside this call. */
-  public void write(RoutedRows rows, long arrivedNanos, Sender sender) {
+  public void write(PackedRows packed, long arrivedNanos, Sender sender) {
+    RoutedRows rows = packed.rows();
     Account account = ledger.account(sender.token());
     // Judged before the write is counted, so that one of any size can get in.
     long waitNanos = account.points.nanosUntilRoom(1, loop.nowNanos());
@@ -80,7 +82,7 @@ public final class Limiter {
     usePoints(account, rows.points());
     Charged write = new Charged(account, rows, sender);
     if (!account.newSeries.isSet()) {
-      gateway.write(rows, arrivedNanos, write);
+      gateway.write(packed, arrivedNanos, write);
     } else if (checks.waitingBytes() + claims.heldBytes() >= gateway.settings().memoryBytes() / 4) {
       write.onResult(new WriteResult.Refused("too many writes wait for a count of new series"));
     } else {
@@ -116,11 +118,11 @@ public final class Limiter {
     } else if (!account.tryPassPending(check.pendingSeries(), now)) {
       countAgain(check, write, arrivedNanos);
     } else if (growth == null) {
-      gateway.write(check.rows(), arrivedNanos, write);
+      gateway.write(gateway.pack(check.rows()), arrivedNanos, write);
     } else if (growth.newSeries() + account.reservedSeries(now) <= room) {
       reserve(account, growth.newSeries());
       write.claim = claims.open(check.shares(), unpaid -> charge(account, growth, unpaid));
-      gateway.write(check.rows(), arrivedNanos, write);
+      gateway.write(gateway.pack(check.rows()), arrivedNanos, write);
     } else if (check.isSure() && growth.newSeries() > Math.max(room, roomWhenAsked)) {
       writeKnownSeries(check, growth, write, arrivedNanos);
     } else {
@@ -176,7 +178,7 @@ public final class Limiter {
             write.sender.ownPoints(check.rows()) - write.sender.ownPoints(known), cause);
     usePoints(account, rest == null ? -write.points : -leftOut);
     if (rest != null) {
-      gateway.write(known, arrivedNanos, new Charged(account, known, rest));
+      gateway.write(gateway.pack(known), arrivedNanos, new Charged(account, known, rest));
     } else {
       noteLeftOut(account.token, LeftOut.of(1, List.of(cause)));
     }

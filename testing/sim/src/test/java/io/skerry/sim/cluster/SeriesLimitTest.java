@@ -432,7 +432,7 @@ final class SeriesLimitTest {
             RoutedRows.of(batch.build(), node.partitioner()), "replica", node.partitioner());
     Sent sent = new Sent(token);
     Limiter limiter = limiters.get(host.id());
-    host.post(() -> limiter.write(rows, loop.nowNanos(), sent));
+    host.post(() -> limiter.write(node.pack(rows), loop.nowNanos(), sent));
     return sent;
   }
 }

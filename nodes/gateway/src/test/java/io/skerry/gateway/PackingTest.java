@@ -1,0 +1,142 @@
+package io.skerry.gateway;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.RoutedRows;
+import io.skerry.write.WriteMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Rows that are packed at one moment and sent at another. */
+class PackingTest {
+  private final Rig rig = new Rig(1, GatewaySettings.defaults());
+  private final Packer packer = rig.gateway.newPacker();
+  private final Random random = new Random(1);
+  private final List<RoutedRows> written = new ArrayList<>();
+  private final List<WriteResult> results = new ArrayList<>();
+
+  @Test
+  void knownRowsArePackedAsOneRunForEachRegion() {
+    RoutedRows rows = rows(500, 100);
+    store(packer.pack(rows));
+
+    PackedRows again = packer.pack(rows);
+    assertThat(again.runs()).isEqualTo(Rig.REGIONS);
+    assertThat(IntStream.range(0, again.runs()).map(again::offset))
+        .doesNotContain(PackedRows.LOOSE);
+    store(again);
+    assertRegionsHoldWhatWasWritten();
+  }
+
+  @Test
+  void numbersThatWereLookedUpBeforeAMoveAreNotUsedAfterIt() {
+    store(packer.pack(rows(500, 100)));
+    PackedRows early = packer.pack(rows(500, 100));
+    moveAll(0);
+    store(packer.pack(rows(500, 100)));
+
+    store(early);
+    assertRegionsHoldWhatWasWritten();
+  }
+
+  @Test
+  void rowsThatArePackedAndNeverSentDefineNothing() {
+    store(packer.pack(rows(500, 10)));
+    List<Slice> definitions = new ArrayList<>();
+    rig.world
+        .network()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof WriteMessage.Numbered(var frame)) {
+                SentPart.allOf(frame).forEach(part -> definitions.addAll(part.definitions()));
+              }
+              return true;
+            });
+
+    assertThat(packer.pack(rows(500, 1000)).runs()).isPositive();
+    store(packer.pack(rows(500, 10)));
+    assertThat(definitions).isEmpty();
+  }
+
+  @Test
+  void aNodeThatKeepsNoNumbersIsSentPartsThatStandAlone() {
+    rig.nodes.forEach(node -> node.takesNumbers = false);
+    for (int write = 0; write < 4; write++) {
+      store(packer.pack(rows(500, 100)));
+      rig.regions.forEach(region -> region.texts.clear());
+    }
+
+    assertThat(rig.nodes).allMatch(node -> node.framesWithRows == 4);
+    assertRegionsHoldWhatWasWritten();
+  }
+
+  @Test
+  void otherThreadsPackWhileTheLoopGivesAndForgetsNumbers() throws Exception {
+    try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
+      List<Future<PackedRows>> packing = new ArrayList<>();
+      for (int write = 0; write < 600; write++) {
+        RoutedRows rows = rows(300, 1 + 3 * write);
+        packing.add(threads.submit(() -> rig.gateway.newPacker().pack(rows)));
+        if (packing.size() > 3) {
+          store(packing.removeFirst().get());
+        }
+        if (write % 50 == 0) {
+          moveAll(write / 50 % 2);
+        }
+      }
+    }
+    assertRegionsHoldWhatWasWritten();
+  }
+
+  private RoutedRows rows(int count, int keys) {
+    BatchBuilder batch = new BatchBuilder();
+    for (int row = 0; row < count; row++) {
+      Map<String, String> labels = Map.of("id", "d" + random.nextInt(keys));
+      batch.point("m" + random.nextInt(2), labels, random.nextLong() >> random.nextInt(64), 1.5);
+    }
+    return RoutedRows.of(batch.build(), rig.gateway.partitioner());
+  }
+
+  private void moveAll(int node) {
+    for (int region = 0; region < Rig.REGIONS; region++) {
+      rig.move(region, node);
+      rig.announce(region);
+    }
+    rig.world.runFor(ofMillis(5));
+  }
+
+  private void store(PackedRows rows) {
+    written.add(rows.rows());
+    rig.host.post(() -> rig.gateway.write(rows, rig.context.loop().nowNanos(), results::add));
+    rig.world.await("an answer", ofSeconds(5), () -> results.size() == written.size());
+    assertThat(results.getLast()).isInstanceOf(WriteResult.Stored.class);
+  }
+
+  private void assertRegionsHoldWhatWasWritten() {
+    for (int region = 0; region < Rig.REGIONS; region++) {
+      List<Slice> keys = new ArrayList<>();
+      List<Long> times = new ArrayList<>();
+      for (RoutedRows rows : written) {
+        for (int row = 0; row < rows.count(); row++) {
+          if (rig.gateway.partitioner().regionOf(rows.partition(row)) == region) {
+            keys.add(rows.key(row));
+            times.add(rows.nanos(row));
+          }
+        }
+      }
+      assertThat(rig.regions.get(region).keys).isEqualTo(keys);
+      assertThat(rig.regions.get(region).timestamps).isEqualTo(times);
+    }
+  }
+}
