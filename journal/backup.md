@@ -1,5 +1,7 @@
 # Backup and restore
 
+How a backup knows its cluster is superseded by [tokens](backup-tokens.md).
+
 ## The problem
 
 In 0.3.0 a backup needed every node stopped, and a store without its log could not be opened at all.

@@ -1,5 +1,7 @@
 # A write that was given up must not land later
 
+How a gateway tells the age of a request is superseded by [a later record](age-of-a-request.md).
+
 ## Problem
 
 Pause the controller and the only storage node, write v=1 through one gateway and get a 504. Send v=2

@@ -1,5 +1,7 @@
 # A log that is behind the store
 
+What a forced recovery replays is superseded by [asking the operator](forced-recovery-asks.md).
+
 ## The problem
 
 Only the log knew which manifest was a region's current one, and a leader deleted whatever that

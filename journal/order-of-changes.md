@@ -1,5 +1,7 @@
 # The order of operators' changes
 
+How a repeat is recognised is superseded by [numbered changes](changes-run-once.md).
+
 ## The problem
 
 In 0.4.0 a change took effect whenever it reached a controller's settings, however late. Each row was run once on real

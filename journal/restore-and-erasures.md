@@ -1,5 +1,7 @@
 # Restoring points, and applying erasures
 
+What a restore does when in doubt is superseded by [a later record](restore-asks.md).
+
 ## The problem
 
 Getting one meter back took a second cluster. And any restore brought back a customer who had been erased since its backup.

@@ -1,5 +1,7 @@
 # Retention that no flag or clock can advance
 
+How a cutoff moves back is superseded by [lapses as deletes](lapses-as-deletes.md).
+
 ## The problem
 
 In 0.3.0 each storage node took its cutoff from its own flag and its own clock, and dropped files by
