@@ -2,7 +2,6 @@ package io.skerry.gateway;
 
 import io.skerry.base.Invariant;
 import io.skerry.rows.RoutedRows;
-import io.skerry.write.SimplerRule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -100,12 +99,6 @@ final class Admission {
     List<Write> admitted = new ArrayList<>();
     List<Write> late = new ArrayList<>();
     rowsInTick = 0;
-    if (SimplerRule.CREDIT.on()) {
-      // Each second of waiting halves a write's size.
-      waiting.sort(
-          Comparator.comparingDouble(
-              write -> write.bytes * Math.pow(2, (write.arrivedNanos - nowNanos) / 1e9)));
-    }
     waiting.removeIf(
         write -> {
           if (isLate(write, nowNanos) || write.listener.hasLeft()) {
@@ -179,13 +172,7 @@ final class Admission {
     }
     for (Map.Entry<Integer, RegionLimit.Share> share : shares.entrySet()) {
       int region = share.getKey();
-      if (SimplerRule.CREDIT.on()) {
-        long wanted = share.getValue().bytes * (SimplerRule.FRACTION.on() ? 32 : 1);
-        long credit = Objects.requireNonNull(limitOf(region)).creditBytes();
-        if (destinations.unansweredBytes(region) + wanted > credit) {
-          return block(write, region, false);
-        }
-      } else if (holdsHeavy(region)
+      if (holdsHeavy(region)
           && Objects.requireNonNull(limitOf(region)).holdsBack(share.getValue())) {
         write.heavyBytesPerSecond = Objects.requireNonNull(limitOf(region)).heavyBytesPerSecond();
         return block(write, region, true);

@@ -36,7 +36,7 @@ final class RegionLimit {
   static final class Share {
     private final Map<Integer, Long> bytesByPartition = new LinkedHashMap<>();
     private final Write write;
-    long bytes;
+    private long bytes;
     private boolean returns;
 
     Share(Write write) {
@@ -129,10 +129,6 @@ final class RegionLimit {
 
   boolean isFlooded(long nowNanos) {
     return nowNanos - sinceNanos.orElse(nowNanos) >= FLOOD_NANOS;
-  }
-
-  long creditBytes() {
-    return limit.creditBytes();
   }
 
   long heavyBytesPerSecond() {

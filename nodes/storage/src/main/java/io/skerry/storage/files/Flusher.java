@@ -9,7 +9,6 @@ import io.skerry.storage.data.Buffer;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.Backoff;
 import io.skerry.storage.services.Services;
-import io.skerry.write.SimplerRule;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -143,13 +142,6 @@ public final class Flusher {
     // Retries barely move the clock, so they get the last slot only if nothing else can use it.
     retrying.removeIf(turn -> turn.running.isEmpty() || turn.failuresInARow == 0);
     int retries = retrying.stream().mapToInt(turn -> turn.running.size()).sum();
-    if (SimplerRule.RETRIES.on()) {
-      return queue.stream()
-          .filter(region -> retries == 0 && region.turn().failuresInARow > 0)
-          .filter(region -> !region.turn().resting)
-          .findFirst()
-          .orElseGet(() -> leastServed(false));
-    }
     Checkpointer sound = retries >= slots() - 1 ? leastServed(false) : null;
     return sound != null ? sound : leastServed(true);
   }

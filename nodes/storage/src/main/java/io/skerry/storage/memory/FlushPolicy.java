@@ -5,7 +5,6 @@ import io.skerry.storage.files.Flusher;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
-import io.skerry.write.SimplerRule;
 import java.util.Comparator;
 import java.util.List;
 
@@ -107,11 +106,9 @@ final class FlushPolicy {
               .reduce(level, Math::min);
     }
     long allowed =
-        SimplerRule.FLUSH.on()
-            ? memory.limit() * 3 / 10
-            : Math.min(
-                Math.max(memory.flushLevel() - followerBytes, memory.chunkBytes()),
-                (level - otherBytes) * 6 / 10);
+        Math.min(
+            Math.max(memory.flushLevel() - followerBytes, memory.chunkBytes()),
+            (level - otherBytes) * 6 / 10);
     if (liveBytes <= allowed) {
       return;
     }

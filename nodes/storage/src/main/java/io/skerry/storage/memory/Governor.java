@@ -9,7 +9,6 @@ import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
 import io.skerry.write.Room;
-import io.skerry.write.SimplerRule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -82,7 +81,6 @@ public final class Governor {
     tables.review(leaders, followed);
     followed.forEach(region -> followerBytes += region.data().bytes());
     memory.setDeferredBytes(deferredBytes);
-    memory.setFollowerBytes(followerBytes);
     lend();
     calm =
         deferredBytes == 0
@@ -173,10 +171,8 @@ public final class Governor {
       region.allowReplay(
           region.role() instanceof Role.Following
               ? followersFit && memory.used() < memory.creditLevel() && !gaveWay.contains(region)
-              : SimplerRule.POOLS.on()
-                  ? memory.replayPoolHasRoom()
-                  : region.data().bytes() < smallBytes
-                      || memory.used() + replays.bytesAheadOf(region) < replayLevel(region));
+              : region.data().bytes() < smallBytes
+                  || memory.used() + replays.bytesAheadOf(region) < replayLevel(region));
     }
   }
 
@@ -249,7 +245,7 @@ public final class Governor {
     int slowed = 0;
     for (Room.Limit limit : limits) {
       closed += limit.closed() ? 1 : 0;
-      slowed += !limit.closed() && (SimplerRule.CREDIT.on() || limit.creditBytes() <= 0) ? 1 : 0;
+      slowed += !limit.closed() && limit.creditBytes() <= 0 ? 1 : 0;
     }
     StorageMetrics metrics = services.metrics();
     metrics.leading.set(led.size());

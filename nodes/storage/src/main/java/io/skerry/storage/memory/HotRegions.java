@@ -9,7 +9,6 @@ import io.skerry.storage.services.Lineage;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.write.Room;
-import io.skerry.write.SimplerRule;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +74,6 @@ final class HotRegions {
   private long closeAboveBytes;
   private long closeBorrowerAboveBytes;
   private int gateways;
-  private long fairShareBytes;
 
   HotRegions(Services services, Flusher flusher) {
     this.flusher = flusher;
@@ -87,15 +85,6 @@ final class HotRegions {
   /** Works out each region's share, ahead of the calls of {@link #limit}. */
   void review(List<Leader> leaders, long followerBytes, int activeGateways) {
     gateways = Math.max(1, activeGateways);
-    if (SimplerRule.CREDIT.on() && !leaders.isEmpty()) {
-      // The largest is taken to want everything. A quarter is left for the others to grow in.
-      long[] wants = leaders.stream().mapToLong(leader -> leader.data().bytes()).sorted().toArray();
-      wants[wants.length - 1] = Long.MAX_VALUE;
-      fairShareBytes =
-          Math.min(
-              memory.regionLevel(), FairShares.level(wants, memory.leadersPoolBytes() * 3 / 4));
-      return;
-    }
     slowAboveBytes = Long.MAX_VALUE;
     firstSlowAboveBytes = Long.MAX_VALUE;
     closeAboveBytes = Long.MAX_VALUE;
@@ -141,15 +130,6 @@ final class HotRegions {
   /** What gateways are to be told of a region, if anything. */
   Room.@Nullable Limit limit(Leader leader) {
     long bytes = leader.data().bytes() + leader.intake().deferredBytes();
-    if (SimplerRule.CREDIT.on()) {
-      int credit = Math.clamp((fairShareBytes - bytes) / gateways, 0, Integer.MAX_VALUE);
-      if (credit == 0) {
-        return Room.Limit.closing(leader.region(), Room.Closure.MEMORY);
-      }
-      return bytes < fairShareBytes / 2
-          ? null
-          : new Room.Limit(leader.region(), Room.Closure.NONE, 0, 0, credit);
-    }
     Hot region = hot.isEmpty() ? null : hot.get(leader);
     // A region that has proved hot is held to its share, even when its neighbours are as large.
     long shareBytes = region == null ? firstSlowAboveBytes : slowAboveBytes;
@@ -206,16 +186,7 @@ final class HotRegions {
           intake.behind() ? leader.data().bytes() : Math.min(region.leastBytes, bytes);
     }
     long mostBytes = mayBorrow(leader) ? closeBorrowerAboveBytes : closeAboveBytes;
-    if (SimplerRule.RATE.on()) {
-      // It halves with each 16th of the budget by which the slowed region has grown.
-      long halvings = slowed ? (bytes - region.leastBytes) / (memory.chunkBytes() / 2) : 0;
-      long rate = memory.lightBytesPerSecond() >> Math.min(halvings, 8);
-      boolean first = region.peakBytesPerSecond == 0;
-      region.heavyBytesPerSecond = first ? rate : Math.min(rate, region.heavyBytesPerSecond);
-      region.peakBytesPerSecond = 1;
-    } else {
-      measure(region, intake, bytes, bytes > mostBytes, now);
-    }
+    measure(region, intake, bytes, bytes > mostBytes, now);
     // A page that has just been begun is no growth yet, and closing would not give it back.
     boolean grows = keepsGrowing(region, bytes - leader.data().spareBytes());
     region.closed = bytes > mostBytes && grows;

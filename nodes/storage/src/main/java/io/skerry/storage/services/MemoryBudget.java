@@ -1,7 +1,5 @@
 package io.skerry.storage.services;
 
-import io.skerry.write.SimplerRule;
-
 /**
  * The node's one account of write memory, and the levels at which it acts.
  *
@@ -38,7 +36,6 @@ public final class MemoryBudget {
   private long inheritedBytes;
   private long excessBytes;
   private long driftBytes;
-  private long followerBytes;
 
   /** Calls {@code onDrift} each time that buffers have changed by a small part of the limit. */
   public MemoryBudget(long limit, Runnable onDrift) {
@@ -140,27 +137,8 @@ public final class MemoryBudget {
     excessBytes = excess;
   }
 
-  public void setFollowerBytes(long bytes) {
-    followerBytes = bytes;
-  }
-
-  public long leadersPoolBytes() {
-    return SimplerRule.POOLS.on() ? limit * 6 / 10 : creditLevel() - followerBytes;
-  }
-
-  public boolean replayPoolHasRoom() {
-    return inheritedBytes < maxLentBytes();
-  }
-
   private long lentBytesWith(long excess) {
-    if (SimplerRule.POOLS.on()) {
-      // The levels count all buffers, so the other two pools are added to the leaders' 60%.
-      return Math.min(inheritedBytes, maxLentBytes()) + followerBytes - limit * 3 / 10;
-    }
-    return Math.min(
-        (SimplerRule.NO_LOAN_FOR_REPLAYS.on() ? 0 : inheritedBytes)
-            + (SimplerRule.NO_LOAN_FOR_EXCESS.on() ? 0 : excess),
-        maxLentBytes());
+    return Math.min(inheritedBytes + excess, maxLentBytes());
   }
 
   private long maxLentBytes() {
@@ -246,7 +224,7 @@ public final class MemoryBudget {
   }
 
   public long followerStopLevel() {
-    return limit * (SimplerRule.POOLS.on() ? 40 : 45) / 100;
+    return limit * 45 / 100;
   }
 
   /** A buffer this large is flushed at once, so a hot region flushes several in parallel. */
