@@ -222,6 +222,35 @@ class FloodNeighboursTest {
     assertThat(uploads).hasValue(2);
   }
 
+  @Test
+  void quickFailuresDoNotCostARegionARoundOfTheSlowOnesEach() {
+    Rig rig = new Rig(11, 20, SETTINGS);
+    refuseRegionsBelow(rig, 18);
+    rig.world.store().delayPuts(ofRegionsBelow(18), Duration.ofSeconds(2));
+    for (int region = 0; region < 18; region++) {
+      rig.write(region, 1, 0);
+      rig.askToFlush(region);
+    }
+    rig.keepWriting(
+        2_000,
+        () -> {
+          rig.sender.write(19, (int) BUDGET / 100);
+          rig.askToFlush(19);
+        });
+    rig.runMillis(20_000);
+
+    var uploads = new AtomicInteger();
+    Predicate<String> firstSix =
+        key ->
+            key.startsWith(ObjectKeys.prefix(18))
+                && key.endsWith(".data")
+                && uploads.incrementAndGet() <= 6;
+    rig.world.store().failPuts(ofRegionsBelow(18).or(firstSix));
+    rig.write(18, 1, 0);
+    rig.askToFlush(18);
+    rig.world.await("a file", Duration.ofSeconds(20), () -> !rig.manifest(18).files().isEmpty());
+  }
+
   private static Rig besideSmallRegionsThatFailSlowly() {
     Rig rig = new Rig(8, 13, SETTINGS);
     refuseRegionsBelow(rig, 12);

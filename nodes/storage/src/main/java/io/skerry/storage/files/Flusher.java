@@ -38,6 +38,7 @@ public final class Flusher {
   /** Fewer failures in a row than this are an ordinary store's errors. */
   private static final int FAILURES_UNTIL_FAILING = 3;
 
+  private static final int FAILURES_PER_TURN = 8;
   private static final long SLOW_NANOS = 1_000_000_000;
 
   /** One region's place in the queue. */
@@ -47,6 +48,7 @@ public final class Flusher {
 
     private final Backoff backoff = new Backoff();
     private long servedBytes;
+    private long startedNanos;
     private int failuresInARow;
 
     /** The count of settled doubts when its last failed attempt began. */
@@ -180,6 +182,7 @@ public final class Flusher {
     Turn turn = region.turn();
     servedBytes = startOf(turn);
     turn.servedBytes = servedBytes + frozen.bytes();
+    turn.startedNanos = services.loop().nowNanos();
     turn.running.add(frozen.lastSequence());
     running++;
     if (turn.failuresInARow > 0) {
@@ -271,11 +274,7 @@ public final class Flusher {
     if (++turn.failuresInARow == FAILURES_UNTIL_FAILING) {
       doubts++;
     }
-    turn.servedBytes = Math.min(turn.servedBytes, endOfQueue());
-    // Once the clock has passed several, their order in the queue decides.
-    if (queue.remove(region)) {
-      queue.add(region);
-    }
+    requeue(region);
     turn.resting = true;
     var rest = turn.backoff.next();
     services
@@ -294,6 +293,20 @@ public final class Flusher {
     } else {
       services.loop().after(rest.dividedBy(8), this::freeSlot);
     }
+  }
+
+  /** The first quick failures cost the others little, so they do not cost the region its turn. */
+  private void requeue(Checkpointer region) {
+    Turn turn = region.turn();
+    boolean keepsTurn =
+        turn.failuresInARow <= FAILURES_PER_TURN
+            && services.loop().nowNanos() - turn.startedNanos < SLOW_NANOS / 4
+            && !isOutage();
+    turn.servedBytes = Math.min(turn.servedBytes, keepsTurn ? servedBytes : endOfQueue());
+    // Once the clock has passed several, their order in the queue decides.
+    queue.remove(region);
+    queue.add(keepsTurn ? 0 : queue.size(), region);
+    turn.queued = true;
   }
 
   /**
