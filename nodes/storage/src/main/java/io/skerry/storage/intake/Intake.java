@@ -66,9 +66,6 @@ public final class Intake {
   /** While the manifest is not loaded: the gateways whose parts may be logged all the same. */
   private @Nullable Set<GatewayIdentity> vouched = Set.of();
 
-  /** Whether its entries stay in the log for now, since it has used up its memory. */
-  private boolean overflows;
-
   private long logged;
   private long committed;
   private long uncheckedThrough;
@@ -150,14 +147,6 @@ public final class Intake {
   /** How much this epoch has added to the backlog since the region last had none. */
   public long deferredBytes() {
     return backlog == null ? 0 : backlog.addedBytes();
-  }
-
-  public boolean overflows() {
-    return overflows;
-  }
-
-  public void setOverflows(boolean value) {
-    overflows = value;
   }
 
   /** Counts no more than this of what is in the backlog now. */
@@ -451,7 +440,7 @@ public final class Intake {
       gateways.onCommitted(region, part, receiptSent);
     }
 
-    if (sequence == data.applied() + 1 && memory.mayApply() && !overflows && hasBase()) {
+    if (sequence == data.applied() + 1 && memory.mayApply() && hasBase()) {
       data.applyNext(part);
       if (part.defines()) {
         followTable();
@@ -471,7 +460,7 @@ public final class Intake {
 
   /** Applies the deferred entries that replay has reached. */
   public void applyRecent() {
-    if (backlog != null && !overflows && hasBase()) {
+    if (backlog != null && hasBase()) {
       backlog.applyTo(data);
     }
     if (backlog != null && !behind()) {

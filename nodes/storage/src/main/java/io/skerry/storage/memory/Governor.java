@@ -69,7 +69,7 @@ public final class Governor {
         if (region.held()) {
           // Its writes need no memory. What is still counted keeps a flood off the log's disks.
           leader.intake().capDeferred(memory.chunkBytes());
-        } else if (!leader.intake().overflows()) {
+        } else {
           deferredBytes += leader.intake().deferredBytes();
         }
         led.add(region);
@@ -168,10 +168,6 @@ public final class Governor {
     long smallBytes = memory.limit() / (4L * Math.max(2, regions.all().size()));
     Replays replays = new Replays(led, memory.chunkBytes());
     for (Region region : regions.all()) {
-      if (region.role() instanceof Leader leader && leader.intake().overflows()) {
-        region.allowReplay(false);
-        continue;
-      }
       region.allowReplay(
           region.role() instanceof Role.Following
               ? followersFit && memory.used() < memory.creditLevel() && !gaveWay.contains(region)

@@ -142,9 +142,7 @@ final class HotRegions {
     if (region != null) {
       judge(region, leader, bytes, slowed);
     }
-    // Rather than close, a region that cannot flush may leave a quarter of the budget in the log.
-    intake.setOverflows(region != null && region.closed);
-    if (intake.deferredBytes() > memory.limit() / 4) {
+    if ((region != null && region.closed) || intake.deferredBytes() > memory.limit() / 4) {
       return Room.Limit.closing(leader.region(), Room.Closure.MEMORY);
     }
     return region == null || region.peakBytesPerSecond == 0
