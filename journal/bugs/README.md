@@ -10,7 +10,6 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A damaged manifest keeps the gateways unready for five minutes](damaged_manifest_unreadies_gateways.md)
 - [A delete waits for the other regions of a split](delete_waits_for_split_sibling.md)
 - [Open: a founder's drain returns after a split's put that failed but landed](drain_returns_beside_unanswered_split.md)
-- [Each retry of a flush waits a whole round of the refused regions](each_retry_waits_a_round.md)
 - [An export fails through a link into a folder that is not writable](export_fails_through_link_into_closed_folder.md)
 - [A follower without its store fails reads](follower_without_store_fails_reads.md)
 - [Open: `hung_uploads_stop_shuffled_writes`](hung_uploads_stop_shuffled_writes.md)
@@ -387,6 +386,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](retention_lengthened_before_upgrade_looks_whole.md)
 - [A retention rule ended every storage node](retention_rule_kills_nodes.md)
 - [A retry starved behind refused regions](retry_starves_behind_refused_regions.md)
+- [Each retry of a flush waited a whole round of the refused regions](each_retry_waits_a_round.md)
 - [An often overwritten text could not be exported](rewritten_point_not_exportable.md)
 - [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](rollback_shows_pair_claims.md)
 - [After a rollback, a store outage stopped writes and reads](rollback_store_outage_stops_writes.md)
