@@ -208,7 +208,7 @@ class ClusterReadTest {
         (from, message) -> {
           if (message instanceof ReadMessage.Open open) {
             taskSizes.add(open.task().length());
-            var working = new ReadMessage.Working(open.scan(), false, 0, false, 0);
+            var working = new ReadMessage.Working(open.scan(), false, 0, false, 0, 0);
             test.world.after(
                 Duration.ofSeconds(5), () -> node.post(() -> channel.get().send(from, working)));
           }

@@ -37,6 +37,8 @@ final class NodeScan {
   /** A node cannot answer until the task has arrived, on a link that may be slow and shared. */
   private static final int TASK_BYTES_PER_TICK = 64 << 10;
 
+  private static final Duration FOLLOWERS_STORE_PATIENCE = Duration.ofSeconds(3);
+
   private final Read read;
   private final Address node;
   private final ReadMessage.Open open;
@@ -130,6 +132,9 @@ final class NodeScan {
         }
         if (working.queued()) {
           read.places.onQueuedByNode();
+        } else if (working.storeSilentNanos() >= FOLLOWERS_STORE_PATIENCE.toNanos()
+            && mayLeaveFollower()) {
+          abandon("its object store does not answer", 0);
         }
       }
       default -> {}
@@ -200,6 +205,13 @@ final class NodeScan {
 
   private boolean isOurs(long otherRun) {
     return received == 0 || otherRun == run;
+  }
+
+  /** Only once, since the store may be as slow for every node. */
+  private boolean mayLeaveFollower() {
+    return read.request.fromFollowers()
+        && halfDelivered.isEmpty()
+        && owed.stream().anyMatch(read::hasYetToAskLeader);
   }
 
   private boolean routedElsewhere() {

@@ -338,6 +338,11 @@ public final class Read {
     }
   }
 
+  boolean hasYetToAskLeader(int region) {
+    Trouble trouble = troubles.get(region);
+    return (trouble == null ? 0 : trouble.attempts) < reader.routes.followers(region).size();
+  }
+
   /** Hints can go round in a circle, so every third attempt goes by the route table instead. */
   private @Nullable Address choose(int region) {
     Trouble trouble = troubles.isEmpty() ? null : troubles.get(region);

@@ -64,6 +64,7 @@ final class Prefetcher {
   private final Loop loop;
   private final Deque<Batch> batches = new ArrayDeque<>();
   private int running;
+  private long silentSinceNanos;
 
   Prefetcher(Loop loop) {
     this.loop = loop;
@@ -79,6 +80,11 @@ final class Prefetcher {
     fill();
   }
 
+  /** For how long jobs have run and none has ended. */
+  long silentNanos() {
+    return running == 0 ? 0 : loop.nowNanos() - silentSinceNanos;
+  }
+
   private void fill() {
     while (running < RUNNING_MAX && !batches.isEmpty()) {
       Batch batch = batches.remove();
@@ -92,7 +98,9 @@ final class Prefetcher {
   }
 
   private void run(Batch batch, Prefetch job) {
-    running++;
+    if (running++ == 0) {
+      silentSinceNanos = loop.nowNanos();
+    }
     batch.cacheShare += job.cacheShare();
     batch.unfinished++;
     loop.offload(
@@ -117,6 +125,7 @@ final class Prefetcher {
 
   private void onEnd(Batch batch) {
     running--;
+    silentSinceNanos = loop.nowNanos();
     batch.finishOne();
     fill();
   }

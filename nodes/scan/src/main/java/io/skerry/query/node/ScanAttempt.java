@@ -77,6 +77,11 @@ final class ScanAttempt {
     return workers.stream().mapToLong(ScanWorker::fetchNanos).max().orElse(0);
   }
 
+  /** The same, or since the node last read anything ahead, if this scan needs the store. */
+  long storeSilentNanos() {
+    return Math.max(fetchNanos(), job.prefetched ? services.prefetcher().silentNanos() : 0);
+  }
+
   /** Gives up the regions that no worker has begun, and returns them. */
   List<Integer> dropUnbegun() {
     List<Integer> dropped = new ArrayList<>();

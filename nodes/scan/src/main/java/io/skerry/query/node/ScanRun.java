@@ -208,7 +208,8 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
             working.isQueued(),
             scanNanos,
             working.lengthy,
-            services.delayMicros()));
+            services.delayMicros(),
+            working.attempt == null ? 0 : working.attempt.storeSilentNanos()));
   }
 
   /** The gateway is told at once, so that it lets its next read begin. */

@@ -80,9 +80,16 @@ public sealed interface ReadMessage {
    * @param scanNanos how long the node's threads have worked on it
    * @param lengthy whether it has proved long, or waits for the object store
    * @param delayMicros the node's {@link QueueDelay}
+   * @param storeSilentNanos how long it has waited for the object store without an answer
    */
   @Tag(4)
-  record Working(long scan, boolean queued, long scanNanos, boolean lengthy, long delayMicros)
+  record Working(
+      long scan,
+      boolean queued,
+      long scanNanos,
+      boolean lengthy,
+      long delayMicros,
+      long storeSilentNanos)
       implements ReadMessage {}
 
   /**
