@@ -273,7 +273,8 @@ final class ActiveController implements ControllerNode.Duty {
               List<TopicStatus> replicas,
               long bytesPerSecond,
               boolean lowOnDisk,
-              List<String> logsAside) -> {
+              List<String> logsAside,
+              boolean saturated) -> {
         process.replicas = replicas;
         node.journalBytesPerSecond = bytesPerSecond;
         if (lowOnDisk && !node.lowOnDisk) {
@@ -281,6 +282,7 @@ final class ActiveController implements ControllerNode.Duty {
         }
         node.lowOnDisk = lowOnDisk;
         node.logsAside = logsAside;
+        node.saturation.onStatus(saturated, around.ticks().now());
       }
       case NodeStatus.Gateway(boolean needsIdentity) when needsIdentity ->
           identities.give(node, process, () -> acknowledge(node, process));

@@ -321,6 +321,11 @@ public final class LogNode implements Node {
     }
 
     @Override
+    public boolean saturated() {
+      return replicas.all().anyMatch(Replica::hasBusyLink);
+    }
+
+    @Override
     public boolean lowOnDisk() {
       return host != null && !takesWrites(host.store());
     }

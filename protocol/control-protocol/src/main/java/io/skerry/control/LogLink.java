@@ -54,6 +54,11 @@ public final class LogLink extends ControlLink {
       return List.of();
     }
 
+    /** Whether entries are queueing on any of its links. */
+    default boolean saturated() {
+      return false;
+    }
+
     /**
      * Take the next step toward exactly these voters: drop a learner that is not among them, add a
      * missing node as a learner, promote it once it has caught up, and then remove a voter that is
@@ -124,7 +129,11 @@ public final class LogLink extends ControlLink {
       windowNanos = context.loop().nowNanos();
     }
     return new NodeStatus.Topics(
-        listener.topics(), bytesPerSecond, listener.lowOnDisk(), listener.logsAside());
+        listener.topics(),
+        bytesPerSecond,
+        listener.lowOnDisk(),
+        listener.logsAside(),
+        listener.saturated());
   }
 
   @Override

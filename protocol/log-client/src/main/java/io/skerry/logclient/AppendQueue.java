@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * travel in a {@link BatchQueue} instead.
  */
 final class AppendQueue {
-  private static final int APPEND_BYTES = 1 << 20;
-  private static final int WINDOW_BYTES = 8 << 20;
   private static final int KEPT_BYTES = 256 << 10;
   private static final long GAP_RESEND_NANOS = 20_000_000;
 
@@ -56,7 +54,7 @@ final class AppendQueue {
 
   private ByteWriter records = new ByteWriter();
 
-  private long sentBytes;
+  private final SendWindow window;
 
   /** When the oldest append became the oldest. */
   private long progressNanos;
@@ -69,6 +67,7 @@ final class AppendQueue {
     this.topic = topic;
     this.loop = loop;
     this.nodes = nodes;
+    window = new SendWindow(loop);
     rewindNanos = loop.nowNanos();
     progressNanos = rewindNanos;
     excusedNanos = rewindNanos;
@@ -77,7 +76,7 @@ final class AppendQueue {
   void add(Writer writer, long sequence, Slice entry) {
     writers.add(writer);
     AppendRecords.write(records, writer.region(), writer.epoch(), sequence, entry);
-    if (records.size() >= APPEND_BYTES) {
+    if (records.size() >= SendWindow.MESSAGE_BYTES) {
       seal();
     }
   }
@@ -104,11 +103,16 @@ final class AppendQueue {
     return oldest == null ? -1 : Math.min(nowNanos - oldest.sealedNanos, nowNanos - progressNanos);
   }
 
+  /** How long the next append has waited to be sent. */
+  long queuedNanos() {
+    return unsent.isEmpty() ? 0 : loop.nowNanos() - unsent.getFirst().sealedNanos;
+  }
+
   void sendNew(Address leader) {
-    while (!unsent.isEmpty() && sentBytes < WINDOW_BYTES) {
+    while (!unsent.isEmpty() && window.hasRoom()) {
       Append append = unsent.remove();
       sent.add(append);
-      sentBytes += append.bytes();
+      window.onSent(append.bytes());
       if (!append.answered) {
         nodes.sendAppend(leader, append.message);
       }
@@ -120,7 +124,7 @@ final class AppendQueue {
     while (!sent.isEmpty()) {
       unsent.addFirst(sent.removeLast());
     }
-    sentBytes = 0;
+    window.rewind();
     rewindNanos = loop.nowNanos();
   }
 
@@ -254,7 +258,7 @@ final class AppendQueue {
   }
 
   private void release(Append append) {
-    sentBytes -= append.bytes();
+    window.onCommitted(append.bytes());
     progressNanos = loop.nowNanos();
     fruitlessResends = 0;
     AppendRecords cursor = new AppendRecords();

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * <i>spills</i>: its entries go to their topics' {@link AppendQueue}s, which know how to recover.
  */
 final class BatchQueue {
-  private static final int BATCH_BYTES = 1 << 20;
-  private static final int WINDOW_BYTES = 16 << 20;
   private static final int KEPT_BYTES = 256 << 10;
 
   /** The log's delay in answering a batch with receipts, and some slack. */
@@ -40,17 +38,20 @@ final class BatchQueue {
     /** For each record. */
     final Writer[] writers;
 
+    final long sealedNanos;
+
     /** From when the lack of an answer counts as a delay. */
     long dueNanos;
 
     boolean committed;
     boolean receiptsSent;
 
-    Batch(long id, Slice runs, Writer[] writers, long dueNanos) {
+    Batch(long id, Slice runs, Writer[] writers, long sealedNanos) {
       this.id = id;
       this.runs = runs;
       this.writers = writers;
-      this.dueNanos = dueNanos;
+      this.sealedNanos = sealedNanos;
+      dueNanos = sealedNanos + LAZY_NANOS;
     }
   }
 
@@ -71,7 +72,7 @@ final class BatchQueue {
   private long runCut;
   private int runStart;
 
-  private long sentBytes;
+  private final SendWindow window;
 
   /** When the oldest batch became the oldest, or was last known to be on its way. */
   private long progressNanos;
@@ -82,6 +83,7 @@ final class BatchQueue {
     this.loop = loop;
     this.nodes = nodes;
     this.onUnsent = onUnsent;
+    window = new SendWindow(loop);
     progressNanos = loop.nowNanos();
   }
 
@@ -100,7 +102,7 @@ final class BatchQueue {
     }
     writers[records++] = writer;
     AppendRecords.write(runs, writer.region(), writer.epoch(), sequence, entry);
-    if (runs.size() >= BATCH_BYTES) {
+    if (runs.size() >= SendWindow.MESSAGE_BYTES) {
       answerWanted = true;
       seal();
     }
@@ -133,7 +135,7 @@ final class BatchQueue {
             nodes.nextRequestId(),
             Slice.of(runs.toArray()),
             Arrays.copyOf(writers, records),
-            loop.nowNanos() + LAZY_NANOS));
+            loop.nowNanos()));
     if (answerWanted) {
       expectAnswers();
     }
@@ -149,10 +151,13 @@ final class BatchQueue {
   }
 
   private void sendSealed() {
-    while (!unsent.isEmpty() && sentBytes < WINDOW_BYTES) {
+    while (!unsent.isEmpty() && window.hasRoom()) {
       Batch batch = unsent.remove();
       sent.add(batch);
-      sentBytes += batch.runs.length();
+      window.onSent(batch.runs.length());
+      if (window.isHalfFull()) {
+        expectAnswers();
+      }
       nodes.send(
           leader,
           new LogMessage.Batch(batch.id, batch.runs, batch.dueNanos - loop.nowNanos() <= 0));
@@ -191,6 +196,11 @@ final class BatchQueue {
     return sent.isEmpty()
         ? -1
         : Math.min(nowNanos - sent.getFirst().dueNanos, nowNanos - progressNanos);
+  }
+
+  /** How long the next batch has waited for room in the window. */
+  long queuedNanos() {
+    return unsent.isEmpty() ? 0 : loop.nowNanos() - unsent.getFirst().sealedNanos;
   }
 
   /** Starts the wait for an answer again, since nothing has been lost so far. */
@@ -236,7 +246,7 @@ final class BatchQueue {
   }
 
   private void release(Batch batch) {
-    sentBytes -= batch.runs.length();
+    window.onCommitted(batch.runs.length());
     progressNanos = loop.nowNanos();
     AppendRecords cursor = new AppendRecords();
     int record = 0;
@@ -265,6 +275,6 @@ final class BatchQueue {
       }
     }
     sent.clear();
-    sentBytes = 0;
+    window.rewind();
   }
 }

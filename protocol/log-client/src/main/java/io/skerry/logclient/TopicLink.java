@@ -170,7 +170,8 @@ final class TopicLink {
   }
 
   boolean congested() {
-    return pressed || appends.stalledNanos() > STALLED_NANOS;
+    long queuedNanos = batches == null ? appends.queuedNanos() : batches.queuedNanos();
+    return pressed || Math.max(appends.stalledNanos(), queuedNanos) > STALLED_NANOS;
   }
 
   void tick() {

@@ -89,6 +89,7 @@ public final class SimNetwork {
   private Faults faults = Faults.NONE;
   private long messages;
   private long bytesPerSecond;
+  private long queueNanos;
 
   SimNetwork(SimWorld world) {
     this.world = world;
@@ -154,6 +155,14 @@ public final class SimNetwork {
     bandwidths.put(new Link(from, to), linkBytesPerSecond);
   }
 
+  /**
+   * While any of a host's links is busy, all that it sends waits this long, as in the full queue of
+   * its network card. Lasts until the next {@link #heal}.
+   */
+  public void queueBehindBusyLinks(Duration delay) {
+    queueNanos = delay.toNanos();
+  }
+
   /** Undoes every cut and delay. */
   public void heal() {
     LOG.info("HEAL");
@@ -163,6 +172,7 @@ public final class SimNetwork {
     slowLinks.clear();
     bandwidths.clear();
     bytesPerSecond = 0;
+    queueNanos = 0;
   }
 
   public long messagesSent() {
@@ -193,7 +203,7 @@ public final class SimNetwork {
 
   private long dragNanos(String from, String to, Consumer<Network.Packets> count) {
     count.accept(new Network.Packets(1, 0));
-    if ((drags.isEmpty() && slowLinks.isEmpty()) || from.equals(to)) {
+    if ((drags.isEmpty() && slowLinks.isEmpty() && queueNanos == 0) || from.equals(to)) {
       return 0;
     }
     long nanos = delayNanos(from, to);
@@ -230,7 +240,10 @@ public final class SimNetwork {
 
   private long delayNanos(String from, String to) {
     Drag drag = dragOf(from, to);
-    return drag == null ? 0 : drag.delay.toNanos();
+    boolean queued =
+        queueNanos > 0
+            && spells.keySet().stream().anyMatch(link -> link.from.equals(from) && busy(link));
+    return (drag == null ? 0 : drag.delay.toNanos()) + (queued ? queueNanos : 0);
   }
 
   private @Nullable Drag dragOf(String from, String to) {

@@ -108,6 +108,7 @@ public final class Member {
 
   public final StoreHealth health = new StoreHealth();
   public final Pace pace = new Pace();
+  public final Saturation saturation = new Saturation();
 
   /** For how many seconds it has said that the log is silent, while every topic had a leader. */
   int secondsCutOff;

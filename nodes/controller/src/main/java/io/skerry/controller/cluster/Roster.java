@@ -126,6 +126,12 @@ public final class Roster {
     return withRole(role).stream().filter(Member::usable).toList();
   }
 
+  /** The log nodes whose {@link Saturation} holds. */
+  public List<Member> saturated() {
+    long now = around.ticks().now();
+    return withRole(Role.LOG).stream().filter(node -> node.saturation.holds(now)).toList();
+  }
+
   public boolean isSelf(Member member) {
     return member.id().equals(self.id());
   }

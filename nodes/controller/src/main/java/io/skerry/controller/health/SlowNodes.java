@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,10 @@ public final class SlowNodes {
   private final Predicate<Member> recovering;
   private final Consumer<Member> onChange;
   private final Map<Address, Vote> votes = new HashMap<>();
+
+  /** The first saturated log node that was set aside, since the last time that none was so. */
+  private @Nullable Member firstSaturated;
+
   private List<Member> examiners = List.of();
   private Watch watch = Watch.NOTHING;
 
@@ -115,6 +120,9 @@ public final class SlowNodes {
     judged()
         .filter(node -> node.pace.slow() && node.pace.rested(around.ticks().now()))
         .forEach(this::takeBack);
+    if (roster.saturated().isEmpty()) {
+      firstSaturated = null;
+    }
     board.review();
     suspects.review(board);
     leaders.everySecond(topics, board, (node, evidence) -> setAside(node, evidence, false));
@@ -159,6 +167,9 @@ public final class SlowNodes {
       return false;
     }
     node.pace.onSlow(evidence, around.ticks().now());
+    if (firstSaturated == null && node.saturation.holds(around.ticks().now())) {
+      firstSaturated = node;
+    }
     if (!wasSlow) {
       LOG.warn("{} node {} is slow: {}", node.role().label(), node.id(), node.pace.evidence());
       onChange.accept(node);
@@ -168,7 +179,15 @@ public final class SlowNodes {
   }
 
   private boolean excused(Member node, boolean inNetwork) {
-    return !inNetwork && (recovering.test(node) || around.liveness().shortOfCpu());
+    return isOverloaded(node)
+        || (!inNetwork && (recovering.test(node) || around.liveness().shortOfCpu()));
+  }
+
+  /** If the load has made a node elsewhere slow too, a further election would not help. */
+  private boolean isOverloaded(Member node) {
+    return node.saturation.holds(around.ticks().now())
+        && firstSaturated != null
+        && (node.zone().isEmpty() || !node.zone().equals(firstSaturated.zone()));
   }
 
   /**

@@ -70,6 +70,10 @@ final class LeaderPlan {
     return spread ? even(topics, fit, preferred) : gathered(fit, preferred);
   }
 
+  boolean spreads() {
+    return spread;
+  }
+
   private double shareAtHome(Topics topics, HomeZones homes) {
     long led = 0;
     long away = 0;

@@ -104,10 +104,12 @@ public final class TopicKeeper {
 
   /**
    * Each hand-over makes every storage node send its entries for that log node again. The plan also
-   * shifts with each replica that moves. So leaders are not rearranged while the log recovers.
+   * shifts with each replica that moves. So leaders are not rearranged while the log recovers, nor
+   * gathered while its links are saturated.
    */
   private boolean settled() {
     return goals.isEmpty()
+        && (leaderPlan.spreads() || roster.saturated().isEmpty())
         && roster.withRole(Role.LOG).stream()
             .noneMatch(
                 node ->

@@ -29,6 +29,9 @@ public final class Leader implements Phase {
   /** Writes pause during a leadership transfer, so one that takes longer than this is given up. */
   private static final int TRANSFER_TICKS = 5;
 
+  /** Over a busy link it must first outlast the backlog, or each try would end in resends. */
+  private static final int BUSY_TRANSFER_TICKS = 30;
+
   private final Replica replica;
   private final TopicLog log;
   private final Map<String, Progress> followers = new TreeMap<>();
@@ -261,7 +264,11 @@ public final class Leader implements Phase {
       replica.become(Follower.expectant(replica));
       return;
     }
-    if (transferee != null && ++transferTicks > TRANSFER_TICKS) {
+    if (transferee != null
+        && ++transferTicks
+            > (Silence.busyWith(replica.host(), transferee.peer())
+                ? BUSY_TRANSFER_TICKS
+                : TRANSFER_TICKS)) {
       transferee = null;
       service.onOpen();
     }

@@ -377,6 +377,13 @@ public final class Replica {
     return inLease() && membership().voters().contains(id());
   }
 
+  /** Whether bytes are queueing between this node and a peer, or an owner of a region it leads. */
+  public boolean hasBusyLink() {
+    return peers().stream().anyMatch(peer -> Silence.busyWith(host, peer))
+        || (phase instanceof Leader
+            && log.state().ownerAddresses().stream().anyMatch(host.context().network()::busyWith));
+  }
+
   public TopicStatus status() {
     return new ReplicaReport(this, phase).status(orStored(log.state().membership()));
   }

@@ -37,10 +37,15 @@ public sealed interface NodeStatus {
    *
    * @param lowOnDisk whether it has too little room to admit new writes
    * @param logsAside the names of the logs of other histories that its disk keeps
+   * @param saturated whether entries are queueing on any of its links
    */
   @Tag(3)
   record Topics(
-      List<TopicStatus> replicas, long bytesPerSecond, boolean lowOnDisk, List<String> logsAside)
+      List<TopicStatus> replicas,
+      long bytesPerSecond,
+      boolean lowOnDisk,
+      List<String> logsAside,
+      boolean saturated)
       implements NodeStatus {}
 
   /** Whether a gateway still lacks its {@link GatewayIdentity}. */
