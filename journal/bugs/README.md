@@ -22,7 +22,6 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Open: `large_failover_waits_for_flushes`](large_failover_waits_for_flushes.md)
 - [Open: `light_writers_first_request_refused`](light_writers_first_request_refused.md)
 - [Open: `log_restart_at_the_moment_of_a_death`](log_restart_at_the_moment_of_a_death.md)
-- [The wait in a mass silence ends once a third of the nodes are back](mass_silence_ends_with_first_back.md)
 - [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_delete_hides_sample_outside.md)
 - [Open: a pair's newest scrape can count once too often](pair_newest_scrape_counted_twice.md)
 - [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_skew_lowers_raw_counter.md)
@@ -258,6 +257,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Low log disks stopped the failover that would have freed them](low_disks_stop_the_controller.md)
 - [Nine shortenings in one grace made retention forget what it had dropped](many_rules_then_longer_retention_shows_gaps.md)
 - [The fivefold wait for a mass silence ended at 6 s, or at one failure timeout](mass_silence_ends_at_one_timeout.md)
+- [The wait in a mass silence ended once a third of the nodes were back](mass_silence_ends_with_first_back.md)
 - [Superseded in part by \[what a restore asks\](../restore-asks.md).](match_restore_applies_older_erasure.md)
 - [`restore --match` applied the receiver's plain deletes](match_restore_applies_receivers_delete.md)
 - [A region that always had a merge due never purged](merges_starve_purge.md)

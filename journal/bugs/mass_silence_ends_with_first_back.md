@@ -1,11 +1,14 @@
-# The wait in a mass silence ends once a third of the nodes are back
+# The wait in a mass silence ended once a third of the nodes were back
 
-Open. **Found by** an independent test of 90ca3e13. 0.5.0 has it too.
+**Found by** an independent test of 90ca3e13. 0.5.0 has it too.
 
-**How it shows.** All nodes but the controller stall for 3 s, and go on 90 ms apart. The last four are marked down, and 2 of 4 regions fail over. No loss was seen.
+**How it showed.** All nodes but the controller stalled for 3 s, and went on 90 ms apart. The last four were marked down, and 2 of 4 regions failed over. No loss was seen.
 
-**Cause.** `Liveness` asks afresh at each tick whether most nodes are silent. Once they are not, the rest are judged by one timeout from the start of the silence.
+**Cause.** `Liveness` asked afresh at each tick whether most nodes were silent. Once they were not, the rest were judged by one timeout from the start of the silence.
+The wait while most nodes are starved of CPU had the same edge, and one second in which fewer than half said so ended it.
 
-**Not built.** Excusing those nodes for one more timeout, as a takeover does. No fix was tried.
+**Fix.** Both waits last for one timeout after their cause has ended.
 
-**Test.** The script of this name.
+**Cost.** A node that really died meanwhile is given up one timeout later, and never later than five.
+
+**Test.** Two cases of `LivenessTest`, which failed without the fix. The script held with it.

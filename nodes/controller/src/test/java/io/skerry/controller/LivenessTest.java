@@ -51,12 +51,39 @@ final class LivenessTest {
     assertThat(liveness.alive("s0")).isFalse();
   }
 
+  @Test
+  void theLastToReturnFromAMassSilenceGetsAWholeTimeout() {
+    run(10, "m0", "m1", "m2");
+    run(3 * Ticks.PER_SECOND);
+    run(9, "m1", "m2");
+    assertThat(nodes).allMatch(node -> liveness.alive(node.id()));
+
+    run(2, "m1", "m2");
+    assertThat(liveness.alive("s0")).isFalse();
+  }
+
+  @Test
+  void aMomentInWhichFewerAreStarvedCondemnsNobody() {
+    run(10, "m0", "m1", "m2");
+    for (boolean starved : List.of(true, true, true, false, true)) {
+      nodes.forEach(node -> liveness.setStarved(node, starved));
+      run(8, nodes.subList(1, 9));
+      assertThat(nodes).allMatch(node -> liveness.alive(node.id()));
+    }
+
+    run(11, nodes.subList(1, 9));
+    assertThat(liveness.alive("s0")).isFalse();
+  }
+
   private void run(int count, String... heardMachines) {
+    List<String> hosts = List.of(heardMachines);
+    run(count, nodes.stream().filter(node -> hosts.contains(node.address().host())).toList());
+  }
+
+  private void run(int count, List<NodeInfo> heard) {
     for (int i = 0; i < count; i++) {
       ticks.advance();
-      nodes.stream()
-          .filter(node -> List.of(heardMachines).contains(node.address().host()))
-          .forEach(liveness::heard);
+      heard.forEach(liveness::heard);
       liveness.tick();
     }
   }

@@ -54,7 +54,7 @@ public final class Liveness {
   private long stallTicks;
   private long stallSeenAt;
   private long storageArrivedAt;
-  private boolean massSilence;
+  private long lenientUntil;
   private boolean shortOfCpu;
 
   public Liveness(Ticks ticks, Duration timeout) {
@@ -164,7 +164,11 @@ public final class Liveness {
 
   /** The least that a node is owed while most are silent or starved, and zero at other times. */
   public long massSilenceTicks() {
-    return massSilence || shortOfCpu ? MASS_SILENCE_FACTOR * timeoutTicks : 0;
+    return lenient() ? MASS_SILENCE_FACTOR * timeoutTicks : 0;
+  }
+
+  private boolean lenient() {
+    return ticks.now() < lenientUntil;
   }
 
   /**
@@ -188,8 +192,12 @@ public final class Liveness {
     }
     shortOfCpu = 2 * starved > alive;
     // When most nodes go quiet together, the likelier cause is this controller's own network.
-    massSilence = 3 * quiet > 2 * alive;
-    long limit = patience() * (massSilence || shortOfCpu ? MASS_SILENCE_FACTOR : 1);
+    boolean massSilence = 3 * quiet > 2 * alive;
+    if (massSilence || shortOfCpu) {
+      // Nodes come out of it one by one, so the last has a whole timeout from its end.
+      lenientUntil = ticks.now() + patience();
+    }
+    long limit = patience() * (lenient() ? MASS_SILENCE_FACTOR : 1);
     for (Pulse pulse : pulses.values()) {
       pulse.alive &= ticks.since(pulse.heardAt) <= limit || ticks.now() < pulse.excusedUntil;
     }
