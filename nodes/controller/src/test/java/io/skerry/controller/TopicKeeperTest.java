@@ -48,6 +48,7 @@ class TopicKeeperTest {
   private boolean storesRemovals = true;
   private IntPredicate stalled = _ -> false;
   private long bytesPerSecond;
+  private boolean saturated;
 
   TopicKeeperTest() {
     // The model log, which holds the controller's own state, is on l1 and outside these topics.
@@ -137,6 +138,27 @@ class TopicKeeperTest {
     var there = cluster.send(new AdminRequest.Move(region, cluster.leader(other)));
     cluster.call(new AdminRequest.Move(other, cluster.leader(region)));
     cluster.finish(there);
+  }
+
+  @Test
+  void nothingIsRearrangedWhileTheLogIsSaturated() {
+    saturated = true;
+    topics.getLast().leader = "b1";
+    cluster.addStorage(2);
+    cluster.awaitServed(5_000);
+    long epochs = cluster.epochs();
+    int[] rates = {500, 100, 50, 150, 100, 100};
+    for (int region = 0; region < TOPICS; region++) {
+      cluster.setRate(region, 1000.0 * rates[region]);
+    }
+    cluster.run(90_000);
+    assertThat(steps).isZero();
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+
+    saturated = false;
+    cluster.run(30_000);
+    assertThat(topicsByLeader()).containsExactly(6L);
+    assertThat(cluster.imbalance()).isLessThan(1.15);
   }
 
   @Test
@@ -423,6 +445,11 @@ class TopicKeeperTest {
     @Override
     public boolean lowOnDisk() {
       return full.contains(id);
+    }
+
+    @Override
+    public boolean saturated() {
+      return saturated;
     }
 
     @Override

@@ -105,8 +105,8 @@ public final class Balancer {
     evenOutFollowers(placer);
     List<Member> uneven = imbalance.uneven(placer.nodes());
     List<Member> crowded = new MemoryPlan(placer.nodes()).crowded();
-    if (uneven.stream().anyMatch(node -> ration.available() > 0 || imbalance.urgent(node))
-        || (ration.available() > 0 && !crowded.isEmpty())) {
+    if (uneven.stream().anyMatch(node -> movesAllowed() > 0 || imbalance.urgent(node))
+        || (movesAllowed() > 0 && !crowded.isEmpty())) {
       List<Member> sources =
           Stream.concat(sources(weights, uneven).stream(), crowded.stream().limit(MAX_SOURCES))
               .distinct()
@@ -114,6 +114,11 @@ public final class Balancer {
       surveying = true;
       surveys.ask(sources, () -> balance(uneven, sources, placers.get()));
     }
+  }
+
+  /** Beyond the urgent ones. A saturated log skews the loads, and each replay would add to it. */
+  private int movesAllowed() {
+    return roster.saturated().isEmpty() ? ration.available() : 0;
   }
 
   /** The nodes that may have to give, heaviest first. Any can help to fill a light node. */
@@ -133,8 +138,8 @@ public final class Balancer {
     surveying = false;
     BalancePlan plan = new BalancePlan(placer, weigh(placer), movable(sources), targets(placer));
     plan.mend(uneven.stream().filter(imbalance::urgent).toList(), MAX_STEPS);
-    plan.mend(uneven, Math.min(MAX_STEPS, ration.available()));
-    plan.mendMemory(Math.min(MAX_STEPS, ration.available()));
+    plan.mend(uneven, Math.min(MAX_STEPS, movesAllowed()));
+    plan.mendMemory(Math.min(MAX_STEPS, movesAllowed()));
     List<Step> steps = plan.steps();
     settledAt = around.ticks().now() + SETTLE_TICKS + Ticks.PER_SECOND;
     if (!steps.isEmpty()) {
