@@ -297,6 +297,14 @@ class LineProtocolTest {
   }
 
   @Test
+  void aSoleGzipMemberNeedsNoStream() throws IOException {
+    byte[] text = "m f=1 1\n".getBytes(UTF_8);
+    byte[] out = new byte[text.length];
+    assertThat(GzipMember.decompress(Slice.of(gzip(text)), out, out.length)).isTrue();
+    assertThat(out).isEqualTo(text);
+  }
+
+  @Test
   void everyMemberOfAGzipBodyCounts() throws IOException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     for (String line : List.of("m f=1 1\n", "m f=2 2\n", "m f=1 1\n")) {
