@@ -6,8 +6,6 @@ import io.skerry.ingest.PointWriter.Flaw;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Values;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +23,6 @@ final class OtlpSeries {
     }
   }
 
-  /** A bucket's bound or a quantile. */
-  private record Bound(String label, double number) {}
-
   /** No attributes of this size on the wire have texts that fit a key. */
   private static final int ATTRIBUTES_BYTES_MAX = 16 * Rows.MAX_KEY_BYTES;
 
@@ -37,7 +32,8 @@ final class OtlpSeries {
   private final LabelSet request;
   private final long lookbackNanos;
   private final byte[] value = new byte[Values.MAX_NUMBER_BYTES];
-  private final Map<Bound, LabelSet> bounds = new HashMap<>();
+  private final BucketKeys buckets = new BucketKeys("le");
+  private final BucketKeys quantiles = new BucketKeys("quantile");
   private final ByteWriter spelling = new ByteWriter();
   private int scopeNumber;
 
@@ -105,6 +101,7 @@ final class OtlpSeries {
       throw new Flaw("a histogram must have one bucket more than it has bounds");
     }
     int plain = begin(point, OtlpPoint.HISTOGRAM_ATTRIBUTES);
+    buckets.beginPoint(rows.key(plain));
     addCount(plain, names.count, point, point.count);
     // A point without a recorded value need not have a sum, and must end that series all the same.
     if (point.hasValue || point.stale) {
@@ -113,19 +110,20 @@ final class OtlpSeries {
     long cumulative = 0;
     for (int index = 0; index < count; index++) {
       cumulative += point.stale ? 0 : point.amounts.get(index);
-      int bucket = pointGroup(new Bound("le", point.bounds.getFloat(index)));
+      int bucket = boundGroup(buckets, point.bounds.getFloat(index));
       addCount(bucket, names.bucket, point, cumulative);
     }
-    int last = pointGroup(new Bound("le", Double.POSITIVE_INFINITY));
+    int last = boundGroup(buckets, Double.POSITIVE_INFINITY);
     addCount(last, names.bucket, point, point.count);
   }
 
   void addSummary(Names names, OtlpPoint point) throws Flaw {
     int plain = begin(point, OtlpPoint.SUMMARY_ATTRIBUTES);
+    quantiles.beginPoint(rows.key(plain));
     addCount(plain, names.count, point, point.count);
     addFloat(plain, names.sum, point, point.value);
     for (int index = 0; index < point.bounds.count(); index++) {
-      int quantile = pointGroup(new Bound("quantile", point.bounds.getFloat(index)));
+      int quantile = boundGroup(quantiles, point.bounds.getFloat(index));
       addFloat(quantile, names.plain, point, point.amounts.get(index));
     }
   }
@@ -181,44 +179,48 @@ final class OtlpSeries {
     pointAttributes = point.attributes();
     attributeTag = tag;
     pointLabels = null;
-    return pointGroup(null);
+    return pointGroup();
   }
 
   private void flushIfFull() {
     if (rows.isFull()) {
       rows.flush(points);
-      bounds.clear();
     }
   }
 
-  /**
-   * The group of the current point, or of one of its buckets or quantiles. It holds until the next
-   * call.
-   */
-  private int pointGroup(@Nullable Bound bound) throws Flaw {
+  /** The group of the current point. It holds until another group is asked for. */
+  private int pointGroup() throws Flaw {
     flushIfFull();
     spelling.reset();
     spelling.writeInt(scopeNumber);
     spelling.writeByte(attributeTag);
-    spelling.writeByte(bound == null ? 0 : 1);
-    spelling.writeLong(bound == null ? 0 : Double.doubleToLongBits(bound.number));
     spelling.write(pointAttributes);
     points.effort().spell(pointAttributes.length());
     TextTable known = rows.spellings();
     int entry = known.entryOf(spelling.slice());
     if (known.get(entry) == TextTable.ABSENT) {
-      if (pointLabels == null) {
-        attributes.read(pointAttributes, attributeTag);
-        pointLabels = attributes.labels().over(scopeAndResource);
-      }
-      known.set(entry, groupOf(bound == null ? pointLabels : labelOf(bound).over(pointLabels)));
+      known.set(entry, groupOf(pointLabels()));
     }
     return known.get(entry);
   }
 
-  private LabelSet labelOf(Bound bound) {
-    return bounds.computeIfAbsent(
-        bound, _ -> LabelSet.of(bound.label, OtlpAttributes.text(bound.number)));
+  /** The same for one of its buckets or quantiles. */
+  private int boundGroup(BucketKeys keys, double bound) throws Flaw {
+    flushIfFull();
+    Slice key = keys.with(bound);
+    if (key == null) {
+      return groupOf(keys.labelOf(bound).over(pointLabels()));
+    }
+    points.effort().spell(key.length());
+    return rows.group(key);
+  }
+
+  private LabelSet pointLabels() throws Flaw {
+    if (pointLabels == null) {
+      attributes.read(pointAttributes, attributeTag);
+      pointLabels = attributes.labels().over(scopeAndResource);
+    }
+    return pointLabels;
   }
 
   private int groupOf(LabelSet labels) throws Flaw {
