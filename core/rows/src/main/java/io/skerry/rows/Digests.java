@@ -8,8 +8,7 @@ import io.skerry.base.bytes.Slice;
 
 /**
  * Makes a row's <i>digest</i>: four words with all that {@link Numbering} needs of a row whose key
- * it knows and whose values are short. A parser makes it while the row is in its cache, and the row
- * itself is then seldom read again. Safe to share between threads.
+ * it knows and whose values are short. Safe to share between threads.
  */
 public final class Digests {
   public static final int WORDS = 4;
@@ -33,15 +32,6 @@ public final class Digests {
   /** The seed must be secret, so that no sender can make two keys with one hash. */
   public Digests(long seed) {
     hasher = Hashing.xxh3_128(seed);
-  }
-
-  /** The digests of rows that lie end to end, each at an offset. */
-  public long[] of(byte[] bodies, int[] offsets, int count) {
-    long[] digests = new long[count * WORDS];
-    for (int row = 0; row < count; row++) {
-      putRow(bodies, offsets[row], digests, row * WORDS);
-    }
-    return digests;
   }
 
   /**
@@ -70,6 +60,13 @@ public final class Digests {
         hasher
             .hashBytesTo128Bits(text.array(), text.offset(), text.length())
             .getLeastSignificantBits();
+  }
+
+  /** Fills in all but the partition. */
+  void putKey(byte[] array, int offset, int length, KeyDigest key) {
+    HashValue128 hash = hasher.hashBytesTo128Bits(array, offset, length);
+    key.low = hash.getLeastSignificantBits();
+    key.high = (hash.getMostSignificantBits() & HASH_MASK) | length;
   }
 
   /** Writes the first two words alone. */

@@ -66,7 +66,7 @@ public final class HashedRows {
   }
 
   /** Makes an array the next source, counting from 0. */
-  public void addSource(byte[] array) {
+  private void addSource(byte[] array) {
     if (sourceCount == sources.length) {
       sources = Arrays.copyOf(sources, 2 * sourceCount);
     }
@@ -91,17 +91,6 @@ public final class HashedRows {
     }
     int at = addText(0, body, schema);
     hasher.putRow(sources[0], body, digests, at);
-  }
-
-  /** Adds a row whose digest has been made, and is the one of that index in {@code made}. */
-  public void addRow(int schema, int source, int body, long[] made, int index) {
-    int at = addText(source, body, schema);
-    long[] out = digests;
-    int from = index * Digests.WORDS;
-    out[at + Digests.LOW] = made[from + Digests.LOW];
-    out[at + Digests.HIGH] = made[from + Digests.HIGH];
-    out[at + Digests.NANOS] = made[from + Digests.NANOS];
-    out[at + Digests.VALUES] = made[from + Digests.VALUES];
   }
 
   public int count() {

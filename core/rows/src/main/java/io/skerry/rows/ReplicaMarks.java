@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Setting;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * The mark that ends the key of one replica's <em>copy</em> of a series. It is a label with no
@@ -43,6 +44,22 @@ public final class ReplicaMarks {
     System.arraycopy(name.array(), name.offset(), out, at + 2, name.length());
     out[at + 2 + name.length()] = LAST;
     return at + 3 + name.length();
+  }
+
+  /** Ends a key with a mark in place of its label of some name, if any. Returns its new length. */
+  static int replaceLabel(byte[] name, byte[] key, int offset, int length) {
+    int end = offset + length;
+    for (int label = offset; label < end; ) {
+      int value = Keys.textEnd(key, label);
+      int next = Keys.textEnd(key, value);
+      if (Arrays.equals(name, 0, name.length, key, Keys.textStart(key, label), value)) {
+        Slice replica = Slice.of(Arrays.copyOfRange(key, Keys.textStart(key, value), next));
+        System.arraycopy(key, next, key, label, end - next);
+        return put(replica, key, label + end - next) - offset;
+      }
+      label = next;
+    }
+    return length;
   }
 
   /**

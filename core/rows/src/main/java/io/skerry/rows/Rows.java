@@ -13,7 +13,7 @@ public final class Rows {
   /** The bytes before the key. */
   public static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
-  private static final int KEY_BITS = 14;
+  static final int KEY_BITS = 14;
   public static final int MAX_KEY_BYTES = (1 << KEY_BITS) - 1;
   public static final int MAX_VALUES_BYTES = (1 << (Integer.SIZE - KEY_BITS)) - 1;
 

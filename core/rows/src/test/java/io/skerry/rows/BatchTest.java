@@ -87,9 +87,9 @@ class BatchTest {
     RoutedRows rows = RoutedRows.of(batch.build(), partitioner);
     assertThat(rows.count()).isEqualTo(5000);
     for (int row = 0; row < rows.count(); row++) {
-      assertThat(partitioner.regionOf(rows.partitions()[row]))
+      assertThat(partitioner.regionOf(rows.partition(row)))
           .isEqualTo(partitioner.regionOf(Map.of("id", "d".repeat(1 + row % 90))));
-      assertThat(Rows.timestamp(rows.bodies(), rows.offsets()[row])).isEqualTo(row);
+      assertThat(rows.nanos(row)).isEqualTo(row);
       assertThat(rows.schema(row).names()).containsExactly("m" + row % 2000);
     }
   }

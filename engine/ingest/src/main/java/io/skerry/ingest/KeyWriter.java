@@ -2,6 +2,7 @@ package io.skerry.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
@@ -24,6 +25,14 @@ final class KeyWriter {
   private byte[] spare = new byte[ROOM_BYTES];
   private int length;
 
+  /**
+   * The key that was last copied out. Until the next {@link #reset} it is still the one in hand.
+   */
+  private byte[] copied = new byte[ROOM_BYTES];
+
+  private int copiedLength = -1;
+  private boolean isCopied;
+
   /** Where each label starts, and once they are being sorted, in the order found so far. */
   private final int[] starts = new int[Limits.LABELS + Limits.REQUEST_LABELS];
 
@@ -31,6 +40,7 @@ final class KeyWriter {
   private int beforePartition;
   private int count;
   private RequestLabels requestLabels = RequestLabels.NONE;
+  private final ByteWriter requestKey = new ByteWriter();
   private int ownLength;
   private long lastPrefix;
   private boolean sorted;
@@ -43,6 +53,12 @@ final class KeyWriter {
   }
 
   void reset() {
+    if (isCopied) {
+      byte[] free = copied;
+      copied = key;
+      key = free;
+      isCopied = false;
+    }
     beforePartition = 0;
     length = 0;
     count = 0;
@@ -115,17 +131,26 @@ final class KeyWriter {
     return count;
   }
 
+  /** They hold for every key from now on. */
+  void setRequestLabels(RequestLabels given) {
+    if (!given.equals(requestLabels)) {
+      requestKey.reset();
+      given.writeTo(requestKey);
+      requestKey.reserve(2 * Long.BYTES);
+    }
+    requestLabels = given;
+  }
+
   /** Comes after the series' own labels. */
-  void addRequestLabels(Input input) {
-    requestLabels = input.requestLabels();
+  void addRequestLabels() {
     ownLength = length;
-    for (Input.Label label : input.labels()) {
-      add(
-          input.array(),
-          label.nameOffset(),
-          label.nameLength(),
-          label.valueOffset(),
-          label.valueLength());
+    byte[] text = requestKey.array();
+    for (int label = 0; label < requestKey.size(); ) {
+      int name = Keys.textStart(text, label);
+      int nameEnd = Keys.textEnd(text, label);
+      int value = Keys.textStart(text, nameEnd);
+      label = Keys.textEnd(text, nameEnd);
+      add(text, name, nameEnd - name, value, label - value);
     }
   }
 
@@ -180,11 +205,18 @@ final class KeyWriter {
   /** Returns the offset after the copy. */
   int copyTo(byte[] out, int at) {
     System.arraycopy(key, 0, out, at, length);
+    isCopied = true;
+    copiedLength = length;
     return at + length;
   }
 
-  boolean equalsRange(byte[] other, int from, int to) {
-    return Arrays.equals(key, 0, length, other, from, to);
+  /** Whether the key that has just been finished is the same as the last that was copied. */
+  boolean isRepeated() {
+    return length == copiedLength && Arrays.equals(key, 0, length, copied, 0, length);
+  }
+
+  void forgetCopied() {
+    copiedLength = -1;
   }
 
   /** A name's first eight bytes, as a number that sorts as they do. */

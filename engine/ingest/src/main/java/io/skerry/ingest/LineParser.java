@@ -201,39 +201,36 @@ final class LineParser {
       to = dropFields(last.replaced, count, out, from);
       count = schema.size();
     }
-    int body = output.end();
-    Rows.putHeader(out, body, from - Rows.keyOffset(body), to - from, fields.timestamp);
-    if (output.hasUntimely(schema, out, body, fields.timestamp)) {
-      return addUnexpired(schema, out, body);
+    int key = output.end();
+    if (output.hasUntimely(schema, out, key, from - key, fields.timestamp)) {
+      return addUnexpired(schema, out, from, to);
     }
-    output.addRow(schema, count, beforePartition);
+    add(schema, count, from, to);
     return null;
   }
 
+  /** Takes in the line's key, and the values that follow it. */
+  private void add(Schema schema, int count, int from, int to) {
+    output.addKey(from - output.end(), beforePartition);
+    output.addRow(schema, count, fields.timestamp, to - from);
+  }
+
   /** Adds a row's fields that are within retention. Returns why any was left out, or null. */
-  private @Nullable String addUnexpired(Schema schema, byte[] out, int body) {
+  private @Nullable String addUnexpired(Schema schema, byte[] out, int from, int to) {
     List<String> names = schema.names();
     BitSet expired = new BitSet();
-    int keyLength = Rows.keyLength(out, body);
+    int key = output.end();
     String flaw = null;
     for (int field = 0; field < names.size(); field++) {
-      String why =
-          output.whyUntimely(
-              names.get(field), out, Rows.keyOffset(body), keyLength, fields.timestamp);
+      String why = output.whyUntimely(names.get(field), out, key, from - key, fields.timestamp);
       expired.set(field, why != null);
       flaw = flaw == null ? why : flaw;
     }
     if (flaw == null) {
-      output.addRow(schema, names.size());
+      add(schema, names.size(), from, to);
     } else if (expired.cardinality() < names.size()) {
-      int from = Rows.valuesOffset(out, body);
-      Rows.putHeader(
-          out,
-          body,
-          keyLength,
-          dropFields(expired, names.size(), out, from) - from,
-          fields.timestamp);
-      output.addRow(schema.without(expired), names.size() - expired.cardinality());
+      int end = dropFields(expired, names.size(), out, from);
+      add(schema.without(expired), names.size() - expired.cardinality(), from, end);
     }
     return flaw;
   }
@@ -290,7 +287,7 @@ final class LineParser {
     if (plan.contested().length > 0) {
       dropRepeatedLabels(plan.contested());
     }
-    int key = Rows.keyOffset(output.end());
+    int key = output.end();
     int at = key;
     int limit = key + Rows.MAX_KEY_BYTES;
     int skipTo = key;

@@ -1,14 +1,18 @@
 package io.skerry.ingest;
 
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.KeyDigest;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
+import io.skerry.rows.RowsBuilder;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What a parser has made of a request so far: its rows and its rejections. */
@@ -28,7 +32,7 @@ final class Output {
   private static final int BRIEF_CAUSE_CHARACTERS = 120;
 
   private final Partitioner partitioner;
-  private final RoutedRows.Builder rows;
+  private final RowsBuilder rows;
   private final Runnable onLarge;
   private final List<String> causes = new ArrayList<>();
 
@@ -39,6 +43,7 @@ final class Output {
   private int rowCount;
   private int rejected;
   private boolean hasUntimedLines;
+  private String replicaLabel = "";
   private SeriesCutoffs cutoffs = new SeriesCutoffs(Expiry.NONE);
   private long latestCutoff = Long.MIN_VALUE;
   private long horizon = Long.MAX_VALUE;
@@ -46,10 +51,10 @@ final class Output {
   Output(Partitioner partitioner, Runnable onLarge) {
     this.partitioner = partitioner;
     this.onLarge = onLarge;
-    rows = new RoutedRows.Builder(partitioner);
+    rows = new RowsBuilder(partitioner);
   }
 
-  /** The array in which to write the next body, at {@link #end}. */
+  /** The array in which to write the next key and values, at {@link #end}. */
   byte[] reserveRow() {
     if (rows.heapBytes() > WriteParser.LARGE_BYTES) {
       onLarge.run();
@@ -80,13 +85,43 @@ final class Output {
     return partitioner.partitionBy().stream().min(Keys.NAME_ORDER).orElse("");
   }
 
-  void addRow(Schema schema, int values) {
-    addRow(schema, values, 0);
+  void setReplicaLabel(String name) {
+    replicaLabel = name;
+    rows.setReplicaLabel(name);
   }
 
-  /** See {@link RoutedRows.Builder#add}. */
-  void addRow(Schema schema, int values, int beforePartitionLabels) {
-    rows.add(schema, values, beforePartitionLabels);
+  String replicaLabel() {
+    return replicaLabel;
+  }
+
+  /** See {@link RowsBuilder#addKey}. */
+  void addKey(int length, int beforePartitionLabels) {
+    rows.addKey(length, beforePartitionLabels);
+  }
+
+  /** See {@link RowsBuilder#addSentKey}. */
+  void addSentKey(int length, KeyDigest known) {
+    rows.addSentKey(length, known);
+  }
+
+  KeyDigest lastKey() {
+    return rows.key();
+  }
+
+  /** See {@link RowsBuilder#addRow}. */
+  void addRow(Schema schema, int values, long nanos, int length) {
+    rows.addRow(schema, values, nanos, length);
+    countRow();
+  }
+
+  /** See {@link RowsBuilder#add}. */
+  void add(Schema schema, int values, Slice key, long nanos, Slice encoded) {
+    reserveRow();
+    rows.add(schema, values, key, nanos, encoded);
+    countRow();
+  }
+
+  private void countRow() {
     if (rows.batchBytes() > rowsBytesMax) {
       throw BodyException.overLimit(
           "the request, with each row's labels and names spelled out,", rowsBytesMax, "bytes");
@@ -107,11 +142,9 @@ final class Output {
   }
 
   /** Whether any point of a row needs {@link #whyUntimely}. Its key is looked at only once. */
-  boolean hasUntimely(Schema schema, byte[] row, int body, long nanos) {
+  boolean hasUntimely(Schema schema, byte[] key, int offset, int length, long nanos) {
     return nanos > horizon
-        || (nanos < latestCutoff
-            && nanos
-                < cutoffs.latestOf(schema, row, Rows.keyOffset(body), Rows.keyLength(row, body)));
+        || (nanos < latestCutoff && nanos < cutoffs.latestOf(schema, key, offset, length));
   }
 
   /** Says so if a point is past its series' retention or too far ahead, and is otherwise null. */
@@ -150,7 +183,12 @@ final class Output {
   }
 
   Parsed build() {
-    RoutedRows built = rows.build();
+    return build(UnaryOperator.identity());
+  }
+
+  /** See {@link RowsBuilder#build(UnaryOperator)}. */
+  Parsed build(UnaryOperator<Slice> parseKey) {
+    RoutedRows built = rows.build(parseKey);
     if (rows.batchBytes() > Limits.ROWS_BYTES) {
       RegionShares.check(built, partitioner);
     }

@@ -105,13 +105,7 @@ final class PointWriter {
   }
 
   void addRow(Schema schema, int count, Slice key, long nanos, Slice values) {
-    byte[] out = output.reserveRow();
-    int keyOffset = Rows.keyOffset(output.end());
-    System.arraycopy(key.array(), key.offset(), out, keyOffset, key.length());
-    System.arraycopy(
-        values.array(), values.offset(), out, keyOffset + key.length(), values.length());
-    Rows.putHeader(out, output.end(), key.length(), values.length(), nanos);
-    output.addRow(schema, count);
+    output.add(schema, count, key, nanos, values);
   }
 
   /** Counts a line or point as left out. */

@@ -1,12 +1,18 @@
 package io.skerry.ingest;
 
 import static io.skerry.ingest.PlainLabel.LABELS;
-import static io.skerry.ingest.Protobuf.FIXED_64;
+import static io.skerry.ingest.PlainSeries.SAMPLE;
+import static io.skerry.ingest.PlainSeries.SAMPLE_TIME;
+import static io.skerry.ingest.PlainSeries.SAMPLE_VALUE;
 import static io.skerry.ingest.Protobuf.SIZED;
 import static io.skerry.ingest.Protobuf.VARINT;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
+import io.skerry.rows.Digests;
+import io.skerry.rows.KeyDigest;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prometheus remote write 1.0 and 2.0. Fields may come in any order, so a series is walked once for
@@ -14,23 +20,24 @@ import java.util.Arrays;
  * specification has none; 2.0 forbids a success for a request whose exemplars were not stored.
  */
 final class RemoteWriteParser {
-  private static final int SERIES_1 = 1 << 3 | SIZED;
+  private static final int SERIES_1 = PlainSeries.SERIES;
   private static final int SYMBOL_2 = 4 << 3 | SIZED;
   private static final int SERIES_2 = 5 << 3 | SIZED;
 
   private static final int UNPACKED_REFERENCE_2 = 1 << 3 | VARINT;
-  private static final int SAMPLE = 2 << 3 | SIZED;
   private static final int HISTOGRAM_1 = 4 << 3 | SIZED;
   private static final int HISTOGRAM_2 = 3 << 3 | SIZED;
   private static final int EXEMPLAR_2 = 4 << 3 | SIZED;
 
-  private static final int SAMPLE_VALUE = 1 << 3 | FIXED_64;
-  private static final int SAMPLE_TIME = 2 << 3 | VARINT;
-
   private static final int NONE = -1;
 
   private final Input input;
+  private final Output output;
   private final SeriesWriter series;
+  private final LabelReader labels;
+  private final PlainSeries run;
+  private final KeyDigest knownKey = new KeyDigest();
+  private final ByteWriter context = new ByteWriter();
   private final Protobuf in = new Protobuf();
 
   /** Each symbol's offset and length. */
@@ -41,24 +48,38 @@ final class RemoteWriteParser {
   /** The symbol of a label name that waits for its value. */
   private int pendingName;
 
-  RemoteWriteParser(Input input, Output output) {
+  /** How many of the request's series have been read. */
+  private int number;
+
+  RemoteWriteParser(Input input, Output output, Digests digests) {
     this.input = input;
-    this.series = new SeriesWriter(input, output);
+    this.output = output;
+    labels = new LabelReader(output.firstPartitionLabel());
+    series = new SeriesWriter(output, labels);
+    run = new PlainSeries(digests);
   }
 
-  void parse(boolean version2) {
+  void parse(boolean version2, @Nullable KnownLabels known) {
     int end = input.end();
     if (version2) {
       readSymbols(end);
+    } else if (known != null) {
+      context.reset();
+      context.writeString(output.replicaLabel());
+      input.requestLabels().writeTo(context);
+      run.beginRequest(input.array(), known, context.slice());
     }
     in.reset(input.array());
-    series.beginRequest();
-    int number = 0;
+    labels.beginRequest(input.array(), input.requestLabels());
+    series.beginRequest(input.array());
+    number = 0;
     while (in.hasField(end)) {
+      if (!version2 && known != null && readPlainRun(end)) {
+        continue;
+      }
       int tag = in.readTag();
       if (tag == (version2 ? SERIES_2 : SERIES_1)) {
         readSeries(in.readEnd(end), version2);
-        series.endSeries(++number);
       } else if (tag == (version2 ? SERIES_1 : SERIES_2)) {
         // Skipping these would acknowledge a request of which nothing is stored.
         throw BodyException.undecodable(
@@ -93,19 +114,40 @@ final class RemoteWriteParser {
     }
   }
 
-  private void readSeries(int end, boolean version2) {
-    series.beginSeries();
+  /** Reads some {@link PlainSeries}, and says whether there were any. */
+  private boolean readPlainRun(int end) {
+    int count = run.scan(in.position, end);
+    for (int index = 0; index < count; index++) {
+      boolean isKnown = run.find(index, knownKey);
+      if (isKnown && series.addKnown(run, index, knownKey)) {
+        number++;
+      } else {
+        in.position = run.start(index);
+        if (readSeries(run.end(index), false) == run.sample(index) && !isKnown) {
+          run.remember(index, output.lastKey());
+        }
+      }
+      in.position = run.end(index);
+    }
+    return count > 0;
+  }
+
+  /** Returns where the series' samples start if it was stored in full, and otherwise NONE. */
+  private int readSeries(int end, boolean version2) {
+    labels.beginSeries();
     pendingName = NONE;
     int firstSample = end;
     String unstored = null;
     if (!version2) {
-      readPlainLabels(end);
+      in.position = labels.readPlainLabels(in.position, end);
     }
     while (in.hasField(end)) {
       int field = in.position;
       int tag = in.readTag();
       if (tag == LABELS && !version2) {
-        readLabel(in.readEnd(end));
+        int labelEnd = in.readEnd(end);
+        labels.readLabel(in.position, labelEnd);
+        in.position = labelEnd;
       } else if (tag == LABELS) {
         readReferences(in.readEnd(end));
       } else if (tag == UNPACKED_REFERENCE_2 && version2) {
@@ -121,7 +163,7 @@ final class RemoteWriteParser {
       }
     }
     if (pendingName != NONE) {
-      series.reject("the label references are odd in number");
+      labels.reject("the label references are odd in number");
     }
     if (series.endLabels()) {
       in.position = firstSample;
@@ -130,28 +172,7 @@ final class RemoteWriteParser {
         series.reject(unstored);
       }
     }
-  }
-
-  /** Reads labels for as long as they are {@link PlainLabel}s. */
-  private void readPlainLabels(int end) {
-    byte[] text = input.array();
-    int position = in.position;
-    while (true) {
-      position = series.addPlainLabels(position, end);
-      int head = Bytes.getInt(text, position);
-      int labelEnd = position + 2 + ((head >>> 8) & 0xFF);
-      int nameLength = head >>> 24;
-      int value = position + 6 + nameLength;
-      if ((head & PlainLabel.HEAD_MASK) != PlainLabel.HEAD
-          || labelEnd > end
-          || value > labelEnd
-          || (Bytes.getInt(text, value - 2) & 0xFFFF) != PlainLabel.valueHead(labelEnd - value)) {
-        in.position = position;
-        return;
-      }
-      series.addLabel(position + 4, nameLength, value, labelEnd - value);
-      position = labelEnd;
-    }
+    return series.endSeries(++number) ? firstSample : NONE;
   }
 
   /** Reads packed references, a label's two from one word for as long as they are sound. */
@@ -179,36 +200,14 @@ final class RemoteWriteParser {
   }
 
   private void addSymbols(int name, int value) {
-    series.addLabel(
+    labels.add(
         symbols[2 * name], symbols[2 * name + 1], symbols[2 * value], symbols[2 * value + 1]);
-  }
-
-  private void readLabel(int end) {
-    int name = 0;
-    int nameEnd = 0;
-    int value = 0;
-    int valueEnd = 0;
-    while (in.hasField(end)) {
-      int tag = in.readTag();
-      if (tag == PlainLabel.NAME) {
-        nameEnd = in.readEnd(end);
-        name = in.position;
-        in.position = nameEnd;
-      } else if (tag == PlainLabel.VALUE) {
-        valueEnd = in.readEnd(end);
-        value = in.position;
-        in.position = valueEnd;
-      } else {
-        in.skip(tag, end);
-      }
-    }
-    series.addLabel(name, nameEnd - name, value, valueEnd - value);
   }
 
   private void readReference() {
     long reference = in.readVarint();
     if (reference < 0 || reference >= symbolCount) {
-      series.reject("a label refers to a symbol that the request lacks");
+      labels.reject("a label refers to a symbol that the request lacks");
     } else if (pendingName == NONE) {
       pendingName = (int) reference;
     } else {

@@ -2,6 +2,7 @@ package io.skerry.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.rows.Keys;
 import java.util.Collections;
 import java.util.HashMap;
@@ -33,6 +34,15 @@ public record RequestLabels(NavigableMap<String, String> byName) {
           sorted.put(name, value);
         });
     return new RequestLabels(Collections.unmodifiableNavigableMap(sorted));
+  }
+
+  /** Writes them as a key holds them. */
+  void writeTo(ByteWriter out) {
+    byName.forEach(
+        (name, value) -> {
+          out.writeString(name);
+          out.writeString(value);
+        });
   }
 
   /** A series' own labels together with these. */

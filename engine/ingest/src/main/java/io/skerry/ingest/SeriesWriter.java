@@ -2,9 +2,8 @@ package io.skerry.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
-import io.skerry.rows.Rows;
+import io.skerry.rows.KeyDigest;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
 import java.util.List;
@@ -15,15 +14,14 @@ import org.jspecify.annotations.Nullable;
  * their metric name share a row, so the rest of the system pays for them once.
  */
 final class SeriesWriter {
-  private static final long METRIC_LABEL = Bytes.getLong("__name__".getBytes(UTF_8), 0);
   private static final int MAX_MERGED = 64;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
-  private final Input input;
   private final Output output;
   private final TokenTree tokens = new TokenTree();
   private byte[] text = Slice.EMPTY.array();
 
+  private final LabelReader labels;
   private final KeyWriter key;
   private int metricOffset;
   private int metricLength;
@@ -37,64 +35,58 @@ final class SeriesWriter {
   private @Nullable Token open;
 
   private byte[] out = Slice.EMPTY.array();
-  private int openKeyLength;
-  private int openBeforePartition;
   private long openTimestamp;
   private int openEnd;
 
-  SeriesWriter(Input input, Output output) {
-    this.input = input;
+  /** Whether the series' key is the last that the output was given. */
+  private boolean hasLastKey;
+
+  SeriesWriter(Output output, LabelReader labels) {
     this.output = output;
-    key = new KeyWriter(output.firstPartitionLabel());
+    this.labels = labels;
+    key = labels.key;
   }
 
-  void beginRequest() {
-    text = input.array();
+  void beginRequest(byte[] body) {
+    text = body;
     open = null;
+    key.forgetCopied();
   }
 
-  void beginSeries() {
-    key.reset();
-    metricLength = 0;
-    metricText = null;
-    flaw = null;
-  }
-
-  /** See {@link KeyWriter#addPlainLabels}. */
-  int addPlainLabels(int position, int end) {
-    return key.addPlainLabels(text, position, end);
-  }
-
-  void addLabel(int name, int nameLength, int value, int valueLength) {
-    if (!key.addShort(text, name, nameLength, value, valueLength)) {
-      addOtherLabel(name, nameLength, value, valueLength);
+  /** Adds the sample of a series whose key is known, unless there is any more to say of it. */
+  boolean addKnown(PlainSeries run, int series, KeyDigest known) {
+    long timestamp = run.millis(series) * NANOS_PER_MILLI;
+    if (output.mayBeUntimely(timestamp)) {
+      return false;
     }
+    int sent = run.labels(series);
+    metricOffset = run.metric(series);
+    metricLength = sent - metricOffset;
+    hasLastKey = open != null && known.isSameKey(output.lastKey());
+    Token name = nameInRow(timestamp);
+    if (name == null) {
+      return false;
+    }
+    output.effort().spell(known.length());
+    if (!hasLastKey) {
+      int length = run.sample(series) - sent;
+      System.arraycopy(text, sent, out, output.end(), length);
+      output.addSentKey(length, known);
+      openEnd += length;
+      key.forgetCopied();
+    }
+    addValue(name, run.valueBits(series));
+    return true;
   }
 
-  private void addOtherLabel(int name, int nameLength, int value, int valueLength) {
-    if (valueLength == 0) {
-      return;
-    }
-    if (nameLength == Long.BYTES && Bytes.getLong(text, name) == METRIC_LABEL) {
-      if (metricLength > 0) {
-        flaw = KeyWriter.GIVEN_TWICE;
-      }
-      metricOffset = value;
-      metricLength = valueLength;
-    } else if (key.labels() == Limits.LABELS) {
-      flaw = Output.TOO_MANY_LABELS;
-    } else {
-      key.add(text, name, nameLength, value, valueLength);
-    }
-  }
-
-  /** Says whether the labels are sound, so that samples may follow. */
+  /** Says whether the labels that have been read are sound, so that samples may follow. */
   boolean endLabels() {
-    key.addRequestLabels(input);
+    flaw = labels.finish();
     output.effort().spell(key.length());
-    if (flaw == null) {
-      flaw = metricLength == 0 ? "the series has no __name__" : key.finish();
-    }
+    metricOffset = labels.metricOffset;
+    metricLength = labels.metricLength;
+    metricText = null;
+    hasLastKey = flaw == null && key.isRepeated();
     return flaw == null;
   }
 
@@ -116,23 +108,36 @@ final class SeriesWriter {
         return;
       }
     }
-    Token name = open != null && joinsOpenRow(timestamp) ? nameAfter(open) : null;
+    Token name = nameInRow(timestamp);
     if (name == null) {
-      closeRow();
-      name = nameAfter(tokens.root());
-      if (name == null) {
-        output.effort().spell(Math.min(metricLength, Limits.NAME_BYTES));
-        flaw = metricLength > Limits.NAME_BYTES ? Output.NAME_TOO_LONG : Output.NOT_UTF8;
-        return;
-      }
-      out = output.reserveRow();
-      openEnd = key.copyTo(out, Rows.keyOffset(output.end()));
-      openKeyLength = key.length();
-      openBeforePartition = key.bytesBeforePartitionLabels();
-      openTimestamp = timestamp;
+      output.effort().spell(Math.min(metricLength, Limits.NAME_BYTES));
+      flaw = metricLength > Limits.NAME_BYTES ? Output.NAME_TOO_LONG : Output.NOT_UTF8;
+      return;
     }
+    if (!hasLastKey) {
+      openEnd = key.copyTo(out, output.end());
+      output.addKey(key.length(), key.bytesBeforePartitionLabels());
+      hasLastKey = true;
+    }
+    addValue(name, valueBits);
+  }
+
+  /** The metric's name in the open row if it can join that, or else in a new one. Null if bad. */
+  private @Nullable Token nameInRow(long timestamp) {
+    Token name = open != null && hasLastKey && timestamp == openTimestamp ? nameAfter(open) : null;
+    if (name != null) {
+      return name;
+    }
+    closeRow();
+    out = output.reserveRow();
+    openEnd = output.end();
+    openTimestamp = timestamp;
+    return nameAfter(tokens.root());
+  }
+
+  private void addValue(Token name, long bits) {
     open = name;
-    openEnd = Values.putDouble(out, openEnd, Double.longBitsToDouble(valueBits));
+    openEnd = Values.putDouble(out, openEnd, Double.longBitsToDouble(bits));
   }
 
   /** Marks the series as not stored in full. */
@@ -140,28 +145,22 @@ final class SeriesWriter {
     flaw = cause;
   }
 
-  void endSeries(int number) {
+  /** Says whether the series was stored in full. */
+  boolean endSeries(int number) {
     if (flaw != null && output.reject()) {
       String metric = new String(text, metricOffset, Math.min(metricLength, 100), UTF_8);
       output.explain("series " + number + (metric.isEmpty() ? "" : " " + metric) + ": " + flaw);
     }
+    return flaw == null;
   }
 
   void closeRow() {
     Token last = open;
     if (last != null) {
       open = null;
-      int body = output.end();
-      int valuesLength = openEnd - Rows.keyOffset(body) - openKeyLength;
-      Rows.putHeader(out, body, openKeyLength, valuesLength, openTimestamp);
-      output.addRow(
-          last.schema == null ? makeSchema(last) : last.schema, last.depth, openBeforePartition);
+      Schema schema = last.schema == null ? makeSchema(last) : last.schema;
+      output.addRow(schema, last.depth, openTimestamp, openEnd - output.end());
     }
-  }
-
-  private boolean joinsOpenRow(long timestamp) {
-    int openKey = Rows.keyOffset(output.end());
-    return timestamp == openTimestamp && key.equalsRange(out, openKey, openKey + openKeyLength);
   }
 
   /** The token of the series' metric name, unless that name is bad or cannot join the row. */
@@ -183,7 +182,10 @@ final class SeriesWriter {
       }
       token = tokens.add(previous, text, metricOffset, end, name);
     }
-    previous.expect(token);
+    // A row's first name cannot be foreseen, as senders shuffle their series.
+    if (previous.depth > 0) {
+      previous.expect(token);
+    }
     return token;
   }
 

@@ -3,6 +3,7 @@ package io.skerry.ingest;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Partitioner;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses write requests for one thread, keeping buffers and name caches from one to the next. Bad
@@ -25,6 +26,7 @@ public final class WriteParser {
   private final OtlpRows otlpRows = new OtlpRows();
   private final LineParser lines;
   private final RemoteWriteParser remoteWrite;
+  private @Nullable KnownLabels knownLabels;
   private boolean keepsNamesApart = true;
   private int repeatingRowsBytes = Limits.ROWS_BYTES;
 
@@ -42,12 +44,22 @@ public final class WriteParser {
     input = new Input(onLarge);
     output = new Output(partitioner, onLarge);
     lines = new LineParser(input, output);
-    remoteWrite = new RemoteWriteParser(input, output);
+    remoteWrite = new RemoteWriteParser(input, output, partitioner.digests());
   }
 
   /** From now on, points that are past retention are left out as bad data. */
   public void setExpiry(Expiry expiry) {
     output.setExpiry(expiry);
+  }
+
+  /** From now on a label of this name, unless that is empty, becomes a replica's mark. */
+  public void setReplicaLabel(String name) {
+    output.setReplicaLabel(name);
+  }
+
+  /** From now on, remote write's labels that this table knows are parsed only if a key is read. */
+  public void setKnownLabels(@Nullable KnownLabels table) {
+    knownLabels = table;
   }
 
   /** From now on this runs many times a second while a request is parsed. It may throw. */
@@ -79,8 +91,8 @@ public final class WriteParser {
     input.unsnappy(body);
     input.finish(labels);
     output.allowRows(repeatingRowsBytes);
-    remoteWrite.parse(version2);
-    return output.build();
+    remoteWrite.parse(version2, knownLabels);
+    return output.build(sent -> LabelReader.keyOf(sent, labels));
   }
 
   /** Parses the JSON lines of an export. */

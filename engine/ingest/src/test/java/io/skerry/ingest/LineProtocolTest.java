@@ -228,7 +228,7 @@ class LineProtocolTest {
     assertThat(
             Point.all(parsed).stream().map(p -> partitioner.partitionOf(Keys.encode(p.labels()))))
         .hasSize(4)
-        .containsExactlyElementsOf(IntStream.of(parsed.rows().partitions()).boxed().toList());
+        .containsExactlyElementsOf(partitions(parsed));
   }
 
   @Test
@@ -246,16 +246,16 @@ class LineProtocolTest {
     WriteParser bySite = new WriteParser(new Partitioner(100, List.of("site", "zone")));
     WriteParser byAll = new WriteParser(new Partitioner(100, List.of()));
     assertThat(
-            bySite
-                .lineProtocol(body, false, Precision.SECONDS, RequestLabels.NONE, NOW)
-                .rows()
-                .partitions())
+            partitions(
+                bySite.lineProtocol(body, false, Precision.SECONDS, RequestLabels.NONE, NOW)))
         .doesNotHaveDuplicates()
         .isEqualTo(
-            byAll
-                .lineProtocol(body, false, Precision.SECONDS, RequestLabels.NONE, NOW)
-                .rows()
-                .partitions());
+            partitions(
+                byAll.lineProtocol(body, false, Precision.SECONDS, RequestLabels.NONE, NOW)));
+  }
+
+  private static List<Integer> partitions(Parsed parsed) {
+    return IntStream.range(0, parsed.rows().count()).mapToObj(parsed.rows()::partition).toList();
   }
 
   @Test

@@ -23,6 +23,10 @@ class ParserFuzzTest {
   private static final RequestLabels GRID = RequestLabels.of(Map.of("db", "grid", "k", "v"));
   private static final WriteParser USED = new WriteParser(Point.PARTITIONER);
 
+  static {
+    USED.setKnownLabels(new KnownLabels(1 << 16));
+  }
+
   static Stream<byte[]> lines() {
     return Stream.of(
             "m,k=v,a=b f=1.25,i=-3i,u=7u,b=true,s=\"a\\\"\nb\" 1800000000000000000\r\n",
@@ -35,7 +39,9 @@ class ParserFuzzTest {
     List<Series> series =
         List.of(
             Series.of(1.5, 9, "__name__", "m_a", "k", "v", "a", "é"),
-            Series.of(0.1, 9, "__name__", "m_b", "k", "v", "a", "é"));
+            Series.of(0.1, 9, "__name__", "m_b", "k", "v", "a", "é"),
+            Series.of(2.5, 1L << 40, "__name__", "m_a", "k", "w", "l", "x"),
+            Series.of(0, 1L << 40, "__name__", "m_b", "k", "w", "l", "x"));
     return Stream.of(RemoteWrites.encode(false, series), RemoteWrites.encode(true, series));
   }
 

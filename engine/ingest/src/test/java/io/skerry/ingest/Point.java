@@ -7,7 +7,6 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
-import io.skerry.rows.Rows;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
 import java.math.BigInteger;
@@ -25,23 +24,25 @@ record Point(String metric, Map<String, String> labels, long nanos, Object value
     byte[] bodies = rows.bodies();
     List<Point> points = new ArrayList<>();
     ValueReader values = new ValueReader();
-    int body = 0;
     for (int row = 0; row < rows.count(); row++) {
-      Slice key = new Slice(bodies, Rows.keyOffset(body), Rows.keyLength(bodies, body));
+      Slice key = rows.key(row);
+      long[] hash = new long[2];
+      rows.partitioner().digests().putText(key.array(), key.offset(), key.length(), hash, 0);
+      assertThat(hash).containsExactly(rows.keyHashLow(row), rows.keyHashHigh(row));
+      assertThat(rows.keyLength(row)).isEqualTo(key.length());
+      assertThat(rows.partition(row)).isEqualTo(rows.partitioner().partitionOf(key));
       Map<String, String> labels = Keys.decode(key);
       assertThat(Keys.encode(labels)).isEqualTo(key);
       assertThat(labels).doesNotContainKeys("", "__name__");
 
       List<String> names = rows.schema(row).names();
       assertThat(names).isNotEmpty().doesNotHaveDuplicates();
-      values.reset(bodies, key.end());
+      values.reset(bodies, rows.valuesOffset(row));
       for (String name : names) {
-        points.add(new Point(name, labels, Rows.timestamp(bodies, body), next(values)));
+        points.add(new Point(name, labels, rows.nanos(row), next(values)));
       }
-      body += Rows.length(bodies, body);
-      assertThat(values.position()).isEqualTo(body);
+      assertThat(values.position()).isEqualTo(rows.values(row).end());
     }
-    assertThat(body).isEqualTo(bodies.length);
     assertThat(points).hasSize(rows.points());
     return points;
   }

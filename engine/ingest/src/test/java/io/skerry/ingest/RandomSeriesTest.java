@@ -3,10 +3,10 @@ package io.skerry.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.RemoteWrites.Series;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
-import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,7 +46,8 @@ class RandomSeriesTest {
     var given = random.nextInt(4) == 0 ? RequestLabels.of(Map.of("b", "1")) : RequestLabels.NONE;
     List<Series> sent = new ArrayList<>();
     List<Point> expected = new ArrayList<>();
-    for (int millis = 0; millis < 20; millis++) {
+    long first = random.nextInt(4) == 0 ? 0 : 1_800_000_000_000L;
+    for (long millis = first; millis < first + 20; millis++) {
       List<Map.Entry<String, String>> labels = labels(random);
       List<String> texts = new ArrayList<>();
       labels.forEach(label -> Collections.addAll(texts, label.getKey(), label.getValue()));
@@ -65,17 +66,13 @@ class RandomSeriesTest {
       }
     }
 
-    Parsed parsed =
-        new WriteParser(partitioner)
-            .remoteWrite(RemoteWrites.snappy(RemoteWrites.encode(version2, sent)), version2, given);
-
-    assertThat(Point.all(parsed)).isEqualTo(expected);
-    assertThat(parsed.rejected()).isEqualTo(sent.size() - expected.size());
-    RoutedRows rows = parsed.rows();
-    for (int row = 0; row < rows.count(); row++) {
-      var key = Keys.encode(expected.get(row).labels());
-      assertThat(rows.partitions()[row])
-          .isEqualTo(partitioner.partitionOf(key.array(), key.offset(), key.length()));
+    WriteParser parser = new WriteParser(partitioner);
+    parser.setKnownLabels(new KnownLabels(64 << random.nextInt(8)));
+    Slice body = RemoteWrites.snappy(RemoteWrites.encode(version2, sent));
+    for (int sending = 0; sending < 2; sending++) {
+      Parsed parsed = parser.remoteWrite(body, version2, given);
+      assertThat(Point.all(parsed)).isEqualTo(expected);
+      assertThat(parsed.rejected()).isEqualTo(sent.size() - expected.size());
     }
   }
 

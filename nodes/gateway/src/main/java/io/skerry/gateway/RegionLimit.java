@@ -51,7 +51,7 @@ final class RegionLimit {
     private FlowKey flow(long partition) {
       int sizeClass = partition < 0 ? Long.numberOfLeadingZeros(bytes) / 2 : 0;
       return new FlowKey(
-          write.listener.sender(), 2 * bytes > write.rows.bodies().length, sizeClass, partition);
+          write.listener.sender(), 2 * bytes > write.rows.bytes(), sizeClass, partition);
     }
   }
 

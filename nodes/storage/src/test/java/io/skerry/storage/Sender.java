@@ -6,6 +6,7 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.BatchReader;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.write.Deadline;
@@ -169,8 +170,10 @@ final class Sender {
           Arrays.stream(rows.schemas()).forEach(frame::addSchema);
           Long previous = stream.held.lowerKey(part);
           frame.beginPart(region, previous == null ? 0 : part - previous, rows.count());
-          for (int row = 0; row < rows.count(); row++) {
-            frame.addRow(rows.schemaIndexes()[row], rows.bodies(), rows.offsets()[row]);
+          BatchReader bodies = new BatchReader();
+          bodies.reset(batch);
+          for (int row = 0; bodies.next(); row++) {
+            frame.addRow(rows.schemaIndexes()[row], bodies.array(), bodies.bodyOffset());
           }
           channel.send(
               stream.leader,

@@ -9,12 +9,11 @@ import io.skerry.base.env.Address;
 import io.skerry.logclient.CommitPoint;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.BatchReader;
 import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.NumberedRows;
 import io.skerry.rows.Numbering;
-import io.skerry.rows.Partitioner;
-import io.skerry.rows.RoutedRows;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -23,14 +22,16 @@ class WriteMessageTest {
   @Test
   void aFrameBecomesEntriesThatReadBackAsWritten() {
     Slice batch = new BatchBuilder().point("m", Map.of("k", "v"), 5, 1.5).build();
-    RoutedRows rows = RoutedRows.of(batch, new Partitioner(1, List.of()));
+    BatchReader rows = new BatchReader();
+    rows.reset(batch);
+    rows.next();
     FrameWriter writer = new FrameWriter();
-    int schema = writer.addSchema(rows.schema(0));
+    int schema = writer.addSchema(rows.schema());
     writer.beginPart(79_999, 0, 2);
-    writer.addRow(schema, rows.bodies(), 0);
-    writer.addRow(schema, rows.bodies(), 0);
+    writer.addRow(schema, rows.array(), rows.bodyOffset());
+    writer.addRow(schema, rows.array(), rows.bodyOffset());
     writer.beginPart(3, 28, 1);
-    writer.addRow(schema, rows.bodies(), 0);
+    writer.addRow(schema, rows.array(), rows.bodyOffset());
     var frame =
         (WriteMessage.Frame)
             overTheWire(

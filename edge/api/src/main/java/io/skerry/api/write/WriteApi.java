@@ -12,18 +12,17 @@ import io.skerry.control.GatewayLink;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.Packer;
 import io.skerry.gateway.limits.LeftOut;
+import io.skerry.gateway.limits.Limit;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.ingest.BodyException;
+import io.skerry.ingest.KnownLabels;
 import io.skerry.ingest.Limits;
 import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
-import io.skerry.ingest.RegionShares;
 import io.skerry.ingest.WriteParser;
 import io.skerry.query.protocol.ReplicaFilters;
-import io.skerry.rows.Partitioner;
-import io.skerry.rows.RoutedRows;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
@@ -66,12 +65,13 @@ public final class WriteApi {
 
   private final int repeatingRowsBytes;
   private final Mailbox mailbox;
-  private final Partitioner partitioner;
+  private final KnownLabels knownLabels;
   private final IntSupplier formatLevel;
   private final GatewayLink link;
   private final ClusterExpiry expiry;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
+  private volatile ClusterSettings settings;
   private volatile String replicaLabel = "";
   private volatile Duration lookback = Duration.ZERO;
 
@@ -83,7 +83,7 @@ public final class WriteApi {
     mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
     repeatingRowsBytes = Limits.repeatingRowsBytes(gateway.settings().memoryBytes());
-    partitioner = gateway.partitioner();
+    knownLabels = new KnownLabels(gateway.settings().memoryBytes() / 8);
     packers = ThreadLocal.withInitial(gateway::newPacker);
     formatLevel = context.formats()::level;
     parsers =
@@ -97,13 +97,20 @@ public final class WriteApi {
         metrics.counter("skerry_gateway_bad_lines_total", "Lines and series left out as bad data");
     rejectedBodies =
         metrics.counter("skerry_gateway_bad_requests_total", "Writes that could not be decoded");
-    update(link.settings());
+    settings = link.settings();
+    update(settings);
     link.watchSettings(this::update);
   }
 
   private void update(ClusterSettings settings) {
     lookback = Duration.ofMillis(settings.get(Lookback.SETTING));
     replicaLabel = settings.get(Replicas.LABEL);
+    this.settings = settings;
+  }
+
+  /** The loop reads every key of such a token's writes, so they are better parsed beforehand. */
+  private boolean countsSeries(String token) {
+    return settings.get(Limit.NEW_SERIES_PER_HOUR.of(token)) != Limit.NONE;
   }
 
   public List<Route> routes() {
@@ -245,6 +252,8 @@ public final class WriteApi {
           exchange.path().equals(IMPORT) && formatLevel.getAsInt() < ReplicaFilters.LEVEL;
       String takenOff = keepsLabel ? "" : replicaLabel;
       parser.setExpiry(expiry.current(takenOff));
+      parser.setReplicaLabel(takenOff);
+      parser.setKnownLabels(countsSeries(exchange.caller().name()) ? null : knownLabels);
       parser.setRepeatingRowsBytes(repeatingRowsBytes);
       parser.setFormatLevel(formatLevel.getAsInt());
       Parsed parsed = decoder.decode(parser, parameters, body);
@@ -254,12 +263,7 @@ public final class WriteApi {
         throw new HttpException(
             400, "nothing was stored, as accept_partial is false: " + answer.causes());
       }
-      RoutedRows rows = Replicas.mark(parsed.rows(), takenOff, partitioner);
-      if (!takenOff.isEmpty() && !(style instanceof Style.Lines)) {
-        // Rows that differed only in a replica's label now go to one region.
-        RegionShares.check(rows, partitioner);
-      }
-      mailbox.post(new Mailbox.Letter(packers.get().pack(rows), arrivedNanos, answer));
+      mailbox.post(new Mailbox.Letter(packers.get().pack(parsed.rows()), arrivedNanos, answer));
     }
 
     @Override

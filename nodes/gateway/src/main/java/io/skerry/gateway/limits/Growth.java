@@ -4,7 +4,6 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
-import io.skerry.rows.Rows;
 import java.util.stream.Collectors;
 
 /**
@@ -27,9 +26,7 @@ public record Growth(long newSeries, String metric, String example, String host)
   }
 
   static Slice keyOf(RoutedRows rows, int row) {
-    int body = rows.offsets()[row];
-    return ReplicaMarks.seriesOf(
-        new Slice(rows.bodies(), Rows.keyOffset(body), Rows.keyLength(rows.bodies(), body)));
+    return ReplicaMarks.seriesOf(rows.key(row));
   }
 
   Growth withCount(long count) {

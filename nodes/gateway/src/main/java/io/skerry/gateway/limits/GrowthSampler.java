@@ -6,7 +6,6 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.rows.RoutedRows;
-import io.skerry.rows.Rows;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
 import io.skerry.write.SeriesMessage;
@@ -120,9 +119,8 @@ final class GrowthSampler {
     int row = loop.random().nextInt(rows.count());
     List<String> names = rows.schema(row).names();
     int field = loop.random().nextInt(names.size());
-    int body = rows.offsets()[row];
     ValueReader values = new ValueReader();
-    values.reset(rows.bodies(), Rows.valuesOffset(rows.bodies(), body));
+    values.reset(rows.bodies(), rows.valuesOffset(row));
     for (int skipped = 0; skipped < field; skipped++) {
       values.next();
     }
@@ -130,7 +128,7 @@ final class GrowthSampler {
         rows.partition(row),
         names.get(field),
         Slice.of(Growth.keyOf(rows, row).toArray()),
-        Rows.timestamp(rows.bodies(), body),
+        rows.nanos(row),
         values.next() == Values.STRING,
         names.size(),
         host);

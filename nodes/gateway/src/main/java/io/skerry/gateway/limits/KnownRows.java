@@ -1,8 +1,10 @@
 package io.skerry.gateway.limits;
 
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
-import io.skerry.rows.Rows;
+import io.skerry.rows.RowsBuilder;
 import io.skerry.rows.Schema;
 import io.skerry.rows.ValueReader;
 import io.skerry.write.SeriesHashes;
@@ -44,45 +46,36 @@ final class KnownRows {
   }
 
   RoutedRows build(Partitioner partitioner) {
-    RoutedRows.Builder known = new RoutedRows.Builder(partitioner);
+    RowsBuilder known = new RowsBuilder(partitioner);
     Map<Cut, Schema> schemas = new HashMap<>();
     for (int row = 0; row < rows.count(); row++) {
       BitSet without = newPoints.get(firstPoints[row], firstPoints[row + 1]);
       int fields = firstPoints[row + 1] - firstPoints[row];
       int kept = fields - without.cardinality();
       if (kept > 0) {
-        copy(row, fields, without, known);
         Schema schema =
             kept == fields
                 ? rows.schema(row)
                 : schemas.computeIfAbsent(
                     new Cut(rows.schemaIndexes()[row], without), this::schemaOf);
-        known.add(schema, kept, 0);
+        known.add(schema, kept, rows.key(row), rows.nanos(row), values(row, fields, without));
       }
     }
     return known.build();
   }
 
-  private void copy(int row, int fields, BitSet without, RoutedRows.Builder known) {
-    byte[] out = known.reserve(rows.bytes(row) + Long.BYTES);
-    int body = known.end();
-    System.arraycopy(rows.bodies(), rows.offsets()[row], out, body, rows.bytes(row));
-    if (without.isEmpty()) {
-      return;
-    }
-    int start = Rows.valuesOffset(out, body);
-    int end = start;
+  private Slice values(int row, int fields, BitSet without) {
+    ByteWriter kept = new ByteWriter(rows.valuesLength(row));
     ValueReader values = new ValueReader();
-    values.reset(out, start);
+    values.reset(rows.bodies(), rows.valuesOffset(row));
     for (int field = 0; field < fields; field++) {
       int from = values.position();
       values.next();
       if (!without.get(field)) {
-        System.arraycopy(out, from, out, end, values.position() - from);
-        end += values.position() - from;
+        kept.write(rows.bodies(), from, values.position() - from);
       }
     }
-    Rows.putHeader(out, body, Rows.keyLength(out, body), end - start, Rows.timestamp(out, body));
+    return kept.slice();
   }
 
   private Schema schemaOf(Cut cut) {

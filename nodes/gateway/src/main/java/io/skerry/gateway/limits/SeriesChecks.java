@@ -10,7 +10,6 @@ import io.skerry.control.RouteTable;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
-import io.skerry.rows.Rows;
 import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
@@ -113,7 +112,7 @@ final class SeriesChecks {
           Arrays.stream(rows.schemas()).map(SeriesHashes::ofNames).toArray(long[][]::new);
       long oldestNanos = Long.MAX_VALUE;
       for (int row = 0; row < rows.count(); row++) {
-        oldestNanos = Math.min(oldestNanos, Rows.timestamp(rows.bodies(), rows.offsets()[row]));
+        oldestNanos = Math.min(oldestNanos, rows.nanos(row));
         int region = routes.tree().regionOf(rows.partition(row));
         Address leader = routes.leader(region);
         if (leader == null) {

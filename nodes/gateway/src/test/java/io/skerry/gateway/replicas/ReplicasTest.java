@@ -9,8 +9,6 @@ import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
-import io.skerry.rows.Rows;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,17 +28,18 @@ final class ReplicasTest {
   void copiesDifferOnlyInTheirMarksAndShareAPartition(String partitionBy) {
     Partitioner partitioner =
         new Partitioner(16, partitionBy.isEmpty() ? List.of() : List.of(partitionBy.split(",")));
-    RoutedRows sent = rows(partitioner);
-    RoutedRows marked = Replicas.mark(sent, "r", partitioner);
+    RoutedRows sent = rows(partitioner, "");
+    RoutedRows marked = rows(partitioner, "r");
 
     assertThat(marked.points()).isEqualTo(REPLICAS.size());
-    assertThat(marked.partitions()).containsOnly(partitioner.partitionOf(Keys.encode(SERIES)));
+    assertThat(IntStream.range(0, marked.count()).map(marked::partition))
+        .containsOnly(partitioner.partitionOf(Keys.encode(SERIES)));
     assertThat(keys(marked)).doesNotHaveDuplicates();
     assertThat(keys(marked)).map(ReplicaMarks::seriesOf).containsOnly(Keys.encode(SERIES));
     for (int row = 0; row < sent.count(); row++) {
       assertThat(marked.bytes(row)).isLessThanOrEqualTo(sent.bytes(row));
-      assertThat(Rows.timestamp(marked.bodies(), marked.offsets()[row])).isEqualTo(row);
-      assertThat(values(marked, row)).isEqualTo(values(sent, row));
+      assertThat(marked.nanos(row)).isEqualTo(row);
+      assertThat(marked.values(row)).isEqualTo(sent.values(row));
     }
   }
 
@@ -48,8 +47,8 @@ final class ReplicasTest {
   @ValueSource(strings = {"", "another"})
   void rowsWithoutTheLabelAreLeftAlone(String label) {
     Partitioner partitioner = new Partitioner(16, List.of());
-    RoutedRows sent = rows(partitioner);
-    assertThat(Replicas.mark(sent, label, partitioner)).isSameAs(sent);
+    RoutedRows sent = rows(partitioner, label);
+    assertThat(keys(sent)).map(key -> Keys.decode(key).getOrDefault("r", "")).isEqualTo(REPLICAS);
   }
 
   @ParameterizedTest
@@ -65,27 +64,17 @@ final class ReplicasTest {
     assertThat(Replicas.labelOf("none", List.of("site"))).isEmpty();
   }
 
-  private static RoutedRows rows(Partitioner partitioner) {
+  private static RoutedRows rows(Partitioner partitioner, String replicaLabel) {
     BatchBuilder batch = new BatchBuilder();
     for (int row = 0; row < REPLICAS.size(); row++) {
       Map<String, String> labels = new HashMap<>(SERIES);
       labels.put("r", REPLICAS.get(row));
       batch.point("kw", labels, row, row + 0.5);
     }
-    return RoutedRows.of(batch.build(), partitioner);
+    return RoutedRows.of(batch.build(), partitioner, replicaLabel);
   }
 
   private static List<Slice> keys(RoutedRows rows) {
-    return IntStream.range(0, rows.count())
-        .map(row -> rows.offsets()[row])
-        .mapToObj(
-            body ->
-                new Slice(rows.bodies(), Rows.keyOffset(body), Rows.keyLength(rows.bodies(), body)))
-        .toList();
-  }
-
-  private static byte[] values(RoutedRows rows, int row) {
-    int start = Rows.valuesOffset(rows.bodies(), rows.offsets()[row]);
-    return Arrays.copyOfRange(rows.bodies(), start, rows.offsets()[row + 1]);
+    return IntStream.range(0, rows.count()).mapToObj(rows::key).toList();
   }
 }

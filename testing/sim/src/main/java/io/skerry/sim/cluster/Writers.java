@@ -3,7 +3,6 @@ package io.skerry.sim.cluster;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.gateway.WriteResult;
-import io.skerry.gateway.replicas.Replicas;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.RequestLabels;
@@ -40,6 +39,7 @@ final class Writers {
     this.fleet = fleet;
     world = cluster.world();
     parser = new WriteParser(fleet.partitioner());
+    parser.setReplicaLabel(REPLICA_LABEL);
     longestPadding = world.pick(List.of(100, 2_000, 12_000));
   }
 
@@ -95,7 +95,7 @@ final class Writers {
           write.answer(outcome, world.nowNanos());
           onOutcome.accept(outcome);
         };
-    RoutedRows rows = Replicas.mark(parsed.rows(), REPLICA_LABEL, fleet.partitioner());
+    RoutedRows rows = parsed.rows();
     write.handTo(gateway.host());
     long sentNanos = world.nowNanos();
     Runnable read =

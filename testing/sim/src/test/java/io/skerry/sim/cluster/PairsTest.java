@@ -8,7 +8,6 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteResult;
-import io.skerry.gateway.replicas.Replicas;
 import io.skerry.log.store.LogSettings;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.ReplicaMarks;
@@ -388,8 +387,7 @@ final class PairsTest {
 
   private void send(SimHost host, BatchBuilder batch, Consumer<WriteResult> onResult) {
     GatewayNode gateway = (GatewayNode) cluster.node(host);
-    RoutedRows sent = RoutedRows.of(batch.build(), gateway.partitioner());
-    RoutedRows rows = Replicas.mark(sent, "replica", gateway.partitioner());
+    RoutedRows rows = RoutedRows.of(batch.build(), gateway.partitioner(), "replica");
     host.post(() -> gateway.write(rows, onResult::accept));
   }
 

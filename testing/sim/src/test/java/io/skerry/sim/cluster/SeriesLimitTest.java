@@ -13,7 +13,6 @@ import io.skerry.gateway.limits.Limit;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.limits.Sender;
 import io.skerry.gateway.limits.UsageMessage;
-import io.skerry.gateway.replicas.Replicas;
 import io.skerry.log.store.LogSettings;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.RoutedRows;
@@ -427,9 +426,7 @@ final class SeriesLimitTest {
           1.5);
     }
     var node = (GatewayNode) cluster.node(host);
-    RoutedRows rows =
-        Replicas.mark(
-            RoutedRows.of(batch.build(), node.partitioner()), "replica", node.partitioner());
+    RoutedRows rows = RoutedRows.of(batch.build(), node.partitioner(), "replica");
     Sent sent = new Sent(token);
     Limiter limiter = limiters.get(host.id());
     host.post(() -> limiter.write(node.pack(rows), loop.nowNanos(), sent));

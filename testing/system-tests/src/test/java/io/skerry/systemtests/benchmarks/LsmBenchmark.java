@@ -219,19 +219,27 @@ public final class LsmBenchmark implements Callable<Integer> {
   /** Numbers each region's rows, as a gateway and a leader do between them. */
   private void split(RoutedRows rows, Partitioner partitioner) {
     ByteWriter texts = new ByteWriter();
-    texts.write(Slice.of(rows.bodies()));
+    int[] bodies = new int[rows.count() + 1];
+    for (int row = 0; row < rows.count(); bodies[++row] = texts.size()) {
+      byte[] out = texts.reserve(Rows.HEADER_BYTES);
+      Rows.putHeader(
+          out, texts.size(), rows.keyLength(row), rows.valuesLength(row), rows.nanos(row));
+      texts.setSize(texts.size() + Rows.HEADER_BYTES);
+      texts.write(rows.key(row));
+      texts.write(rows.values(row));
+    }
     Arrays.stream(rows.schemas()).forEach(schema -> texts.write(schema.bytes()));
     for (int id = 0; id < regions.size(); id++) {
       HashedRows hashed = new HashedRows(new Digests(1));
-      int offset = rows.bodies().length;
+      int offset = bodies[rows.count()];
       for (Schema schema : rows.schemas()) {
         hashed.addSchema(texts.array(), offset, schema.bytes().length());
         offset += schema.bytes().length();
       }
       for (int row = 0; row < rows.count(); row++) {
-        if (partitioner.regionOf(rows.partitions()[row]) == id) {
-          hashed.addRow(rows.schemaIndexes()[row], rows.offsets()[row]);
-          latestNanos = Math.max(latestNanos, Rows.timestamp(rows.bodies(), rows.offsets()[row]));
+        if (partitioner.regionOf(rows.partition(row)) == id) {
+          hashed.addRow(rows.schemaIndexes()[row], bodies[row]);
+          latestNanos = Math.max(latestNanos, rows.nanos(row));
         }
       }
       Region region = regions.get(id);

@@ -1,0 +1,226 @@
+package io.skerry.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
+
+/**
+ * Collects {@link RoutedRows} that a parser writes in place: a key, and then the values of each row
+ * that has it. It can be used again after {@link #reset}.
+ */
+public final class RowsBuilder {
+  private static final int SCHEMA_SLOTS = 1 << 13;
+
+  /** A larger buffer grows by quarters, and is not kept for the next request. */
+  private static final int KEPT_BYTES = 48 << 20;
+
+  private static final int KEPT_ROWS = 1 << 18;
+
+  private final Partitioner partitioner;
+  private ByteWriter bodies = new ByteWriter();
+  private byte[] replicaLabel = {};
+
+  /** By a schema's hash, its likely place. One that loses its slot is listed again. */
+  private final int[] schemaSlots = new int[SCHEMA_SLOTS];
+
+  private long[] words = new long[16 * RoutedRows.WORDS];
+  private int[] schemaIndexes = new int[16];
+  private Schema[] schemas = new Schema[16];
+  private int count;
+  private int schemaCount;
+  private int points;
+  private long bytes;
+  private long namesBytes;
+  private long schemaHeapBytes;
+
+  // The key of the next rows.
+  private final KeyDigest key = new KeyDigest();
+  private int textOffset;
+  private int sentLength;
+
+  public RowsBuilder(Partitioner partitioner) {
+    this.partitioner = partitioner;
+  }
+
+  /** In keys from now on, a label of this name becomes a {@linkplain ReplicaMarks mark}. */
+  public void setReplicaLabel(String name) {
+    replicaLabel = name.getBytes(UTF_8);
+  }
+
+  /** The array in which to write the next key or values, at {@link #end}. */
+  public byte[] reserve(int more) {
+    int size = bodies.size();
+    if (size > KEPT_BYTES && more > bodies.array().length - size) {
+      ByteWriter larger = new ByteWriter(size + size / 4 + more);
+      larger.write(bodies.slice());
+      bodies = larger;
+    }
+    return bodies.reserve(more);
+  }
+
+  public int end() {
+    return bodies.size();
+  }
+
+  /** Copies a row in. It shares the key of the row before it, if that is the same. */
+  public void add(Schema schema, int values, Slice rowKey, long nanos, Slice encoded) {
+    byte[] out = reserve(rowKey.length() + encoded.length());
+    int start = end();
+    int lastOffset = textOffset;
+    boolean mayShare = count > 0 && sentLength == 0;
+    if (!mayShare || !rowKey.equals(new Slice(out, lastOffset, key.length()))) {
+      long lastLow = key.low;
+      long lastHigh = key.high;
+      System.arraycopy(rowKey.array(), rowKey.offset(), out, start, rowKey.length());
+      addKey(rowKey.length(), 0);
+      // Keys that have been marked are the same only now.
+      if (mayShare && key.low == lastLow && key.high == lastHigh) {
+        textOffset = lastOffset;
+        bodies.setSize(start);
+      }
+    }
+    System.arraycopy(encoded.array(), encoded.offset(), out, end(), encoded.length());
+    addRow(schema, values, nanos, encoded.length());
+  }
+
+  /**
+   * Takes in the key that was written at {@link #end}.
+   *
+   * @param skip the size of some first labels of the key that are not partition labels, or 0
+   */
+  public void addKey(int length, int skip) {
+    byte[] array = bodies.array();
+    textOffset = bodies.size();
+    sentLength = 0;
+    bodies.setSize(textOffset + length);
+    if (replicaLabel.length > 0) {
+      length = ReplicaMarks.replaceLabel(replicaLabel, array, textOffset, length);
+      skip = 0;
+    }
+    partitioner.digests().putKey(array, textOffset, length, key);
+    key.partition = partitioner.partitionOf(array, textOffset, length, skip);
+  }
+
+  /**
+   * Takes in a key that was written at {@link #end} in the form in which it was sent. That has from
+   * one to {@link Rows#MAX_KEY_BYTES} bytes.
+   *
+   * @param known what {@link #key} was after an earlier {@link #addKey} of the same key
+   */
+  public void addSentKey(int length, KeyDigest known) {
+    textOffset = bodies.size();
+    sentLength = length;
+    bodies.setSize(textOffset + length);
+    key.low = known.low;
+    key.high = known.high;
+    key.partition = known.partition;
+  }
+
+  /** The digest of the key that was added last. */
+  public KeyDigest key() {
+    return key;
+  }
+
+  /** Takes in the values that were written at {@link #end}, as a row with the last key. */
+  public void addRow(Schema schema, int values, long nanos, int length) {
+    if (count == schemaIndexes.length) {
+      resize(count + (count < KEPT_ROWS ? count : count / 4));
+    }
+    int offset = bodies.size();
+    long[] out = words;
+    int at = RoutedRows.WORDS * count;
+    out[at + RoutedRows.LOW] = key.low;
+    out[at + RoutedRows.HIGH] = key.high;
+    out[at + RoutedRows.NANOS] = nanos;
+    out[at + RoutedRows.TEXT] = word(textOffset, key.partition);
+    out[at + RoutedRows.VALUES] = word(offset, length << Rows.KEY_BITS | sentLength);
+    schemaIndexes[count++] = indexOf(schema);
+    bodies.setSize(offset + length);
+    points += values;
+    bytes += Rows.HEADER_BYTES + key.length() + length;
+    namesBytes += RoutedRows.FRAMING_BYTES + schema.bytes().length();
+  }
+
+  private static long word(int high, int low) {
+    return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
+  }
+
+  private void resize(int rows) {
+    words = Arrays.copyOf(words, RoutedRows.WORDS * rows);
+    schemaIndexes = Arrays.copyOf(schemaIndexes, rows);
+  }
+
+  private int indexOf(Schema schema) {
+    int slot = schema.hashCode() & (SCHEMA_SLOTS - 1);
+    int index = schemaSlots[slot];
+    if (index < schemaCount && schema.equals(schemas[index])) {
+      return index;
+    }
+    if (schemaCount == schemas.length) {
+      schemas = Arrays.copyOf(schemas, 2 * schemaCount);
+    }
+    schemas[schemaCount] = schema;
+    schemaHeapBytes += RoutedRows.HEAP_PER_SCHEMA + schema.bytes().length();
+    schemaSlots[slot] = schemaCount;
+    return schemaCount++;
+  }
+
+  /** The sum of the rows' {@link RoutedRows#spelledBytes}. */
+  public long batchBytes() {
+    return bytes + namesBytes;
+  }
+
+  /** The {@link RoutedRows#heapBytes} of the rows so far. */
+  public long heapBytes() {
+    return bodies.size() + (long) RoutedRows.HEAP_PER_ROW * count + schemaHeapBytes;
+  }
+
+  /** For rows that had no {@link #addSentKey}. */
+  public RoutedRows build() {
+    return build(UnaryOperator.identity());
+  }
+
+  /**
+   * Must be followed by {@link #reset} before the next use.
+   *
+   * @param parse makes a key, in a new array, of its text as it was sent. Any thread may call it
+   */
+  public RoutedRows build(UnaryOperator<Slice> parse) {
+    byte[] label = replicaLabel;
+    RoutedRows rows =
+        new RoutedRows(
+            Arrays.copyOf(bodies.array(), bodies.size() + RoutedRows.SLACK_BYTES),
+            Arrays.copyOf(words, RoutedRows.WORDS * count),
+            Arrays.copyOf(schemaIndexes, count),
+            Arrays.copyOf(schemas, schemaCount),
+            points,
+            bytes,
+            partitioner,
+            label.length == 0 ? parse : sent -> marked(parse.apply(sent), label));
+    if (bodies.size() > KEPT_BYTES) {
+      bodies = new ByteWriter();
+    }
+    if (count > KEPT_ROWS) {
+      resize(KEPT_ROWS);
+    }
+    return rows;
+  }
+
+  private static Slice marked(Slice key, byte[] label) {
+    return key.slice(0, ReplicaMarks.replaceLabel(label, key.array(), key.offset(), key.length()));
+  }
+
+  public void reset() {
+    bodies.reset();
+    Arrays.fill(schemas, 0, schemaCount, null);
+    count = 0;
+    schemaCount = 0;
+    points = 0;
+    bytes = 0;
+    namesBytes = 0;
+    schemaHeapBytes = 0;
+  }
+}
