@@ -28,6 +28,9 @@ public final class RoutedRows {
 
   static final int HEAP_PER_ROW = WORDS * Long.BYTES + Integer.BYTES;
 
+  /** With this much for a shared key, a row's size covers the heap that it takes. */
+  private static final int SHARED_KEY_BYTES = HEAP_PER_ROW - Rows.HEADER_BYTES;
+
   /** A schema's objects and its place in the list. */
   static final int HEAP_PER_SCHEMA = 80;
 
@@ -183,9 +186,15 @@ public final class RoutedRows {
     return bytes;
   }
 
-  /** The size of a row's body. */
+  /** The size of a row's body. A key counts for little if the row before this one shares it. */
   public int bytes(int row) {
-    return Rows.HEADER_BYTES + keyLength(row) + valuesLength(row);
+    return bytes(keyLength(row), row > 0 && shareText(row - 1, row), valuesLength(row));
+  }
+
+  static int bytes(int keyLength, boolean shared, int valuesLength) {
+    return Rows.HEADER_BYTES
+        + (shared ? Math.min(keyLength, SHARED_KEY_BYTES) : keyLength)
+        + valuesLength;
   }
 
   /**
@@ -205,13 +214,13 @@ public final class RoutedRows {
   public RoutedRows only(int[] rows) {
     int size = SLACK_BYTES;
     for (int index = 0; index < rows.length; index++) {
-      size += valuesLength(rows[index]) + (sharesText(rows, index) ? 0 : textLength(rows[index]));
+      size += valuesLength(rows[index]) + (repeatsText(rows, index) ? 0 : textLength(rows[index]));
     }
     byte[] kept = new byte[size];
     long[] keptWords = new long[WORDS * rows.length];
     for (int index = 0, end = 0, text = 0; index < rows.length; index++) {
       int row = rows[index];
-      if (!sharesText(rows, index)) {
+      if (!repeatsText(rows, index)) {
         text = end;
         System.arraycopy(bodies, textOffset(row), kept, text, textLength(row));
         end += textLength(row);
@@ -227,10 +236,12 @@ public final class RoutedRows {
         kept, keptWords, keptSchemas, schemas, points, bytes, partitioner, keyOfSent);
   }
 
-  private boolean sharesText(int[] rows, int index) {
-    return index > 0
-        && textOffset(rows[index]) == textOffset(rows[index - 1])
-        && textLength(rows[index]) == textLength(rows[index - 1]);
+  private boolean repeatsText(int[] rows, int index) {
+    return index > 0 && shareText(rows[index - 1], rows[index]);
+  }
+
+  private boolean shareText(int row, int other) {
+    return textOffset(row) == textOffset(other) && textLength(row) == textLength(other);
   }
 
   private int textOffset(int row) {

@@ -40,6 +40,7 @@ public final class RowsBuilder {
   private final KeyDigest key = new KeyDigest();
   private int textOffset;
   private int sentLength;
+  private int rowsOfKey;
 
   public RowsBuilder(Partitioner partitioner) {
     this.partitioner = partitioner;
@@ -79,6 +80,7 @@ public final class RowsBuilder {
       // Keys that have been marked are the same only now.
       if (mayShare && key.low == lastLow && key.high == lastHigh) {
         textOffset = lastOffset;
+        rowsOfKey = 1;
         bodies.setSize(start);
       }
     }
@@ -95,6 +97,7 @@ public final class RowsBuilder {
     byte[] array = bodies.array();
     textOffset = bodies.size();
     sentLength = 0;
+    rowsOfKey = 0;
     bodies.setSize(textOffset + length);
     if (replicaLabel.length > 0) {
       length = ReplicaMarks.replaceLabel(replicaLabel, array, textOffset, length);
@@ -113,6 +116,7 @@ public final class RowsBuilder {
   public void addSentKey(int length, KeyDigest known) {
     textOffset = bodies.size();
     sentLength = length;
+    rowsOfKey = 0;
     bodies.setSize(textOffset + length);
     key.low = known.low;
     key.high = known.high;
@@ -140,7 +144,7 @@ public final class RowsBuilder {
     schemaIndexes[count++] = indexOf(schema);
     bodies.setSize(offset + length);
     points += values;
-    bytes += Rows.HEADER_BYTES + key.length() + length;
+    bytes += RoutedRows.bytes(key.length(), rowsOfKey++ > 0, length);
     namesBytes += RoutedRows.FRAMING_BYTES + schema.bytes().length();
   }
 
@@ -166,6 +170,11 @@ public final class RowsBuilder {
     schemaHeapBytes += RoutedRows.HEAP_PER_SCHEMA + schema.bytes().length();
     schemaSlots[slot] = schemaCount;
     return schemaCount++;
+  }
+
+  /** Whether the last row shares its key with the one before it. */
+  public boolean sharesKey() {
+    return rowsOfKey > 1;
   }
 
   /** The sum of the rows' {@link RoutedRows#spelledBytes}. */

@@ -9,8 +9,8 @@ public final class Limits {
   public static final int OTLP_BODY_BYTES = 8 << 20;
 
   /**
-   * A request's rows, with labels and names spelled out in each. Of any protocol but lines it is
-   * the rows for one region, which become one log entry.
+   * A request's rows, with labels and names spelled out in each, but for a key that neighbours
+   * share. Of any protocol but lines it is the rows for one region, which become one log entry.
    */
   public static final int ROWS_BYTES = 48 << 20;
 
@@ -54,8 +54,8 @@ public final class Limits {
 
   /**
    * All rows of a request whose protocol gives labels once for many rows, at a gateway with this
-   * much memory for writes. Each row repeats them, so the usual batch of vmctl or an OpenTelemetry
-   * collector comes to over 100 MiB.
+   * much memory for writes. Each bucket of a histogram repeats them, so the usual batch of an
+   * OpenTelemetry collector comes to over 100 MiB.
    */
   public static int repeatingRowsBytes(long bufferBytes) {
     return Math.clamp(bufferBytes / 3, ROWS_BYTES, 256 << 20);

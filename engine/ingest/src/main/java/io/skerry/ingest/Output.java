@@ -122,6 +122,9 @@ final class Output {
   }
 
   private void countRow() {
+    if (rows.sharesKey()) {
+      effort.spell(rows.key().length());
+    }
     if (rows.batchBytes() > rowsBytesMax) {
       throw BodyException.overLimit(
           "the request, with each row's labels and names spelled out,", rowsBytesMax, "bytes");

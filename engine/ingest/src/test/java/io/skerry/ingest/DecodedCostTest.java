@@ -12,6 +12,7 @@ import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.RemoteWrites.Series;
 import io.skerry.rows.Partitioner;
+import io.skerry.rows.RoutedRows;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -108,24 +109,35 @@ class DecodedCostTest {
   }
 
   @Test
-  void aMigrationsBatchWithLongLabelsIsTaken() {
+  void aMigrationsBatchWithLongLabelsIsTakenByOneRegion() {
     var body = new StringBuilder();
     String numbers = "1,".repeat(499) + "1";
     for (int series = 0; series < 400; series++) {
       body.append(
-          "{'metric':{'__name__':'m','id':'%0800d'},'values':[%s],'timestamps':[%s]}\n"
+          "{'metric':{'__name__':'m','id':'%02000d'},'values':[%s],'timestamps':[%s]}\n"
               .formatted(series, numbers, numbers)
               .replace('\'', '"'));
     }
-    parser = new WriteParser(new Partitioner(8, List.of()));
-    parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(512 << 20));
     Slice bytes = Slice.of(body.toString().getBytes(UTF_8));
-    assertThat(
-            parser
-                .jsonLines(bytes, false, Precision.MILLISECONDS, RequestLabels.NONE)
-                .rows()
-                .points())
-        .isEqualTo(200_000);
+    RoutedRows rows =
+        parser.jsonLines(bytes, false, Precision.MILLISECONDS, RequestLabels.NONE).rows();
+    assertThat(rows.points()).isEqualTo(200_000);
+    assertThat(rows.heapBytes()).isLessThan(12 << 20);
+    assertThat(IntStream.range(0, rows.count()).mapToLong(rows::weight).sum())
+        .isEqualTo(rows.bytes())
+        .isLessThan(12 << 20);
+  }
+
+  @Test
+  void aKeyCountsAgainAfterAnother() {
+    String value = "v".repeat(10_000);
+    List<Series> series =
+        IntStream.range(0, 10_000)
+            .mapToObj(n -> Series.of(0, 0, "__name__", "m", "k" + n % 2, value))
+            .toList();
+    Slice body = RemoteWrites.snappy(RemoteWrites.encode(true, series));
+    assertTooLarge(
+        () -> parser.remoteWrite(body, true, RequestLabels.NONE), Limits.ROWS_BYTES + " bytes");
   }
 
   private static ResourceMetrics.Builder gauges(int points) {

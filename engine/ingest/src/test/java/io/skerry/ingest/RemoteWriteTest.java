@@ -124,7 +124,7 @@ class RemoteWriteTest {
 
   @Test
   void aSmallBodyCannotSpellOutUnboundedRows() {
-    List<Sample> samples = Stream.generate(() -> new Sample(0, 0)).limit(10_000).toList();
+    List<Sample> samples = Stream.generate(() -> new Sample(0, 0)).limit(60_000).toList();
     Series series = new Series(List.of(NAME, "m", "k", "v".repeat(10_000)), samples, false);
     assertThatThrownBy(() -> parse("", series))
         .isInstanceOfSatisfying(BodyException.class, bad -> assertThat(bad.tooLarge()).isTrue());
