@@ -111,6 +111,21 @@ public final class Sockets {
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
   }
 
+  /**
+   * Gives the kernel as much as it takes at once of a native buffer, up to its position, and
+   * returns that count. The bytes pass the channel's handlers and queue by. A socket that fails
+   * takes none, and fails again when Netty writes to it.
+   */
+  public static int send(Channel channel, ByteBuffer bytes) {
+    try {
+      return channel instanceof EpollSocketChannel epoll && epoll.isActive()
+          ? ((io.netty.channel.unix.Socket) epoll.fd()).send(bytes, 0, bytes.position())
+          : 0;
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
   /** The kernel's counts. A packet that the peer got twice was only acknowledged late, not lost. */
   public static Packets packets(Channel channel) {
     return info(channel)

@@ -77,6 +77,7 @@ public final class IdentityCheck {
 
   private final Set<Incarnation> refused = new HashSet<>();
   private boolean checkingSelf;
+  private long version;
 
   /**
    * May be built off the loop.
@@ -142,6 +143,7 @@ public final class IdentityCheck {
    * @return false if it has taken this process's place, which must then act on nothing more
    */
   public boolean learn(Incarnation process) {
+    version++;
     newest
         .computeIfAbsent(process.node().role(), _ -> new HashMap<>())
         .merge(
@@ -153,6 +155,11 @@ public final class IdentityCheck {
       return false;
     }
     return true;
+  }
+
+  /** Rises whenever {@link #superseded} may have a new answer. */
+  public long version() {
+    return version;
   }
 
   /** Whether a peer's messages must be dropped, however long ago it sent them. */

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.IdentityCheck;
 import io.skerry.base.cluster.IdentityCheck.Verdict;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeInfo;
@@ -32,6 +33,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final TcpNetwork network;
   private final Channel channel;
   private final Handshake handshake;
+  private final boolean encrypted;
 
   /** Known from the start if this end dialled, and otherwise once the handshake is done. */
   private @Nullable Peer peer;
@@ -41,6 +43,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean acceptedHere;
   private boolean acceptedThere;
   private boolean established;
+
+  /** The {@link IdentityCheck#version} at which the peer was last found current. */
+  private long checkedVersion = -1;
+
   private int length;
   private int lengthBytesRead;
   private @Nullable Frame frame;
@@ -50,7 +56,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private long unbrokenSinceNanos;
 
-  Connection(TcpNetwork network, Channel channel, @Nullable Peer dialled) {
+  Connection(TcpNetwork network, Channel channel, @Nullable Peer dialled, boolean encrypted) {
+    this.encrypted = encrypted;
     this.network = network;
     this.channel = channel;
     this.peer = dialled;
@@ -60,6 +67,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   Channel channel() {
     return channel;
+  }
+
+  boolean encrypted() {
+    return encrypted;
   }
 
   void close() {
@@ -134,8 +145,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void readSome(ByteBuf in) {
     if (lengthBytesRead < Integer.BYTES) {
-      length = length << 8 | in.readUnsignedByte();
-      if (++lengthBytesRead < Integer.BYTES) {
+      if (!readLength(in)) {
         return;
       }
       if (length < 0
@@ -162,6 +172,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Says whether the length is whole. */
+  private boolean readLength(ByteBuf in) {
+    if (lengthBytesRead == 0 && in.readableBytes() >= Integer.BYTES) {
+      length = in.readInt();
+      lengthBytesRead = Integer.BYTES;
+      return true;
+    }
+    length = length << 8 | in.readUnsignedByte();
+    return ++lengthBytesRead == Integer.BYTES;
+  }
+
   private void onFrame(byte[] bytes) {
     Handshake.Hello other = hello;
     if (other == null) {
@@ -169,9 +190,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
       checkWasDialled(hello.sender().node());
       writeHandshake(handshake.proof());
     } else if (established && peer != null) {
-      if (network.check().superseded(other.sender())) {
+      IdentityCheck check = network.check();
+      if (checkedVersion != check.version() && check.superseded(other.sender())) {
         close();
       } else {
+        checkedVersion = check.version();
         network.deliver(peer.address(), bytes);
       }
     } else if (!proven) {

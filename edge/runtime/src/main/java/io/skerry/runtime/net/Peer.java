@@ -1,8 +1,5 @@
 package io.skerry.runtime.net;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.Channel;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network.Inflow;
@@ -17,8 +14,9 @@ import java.util.List;
  * connection, whichever end opened it. A peer is dialled only while there is something to send.
  */
 final class Peer {
-  private static final int MIN_CHUNK_BYTES = 512;
-  private static final int MAX_CHUNK_BYTES = 256 << 10;
+  /** A notice behind this much would come too late to be of use. */
+  private static final int NOTICE_QUEUE_BYTES = 256 << 10;
+
   private static final long FIRST_REDIAL_MILLIS = 10;
   private static final long LAST_REDIAL_MILLIS = 200;
 
@@ -35,15 +33,8 @@ final class Peer {
   /** Established, oldest first, and all to one incarnation. Two only if both ends dialled. */
   private final List<Connection> connections = new ArrayList<>(2);
 
-  /** Frames not yet handed to a socket. */
-  private final List<ByteBuf> chunks = new ArrayList<>();
-
+  private final Outbox outbox;
   private long incarnation;
-  private int chunkBytes;
-
-  /** The chunks, and what the socket holds but the kernel has not taken. */
-  private long queuedBytes;
-
   private boolean dialling;
   private long redialMillis;
   private long busyUntilNanos = System.nanoTime();
@@ -54,6 +45,7 @@ final class Peer {
   Peer(TcpNetwork network, Address address) {
     this.network = network;
     this.address = address;
+    outbox = new Outbox(network);
   }
 
   Address address() {
@@ -61,7 +53,7 @@ final class Peer {
   }
 
   long queuedBytes() {
-    return queuedBytes;
+    return outbox.queuedBytes();
   }
 
   Packets packets() {
@@ -92,7 +84,7 @@ final class Peer {
   void onReceivingAtLength() {
     onBusy();
     receivingUntilNanos = busyUntilNanos;
-    if (System.nanoTime() - nextNoticeNanos >= 0 && queuedBytes < MAX_CHUNK_BYTES) {
+    if (System.nanoTime() - nextNoticeNanos >= 0 && queuedBytes() < NOTICE_QUEUE_BYTES) {
       nextNoticeNanos = System.nanoTime() + NOTICE_NANOS;
       enqueue(NOTICE);
     }
@@ -100,21 +92,10 @@ final class Peer {
 
   /** Copies in a whole frame, to leave at the end of this turn. */
   void enqueue(Slice frame) {
-    if (chunks.isEmpty()) {
+    if (!outbox.hasUnsent()) {
       network.loop().atFlush(flush);
     }
-    for (int done = 0; done < frame.length(); ) {
-      int left = frame.length() - done;
-      if (chunks.isEmpty() || !chunks.getLast().isWritable()) {
-        int size = Math.clamp(Math.max(left, chunkBytes), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-        chunks.add(ByteBufAllocator.DEFAULT.directBuffer(size, size));
-      }
-      int count = Math.min(left, chunks.getLast().writableBytes());
-      chunks.getLast().writeBytes(frame.array(), frame.offset() + done, count);
-      done += count;
-    }
-    chunkBytes += frame.length();
-    account(frame.length());
+    outbox.add(frame);
   }
 
   void onEstablished(Connection connection, long peerIncarnation) {
@@ -142,21 +123,12 @@ final class Peer {
   }
 
   void flush() {
-    if (chunks.isEmpty()) {
-      return;
-    }
-    if (connections.isEmpty()) {
+    if (!connections.isEmpty()) {
+      outbox.sendOn(connections.getLast());
+    } else if (outbox.hasUnsent()) {
+      outbox.keep();
       dial();
-      return;
     }
-    Channel channel = connections.getLast().channel();
-    for (ByteBuf chunk : chunks) {
-      int bytes = chunk.readableBytes();
-      var _ = channel.write(chunk).addListener(_ -> account(-bytes));
-    }
-    chunks.clear();
-    chunkBytes = 0;
-    channel.flush();
   }
 
   private void dial() {
@@ -178,15 +150,7 @@ final class Peer {
       network.loop().atFlush(flush);
       return;
     }
-    chunks.forEach(ByteBuf::release);
-    chunks.clear();
-    account(-chunkBytes);
-    chunkBytes = 0;
+    outbox.dropUnsent();
     network.loop().atTurnEnd(() -> network.hintDisconnect(address));
-  }
-
-  private void account(int bytes) {
-    queuedBytes += bytes;
-    network.account(bytes);
   }
 }

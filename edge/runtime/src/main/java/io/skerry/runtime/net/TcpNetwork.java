@@ -11,6 +11,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.NetUtil;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.IdentityCheck;
@@ -25,7 +26,6 @@ import io.skerry.runtime.security.ClusterSecret;
 import io.skerry.runtime.security.Credentials;
 import io.skerry.runtime.security.Tls;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.security.Security;
 import java.time.Duration;
 import java.util.HashMap;
@@ -47,7 +47,7 @@ public final class TcpNetwork implements Network {
   private static final Duration SILENCE_LIMIT = Duration.ofSeconds(3);
   private static final Duration REFUSAL_MEMORY = Duration.ofSeconds(10);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
-  private static final int MAX_READ_BYTES = 256 << 10;
+
   private static final int MAX_KEPT_SCRATCH_BYTES = 8 << 20;
 
   /** What a peer may queue even when the budget is spent, so stuck peers cannot mute the rest. */
@@ -67,6 +67,7 @@ public final class TcpNetwork implements Network {
   private final long queueBudgetBytes;
   private final Map<Integer, Endpoint<?>> endpoints = new LinkedHashMap<>();
   private final Map<Address, Peer> peers = new HashMap<>();
+  private final SocketBuffers buffers = new SocketBuffers();
   private final Metrics.Counter sentMessages;
   private final Metrics.Counter sentBytes;
   private final Metrics.Counter receivedBytes;
@@ -209,7 +210,7 @@ public final class TcpNetwork implements Network {
     protocol.codec().write(message, scratch);
     int length = scratch.size() - Integer.BYTES;
     Invariant.check(length - 1 <= MAX_MESSAGE_BYTES, "a message is over the size limit");
-    ByteBuffer.wrap(scratch.array()).putInt(0, length);
+    Bytes.putInt(scratch.array(), 0, Integer.reverseBytes(length));
     peer.enqueue(scratch.slice());
     sentMessages.increment();
     sentBytes.add(scratch.size());
@@ -251,7 +252,11 @@ public final class TcpNetwork implements Network {
     } catch (UnknownKindException ofALaterRelease) {
       return;
     }
-    loop.run(() -> endpoint.receiver().onMessage(from, message));
+    try {
+      endpoint.receiver().onMessage(from, message);
+    } catch (Throwable failure) {
+      loop.crash(failure);
+    }
   }
 
   void hintDisconnect(Address peer) {
@@ -310,10 +315,13 @@ public final class TcpNetwork implements Network {
       @Override
       protected void initChannel(SocketChannel channel) {
         Sockets.limitSilence(channel, SILENCE_LIMIT);
+        Tls tls = identity.credentials().get().tls();
         channel
             .config()
-            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 16384, MAX_READ_BYTES));
-        Tls tls = identity.credentials().get().tls();
+            .setRecvByteBufAllocator(
+                tls == null
+                    ? buffers.newReadAllocator()
+                    : new AdaptiveRecvByteBufAllocator(4096, 16384, SocketBuffers.READ_BYTES));
         if (tls != null && dialled != null) {
           Address to = dialled.address();
           channel
@@ -322,7 +330,7 @@ public final class TcpNetwork implements Network {
         } else if (tls != null) {
           channel.pipeline().addLast(tls.server().newHandler(channel.alloc()));
         }
-        channel.pipeline().addLast(new Connection(TcpNetwork.this, channel, dialled));
+        channel.pipeline().addLast(new Connection(TcpNetwork.this, channel, dialled, tls != null));
       }
     };
   }
@@ -350,6 +358,10 @@ public final class TcpNetwork implements Network {
 
   void account(int bytes) {
     queuedBytes += bytes;
+  }
+
+  SocketBuffers buffers() {
+    return buffers;
   }
 
   NettyLoop loop() {
