@@ -28,15 +28,13 @@ import java.util.random.RandomGenerator;
  * message goes from the kernel to its handler and back with no hand-off between threads.
  */
 public final class NettyLoop implements Loop, AutoCloseable {
-  private final PacedEventLoop thread = Sockets.newPacedEventLoop("loop");
+  private final PacedEventLoop thread = Sockets.newPacedEventLoop("loop", this::endTurn);
   private final RandomGenerator random;
   private final Consumer<Throwable> onCrash;
   private final List<ThreadPoolExecutor> pools;
   private final ArrayDeque<Runnable> turnEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
   private final Chores chores = new Chores(this);
-  private final Runnable endTurn = this::endTurn;
-  private boolean turnEndArranged;
 
   /**
    * Starts a loop.
@@ -138,20 +136,17 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public void atTurnEnd(Runnable task) {
     turnEndTasks.add(task);
-    arrangeTurnEnd();
   }
 
   @Override
   public void sendAt(long nanos) {
 
     flushes.addFirst(() -> LockSupport.parkNanos(nanos - System.nanoTime()));
-    arrangeTurnEnd();
   }
 
   /** Runs a task after every {@link #atTurnEnd} task, so that one write carries all they sent. */
   public void atFlush(Runnable task) {
     flushes.add(task);
-    arrangeTurnEnd();
   }
 
   @Override
@@ -196,15 +191,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
-  private void arrangeTurnEnd() {
-    if (!turnEndArranged && !thread.isShuttingDown()) {
-      turnEndArranged = true;
-      thread.executeAfterEventLoopIteration(endTurn);
-    }
-  }
-
   private void endTurn() {
-    while (true) {
+    while (!thread.isShuttingDown()) {
       if (!turnEndTasks.isEmpty()) {
         run(turnEndTasks.remove());
       } else if (!flushes.isEmpty()) {
@@ -215,6 +203,5 @@ public final class NettyLoop implements Loop, AutoCloseable {
         break;
       }
     }
-    turnEndArranged = false;
   }
 }

@@ -25,14 +25,20 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
    */
   private static final long RESPITE_NANOS = 1_000_000_000;
 
+  private final Runnable atTurnEnd;
   private long windowStartNanos = System.nanoTime();
   private long respiteEndNanos = windowStartNanos;
   private long eventsInWindow;
   private int windowsNapping;
   private long napEndNanos = windowStartNanos;
 
-  PacedEventLoop(@Nullable IoEventLoopGroup group, Executor threads, IoHandlerFactory handlers) {
+  PacedEventLoop(
+      @Nullable IoEventLoopGroup group,
+      Executor threads,
+      IoHandlerFactory handlers,
+      Runnable atTurnEnd) {
     super(group, threads, handlers);
+    this.atTurnEnd = atTurnEnd;
   }
 
   /** Has the loop, which must be the caller, leave its sockets alone until then at the latest. */
@@ -56,6 +62,12 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
     int events = super.runIo();
     eventsInWindow += events;
     return events;
+  }
+
+  @Override
+  protected void afterRunningAllTasks() {
+    super.afterRunningAllTasks();
+    atTurnEnd.run();
   }
 
   private void judgeWindow(long now) {

@@ -77,15 +77,18 @@ public final class Sockets {
         threads, new DefaultThreadFactory(name, true), handlers()) {
       @Override
       protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... none) {
-        return new PacedEventLoop(this, executor, handlers);
+        return new PacedEventLoop(this, executor, handlers, () -> {});
       }
     };
   }
 
   /** One daemon event loop that batches its wake-ups when busy. */
-  static PacedEventLoop newPacedEventLoop(String name) {
+  static PacedEventLoop newPacedEventLoop(String name, Runnable atTurnEnd) {
     return new PacedEventLoop(
-        null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), handlers());
+        null,
+        new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)),
+        handlers(),
+        atTurnEnd);
   }
 
   /** For event loops that are made elsewhere. */
