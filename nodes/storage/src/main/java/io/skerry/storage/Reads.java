@@ -227,7 +227,7 @@ final class Reads implements RegionSource {
 
     private void awaitEntries() {
       if (leader != null) {
-        leader.hurryThrough(sequence);
+        leader.onConfirmed(sequence);
       }
       region.data().await(this);
     }

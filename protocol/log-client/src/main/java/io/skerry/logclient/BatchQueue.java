@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,7 @@ final class BatchQueue {
   private @Nullable Recipient runRecipient;
   private long runCut;
   private int runStart;
+  private boolean offering;
 
   private final SendWindow window;
 
@@ -174,6 +176,30 @@ final class BatchQueue {
     }
   }
 
+  /** Shows the writers their unanswered entries, once for all who ask in this turn. */
+  void offerUnanswered() {
+    if (!offering) {
+      offering = true;
+      loop.atTurnEnd(
+          () -> {
+            offering = false;
+            forEachSent(Writer::onUnanswered);
+          });
+    }
+  }
+
+  private void forEachSent(BiConsumer<Writer, AppendRecords> action) {
+    AppendRecords cursor = new AppendRecords();
+    for (Batch batch : sent) {
+      int record = 0;
+      for (BatchRuns run = new BatchRuns(batch.runs); run.next(); ) {
+        for (cursor.reset(run.records()); cursor.next(); ) {
+          action.accept(batch.writers[record++], cursor);
+        }
+      }
+    }
+  }
+
   private void expectAnswers() {
     long nowNanos = loop.nowNanos();
     for (Deque<Batch> batches : List.of(unsent, sent)) {
@@ -265,15 +291,7 @@ final class BatchQueue {
     topics.clear();
     sent.addAll(unsent);
     unsent.clear();
-    AppendRecords cursor = new AppendRecords();
-    for (Batch batch : sent) {
-      int record = 0;
-      for (BatchRuns run = new BatchRuns(batch.runs); run.next(); ) {
-        for (cursor.reset(run.records()); cursor.next(); ) {
-          batch.writers[record++].appendAgain(cursor.sequence(), cursor.entry());
-        }
-      }
-    }
+    forEachSent((writer, record) -> writer.appendAgain(record.sequence(), record.entry()));
     sent.clear();
     window.rewind();
   }

@@ -152,6 +152,12 @@ public interface Log {
     void hurry();
 
     /**
+     * Takes the log's word, given to a reader, that this epoch's entries up to a sequence are
+     * committed. The listener then hears of them at once, and the log is not asked again.
+     */
+    void onConfirmed(long sequence);
+
+    /**
      * Publishes the checkpoint after the current one, whose sequence must be committed. One at a
      * time. If the writer is fenced first, {@code onCommitted} never runs and the outcome is
      * unknown.
@@ -170,6 +176,12 @@ public interface Log {
      * @param receiptSent whether the log has sent the receipt that was asked for
      */
     void onCommitted(long sequence, Slice entry, boolean receiptSent);
+
+    /**
+     * The next entry is {@linkplain RegionWriter#onConfirmed known} to be durable, while the log
+     * holds back its answer. {@link #onCommitted} still follows.
+     */
+    default void onConfirmed(long sequence, Slice entry) {}
 
     /**
      * A later epoch has begun, and the writer is closed. Entries not reported as committed may or

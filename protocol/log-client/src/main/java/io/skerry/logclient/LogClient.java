@@ -129,7 +129,6 @@ public final class LogClient implements Log {
                   all.nextSequences()[places[i]] = reply.nextSequences()[i];
                   all.routineAfter()[places[i]] =
                       i < reply.routineAfter().length ? reply.routineAfter()[i] : Long.MAX_VALUE;
-                  hurryIfBehind(asked[i], reply.nextSequences()[i]);
                 }
                 if (--unanswered[0] == 0) {
                   onConfirmed.accept(all);
@@ -143,14 +142,6 @@ public final class LogClient implements Log {
                       onReply));
         });
     return () -> calls.forEach(Call::cancel);
-  }
-
-  /** A committed entry's batch may be held back, for the sake of its other topics. */
-  private void hurryIfBehind(int region, long nextSequence) {
-    Writer writer = writers.get(region);
-    if (writer != null && writer.lagsBehind(nextSequence)) {
-      writer.hurry();
-    }
   }
 
   @Override

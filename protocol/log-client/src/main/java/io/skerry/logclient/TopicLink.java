@@ -104,6 +104,13 @@ final class TopicLink {
     }
   }
 
+  /** Outside batches, the log holds back no answer. */
+  void offerUnanswered() {
+    if (batches != null) {
+      batches.offerUnanswered();
+    }
+  }
+
   void leaveBatches() {
     batches = null;
     unbatchedUntilNanos = loop.nowNanos() + UNBATCHED_NANOS;

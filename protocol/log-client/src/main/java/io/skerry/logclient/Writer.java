@@ -12,6 +12,11 @@ final class Writer implements Log.RegionWriter {
   private final long epoch;
   private long nextSequence;
   private long committedSequence;
+
+  /** The last entry that the log has answered for. Others are committed by its word to a reader. */
+  private long answeredSequence;
+
+  private long confirmedSequence;
   private RegionState lastTold;
   private Log.@Nullable Call publishing;
 
@@ -32,6 +37,7 @@ final class Writer implements Log.RegionWriter {
     epoch = claimed.epoch();
     nextSequence = claimed.nextSequence();
     committedSequence = nextSequence - 1;
+    answeredSequence = committedSequence;
   }
 
   int region() {
@@ -68,15 +74,27 @@ final class Writer implements Log.RegionWriter {
     }
   }
 
-  /** Whether the listener has yet to hear of an entry before this sequence. */
-  boolean lagsBehind(long sequence) {
-    return listener != null && committedSequence < sequence - 1;
+  @Override
+  public void hurry() {
+    if (listener != null && answeredSequence < nextSequence - 1) {
+      link.hurry();
+    }
   }
 
   @Override
-  public void hurry() {
-    if (lagsBehind(nextSequence)) {
-      link.hurry();
+  public void onConfirmed(long sequence) {
+    if (sequence > Math.max(committedSequence, confirmedSequence)) {
+      confirmedSequence = sequence;
+      link.offerUnanswered();
+    }
+  }
+
+  /** Shown an entry that the log has yet to answer for. */
+  void onUnanswered(AppendRecords record) {
+    if (listener != null
+        && committedSequence < confirmedSequence
+        && record.sequence() == committedSequence + 1) {
+      listener.onConfirmed(++committedSequence, record.entry());
     }
   }
 
@@ -114,8 +132,9 @@ final class Writer implements Log.RegionWriter {
 
   void onCommitted(long sequence, Slice entry, boolean receiptSent) {
     if (listener != null) {
-      Invariant.check(sequence == committedSequence + 1, "entries commit in order");
-      committedSequence = sequence;
+      Invariant.check(sequence == answeredSequence + 1, "entries commit in order");
+      answeredSequence = sequence;
+      committedSequence = Math.max(committedSequence, sequence);
       listener.onCommitted(sequence, entry, receiptSent);
     }
   }

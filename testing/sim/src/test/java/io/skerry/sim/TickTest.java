@@ -42,6 +42,7 @@ class TickTest {
   private final SimCluster cluster =
       new SimCluster(1, new Shape(LOG_NODES, STORAGE_NODES, 1, 2, 24, 12, 0, 64 << 20, 0));
   private final SimWorld world = cluster.world();
+  private final Clients clients = new Clients(cluster);
   private final List<Object> messages = new ArrayList<>();
   private final List<WriteResult> results = new ArrayList<>();
   private int writes;
@@ -51,7 +52,7 @@ class TickTest {
   void warmUp() {
     world.hosts().forEach(cluster::start);
     cluster.awaitReady(PATIENCE);
-    new Clients(cluster).writeEveryRegion(PATIENCE);
+    clients.writeEveryRegion(PATIENCE);
     write(40);
     world.network().addFilter((_, _, message) -> note(message));
   }
@@ -117,6 +118,16 @@ class TickTest {
     write(300);
 
     assertThat(count(LogMessage.Appends.class) + count(LogMessage.Append.class)).isZero();
+  }
+
+  @Test
+  void aFreshReadNeedsNoAnswerToABatch() {
+    write(3);
+    world.network().addFilter((_, _, message) -> !(message instanceof LogMessage.Committed));
+
+    clients.readEveryRegion(Duration.ofMillis(200));
+
+    assertThat(count(LogMessage.Hurry.class)).isZero();
   }
 
   private void purge() {

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -189,6 +190,34 @@ class TcpNetworkTest {
               });
         });
     assertThat(earlier.next()).isEqualTo(new Known());
+  }
+
+  @Test
+  void smallMessagesStayInOrderThoughTheKernelTakesOnlyPartOfOne() throws Exception {
+    End sender = new End(free());
+    End receiver = new End(free());
+    sender.send(receiver.address, HELLO);
+    assertThat(receiver.next()).isInstanceOf(Heard.class);
+    var resume = new CompletableFuture<Boolean>();
+    receiver.loop.post(resume::join);
+
+    Random random = new Random(1);
+    List<Note> notes = new ArrayList<>();
+    for (long queued = 0; queued < 100_000; queued = (Long) sender.next()) {
+      byte[] bytes = new byte[10_007];
+      random.nextBytes(bytes);
+      notes.add(new Note(Slice.of(bytes)));
+      sender.loop.post(
+          () -> {
+            sender.channel.sendNow(receiver.address, notes.getLast());
+            sender.events.add(sender.network.peer(receiver.address).queuedBytes());
+          });
+    }
+    resume.complete(true);
+
+    for (Note note : notes) {
+      assertThat(receiver.next()).isEqualTo(new Heard(sender.address, note));
+    }
   }
 
   @Test

@@ -21,6 +21,9 @@ import java.util.Set;
  * cache. A flush or a merge changes nothing, unless it rolls points up.
  */
 public final class RegionChanges {
+  /** Rows that are no more than a second or two apart count as one change. */
+  private static final int GRAIN_BITS = 30;
+
   private final ChangeLog log = new ChangeLog();
   private final Removals removals;
   private Cutoffs cutoffs;
@@ -62,13 +65,21 @@ public final class RegionChanges {
         times -> {
           var rows = new NumberedRows();
           rows.reset(numberedRows.array(), numberedRows.offset(), numberedRows.length());
-          long last = 0;
-          for (boolean first = true; rows.next(); first = false) {
-            if (first || rows.nanos() != last) {
-              last = rows.nanos();
-              times.add(last, last);
+          // Nearly every part lies within a grain or two, and is then added as one range.
+          long min = Long.MAX_VALUE;
+          long max = Long.MIN_VALUE;
+          while (rows.next()) {
+            long nanos = rows.nanos();
+            if (nanos >> GRAIN_BITS < (min >> GRAIN_BITS) - 1
+                || nanos >> GRAIN_BITS > (max >> GRAIN_BITS) + 1) {
+              times.add(min, max);
+              min = nanos;
+              max = nanos;
             }
+            min = Math.min(min, nanos);
+            max = Math.max(max, nanos);
           }
+          times.add(min, max);
         });
   }
 

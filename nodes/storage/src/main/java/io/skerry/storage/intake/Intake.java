@@ -68,6 +68,10 @@ public final class Intake {
 
   private long logged;
   private long committed;
+
+  /** The last entry that the log has answered for, and whose gateway has been told. */
+  private long answered;
+
   private long uncheckedThrough;
   private long lastDefining;
   private long writtenBytes;
@@ -99,6 +103,7 @@ public final class Intake {
     scratchEntry = services.scratchEntry();
     logged = inherited;
     committed = inherited;
+    answered = inherited;
     uncheckedThrough = inherited;
     lastDefining = inherited;
   }
@@ -357,7 +362,7 @@ public final class Intake {
 
   /** Runs a task once all that is logged is committed. No part may be accepted meanwhile. */
   public void whenAllCommitted(Runnable task) {
-    if (committed == logged) {
+    if (answered == logged) {
       onAllCommitted = null;
       task.run();
     } else {
@@ -424,8 +429,8 @@ public final class Intake {
 
   public void onCommitted(long sequence, Slice entry, boolean receiptSent) {
     Invariant.check(
-        sequence == committed + 1 && sequence <= logged, "logged entries commit in order");
-    committed = sequence;
+        sequence == answered + 1 && sequence <= logged, "logged entries commit in order");
+    answered = sequence;
     inFlightBytes -= entry.length();
     memory.addInFlight(-entry.length());
 
@@ -440,6 +445,23 @@ public final class Intake {
       gateways.onCommitted(region, part, receiptSent);
     }
 
+    if (sequence > committed) {
+      commit(sequence, entry, part);
+    }
+    if (onAllCommitted != null && answered == logged) {
+      whenAllCommitted(onAllCommitted);
+    }
+  }
+
+  /** See {@link Log.WriterListener#onConfirmed}. */
+  public void onConfirmed(long sequence, Slice entry) {
+    scratchEntry.reset(entry);
+    commit(sequence, entry, scratchEntry);
+  }
+
+  private void commit(long sequence, Slice entry, PartEntry part) {
+    Invariant.check(sequence == committed + 1, "entries are applied in order");
+    committed = sequence;
     if (sequence == data.applied() + 1 && memory.mayApply() && hasBase()) {
       data.applyNext(part);
       if (part.defines()) {
@@ -453,9 +475,6 @@ public final class Intake {
       metrics.entriesDeferred.increment();
     }
     data.wakeWaiters();
-    if (onAllCommitted != null && committed == logged) {
-      whenAllCommitted(onAllCommitted);
-    }
   }
 
   /** Applies the deferred entries that replay has reached. */

@@ -137,11 +137,9 @@ public final class Leader implements Role {
     return data.checkpoint().version() < claimed.checkpoint().version();
   }
 
-  /** Has the log tell without delay of the entries up to one that it has committed. */
-  public void hurryThrough(long sequence) {
-    if (intake.committed() < sequence) {
-      writer.hurry();
-    }
+  /** Applies the entries up to one that the log has confirmed for this epoch, without delay. */
+  public void onConfirmed(long sequence) {
+    writer.onConfirmed(sequence);
   }
 
   /** The last entry of the earlier epochs. */

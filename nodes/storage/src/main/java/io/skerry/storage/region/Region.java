@@ -503,6 +503,16 @@ public final class Region {
     @Override
     public void onCommitted(long sequence, Slice entry, boolean receiptSent) {
       Objects.requireNonNull(intake).onCommitted(sequence, entry, receiptSent);
+      afterCommit(intake, sequence);
+    }
+
+    @Override
+    public void onConfirmed(long sequence, Slice entry) {
+      Objects.requireNonNull(intake).onConfirmed(sequence, entry);
+      afterCommit(intake, sequence);
+    }
+
+    private void afterCommit(Intake intake, long sequence) {
       if (intake.behind()) {
         replayer.proceed();
       } else if (data.frozenThrough() == sequence) {
