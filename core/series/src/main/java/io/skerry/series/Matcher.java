@@ -56,7 +56,7 @@ public final class Matcher {
   private static ValuePattern patternOf(Type type, String value, Function<String, Regex> compiler) {
     return type == Type.REGEX || type == Type.NOT_REGEX
         ? ValuePattern.compile(value, compiler)
-        : ValuePattern.anyOf(List.of(value));
+        : ValuePattern.of(value);
   }
 
   private Matcher(Type type, String name, String value, ValuePattern pattern) {

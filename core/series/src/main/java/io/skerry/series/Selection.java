@@ -1,6 +1,9 @@
 package io.skerry.series;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -9,8 +12,19 @@ import java.util.stream.Stream;
  * @param matchers all must hold; may be empty, which selects everything
  * @param minNanos inclusive
  * @param maxNanos inclusive
+ * @param firstInstantNanos of the points up to this time, the reader needs only the latest that is
+ *     not a string
  */
-public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Need need, Use use) {
+public record Selection(
+    List<Matcher> matchers,
+    long minNanos,
+    long maxNanos,
+    Need need,
+    Use use,
+    long firstInstantNanos) {
+  /** Stands for a length that is not known. */
+  public static final int ANY_LENGTH = -1;
+
   /** How much of each series the reader needs. A store may always return more of the range. */
   public enum Need {
     /** Every point in the range. */
@@ -46,6 +60,10 @@ public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Ne
     matchers = List.copyOf(matchers);
   }
 
+  public Selection(List<Matcher> matchers, long minNanos, long maxNanos, Need need, Use use) {
+    this(matchers, minNanos, maxNanos, need, use, Long.MIN_VALUE);
+  }
+
   public Selection(List<Matcher> matchers, long minNanos, long maxNanos, Need need) {
     this(matchers, minNanos, maxNanos, need, Use.POINTS);
   }
@@ -56,7 +74,7 @@ public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Ne
   }
 
   public Selection withMatchers(List<Matcher> others) {
-    return new Selection(others, minNanos, maxNanos, need, use);
+    return new Selection(others, minNanos, maxNanos, need, use, firstInstantNanos);
   }
 
   /** Those of its series that some more matchers accept. */
@@ -69,7 +87,7 @@ public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Ne
   }
 
   public Selection from(long newMinNanos) {
-    return new Selection(matchers, newMinNanos, maxNanos, need, use);
+    return new Selection(matchers, newMinNanos, maxNanos, need, use, firstInstantNanos);
   }
 
   public Selection between(long newMinNanos, long newMaxNanos) {
@@ -78,6 +96,42 @@ public record Selection(List<Matcher> matchers, long minNanos, long maxNanos, Ne
 
   public Selection withUse(Use newUse) {
     return new Selection(matchers, minNanos, maxNanos, need, newUse);
+  }
+
+  public Selection withFirstInstant(long nanos) {
+    return new Selection(matchers, minNanos, maxNanos, need, use, nanos);
+  }
+
+  public boolean matchesAnyMetric() {
+    return !has(Matcher::onMetricName);
+  }
+
+  public boolean matchesAnyKey() {
+    return !has(matcher -> !matcher.onMetricName());
+  }
+
+  public boolean namesReplica() {
+    return has(Matcher::onReplica);
+  }
+
+  private boolean has(Predicate<Matcher> test) {
+    for (int i = 0; i < matchers.size(); i++) {
+      if (test.test(matchers.get(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The bytes in the name of its metric, or {@link #ANY_LENGTH} unless it names just one. */
+  public int metricLength() {
+    for (int i = 0; i < matchers.size(); i++) {
+      Matcher matcher = matchers.get(i);
+      if (matcher.onMetricName() && matcher.type() == Matcher.Type.EQUAL) {
+        return matcher.value().getBytes(UTF_8).length;
+      }
+    }
+    return ANY_LENGTH;
   }
 
   /** Whether the matchers on {@code __name__} accept this metric name. */

@@ -24,6 +24,10 @@ sealed interface ValuePattern {
     return 0;
   }
 
+  static ValuePattern of(String value) {
+    return new AnyOf(List.of(value), List.of(value.getBytes(UTF_8)));
+  }
+
   static ValuePattern anyOf(List<String> values) {
     List<String> sorted = values.stream().distinct().sorted(Labels::compareText).toList();
     return new AnyOf(sorted, sorted.stream().map(value -> value.getBytes(UTF_8)).toList());

@@ -158,6 +158,15 @@ public final class BufferContents implements Source {
     return overwritten.isEmpty() ? image : FileMerge.without(image, overwritten);
   }
 
+  /** The newest row that a chain had at this moment, or {@link RowLog#NO_ROW}. */
+  int head(int stream, int chain) {
+    int address = Streams.head(records, stream, chain);
+    while (address >= rowLimit) {
+      address = RowLog.previous(rows.pages()[RowLog.page(address)], RowLog.offset(address));
+    }
+    return address;
+  }
+
   /** The first stream of a number below {@link #keyLimit}, or -1 if it had none at this moment. */
   int firstStream(int key) {
     int stream = StreamIndex.streamIn(firstOfKey[key]);

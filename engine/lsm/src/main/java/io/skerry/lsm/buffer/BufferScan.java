@@ -23,12 +23,16 @@ import org.jspecify.annotations.Nullable;
 final class BufferScan implements SourceScan {
   private static final int NO_MEMBER = -1;
 
-  /** A member is a key number, a stream, a field, and the series' next member. */
-  private static final int MEMBER_STRIDE = 4;
+  /**
+   * A member is a key number, a stream, a field, the series' next member, and the piece that is
+   * expected to be read after its own.
+   */
+  private static final int MEMBER_STRIDE = 5;
 
   private static final int STREAM = 1;
   private static final int FIELD = 2;
   private static final int NEXT = 3;
+  private static final int FOLLOWER = 4;
 
   /** A selected stream of the batch is a key number, a stream, and the schema's one before it. */
   private static final int SELECTED_STRIDE = 3;
@@ -41,7 +45,8 @@ final class BufferScan implements SourceScan {
   private final boolean labelsOnly;
   private final SelectedFields selectedFields;
   private final int[] keys;
-  private final int[] heads = new int[Streams.CHAINS];
+  private final SelectedStreams streams;
+  private final StreamWalks walks;
   private final FoundRows found;
   private final LongRows longRows;
   private final ScanGuard guard;
@@ -66,6 +71,16 @@ final class BufferScan implements SourceScan {
   private int metricEnd;
   private final IntList members = new IntList();
 
+  private int lastExpected = NO_MEMBER;
+
+  /** The member in each lane of {@link #walks}, the next to be read, and how many there are. */
+  private final int[] walked = new int[StreamWalks.LANES];
+
+  private int nextLane;
+  private int walkedLanes;
+  private long walkedInstantNanos;
+  private int walkedRowsMax;
+
   private boolean triedDecoding;
 
   /** Set if the scan is for most fields of a single stream. */
@@ -73,25 +88,18 @@ final class BufferScan implements SourceScan {
 
   static Optional<SourceScan> open(BufferContents contents, Selection selection, ScanGuard guard) {
     var fields = new SelectedFields(contents.schemas, selection, guard);
-    int[] keys =
-        contents.labels.select(contents, selection, key -> hasField(contents, key, fields), guard);
+    var streams = new SelectedStreams(contents, fields);
+    int[] keys = contents.labels.select(contents, selection, streams, guard);
     return keys.length == 0
         ? Optional.empty()
-        : Optional.of(new BufferScan(contents, selection, fields, keys, guard));
-  }
-
-  private static boolean hasField(BufferContents contents, int key, SelectedFields fields) {
-    int stream = contents.firstStream(key);
-    while (stream >= 0 && fields.count(Streams.schema(contents.records, stream)) == 0) {
-      stream = contents.nextStream(stream);
-    }
-    return stream >= 0;
+        : Optional.of(new BufferScan(contents, selection, fields, streams, keys, guard));
   }
 
   private BufferScan(
       BufferContents contents,
       Selection selection,
       SelectedFields selectedFields,
+      SelectedStreams streams,
       int[] keys,
       ScanGuard guard) {
     this.contents = contents;
@@ -99,7 +107,9 @@ final class BufferScan implements SourceScan {
     this.minNanos = selection.minNanos();
     this.maxNanos = selection.maxNanos();
     this.selectedFields = selectedFields;
+    this.streams = streams;
     this.keys = keys;
+    walks = new StreamWalks(contents, guard);
     labelsOnly = selection.need() == Selection.Need.LABELS;
     found = new FoundRows(guard);
     longRows = new LongRows(contents.rows.pages(), found, guard);
@@ -127,15 +137,19 @@ final class BufferScan implements SourceScan {
       lastSelectedOfSchema[schemasOfBatch.get(index)] = 0;
     }
     schemasOfBatch.clear();
-    selected.clear();
     int fieldCount = 0;
+    reserveBatch(to - from, to - from, fieldCount);
+    selected.clearFor(SELECTED_STRIDE * (to - from));
     for (int number = from; number < to; number++) {
-      int stream = contents.firstStream(keys[number]);
-      for (; stream >= 0; stream = contents.nextStream(stream)) {
-        int schema = Streams.schema(contents.records, stream);
-        if (selectedFields.count(schema) > 0 && mayOverlap(stream)) {
-          fieldCount += lastSelectedOfSchema[schema] == 0 ? selectedFields.count(schema) : 0;
-          reserveBatch(to - from, fieldCount);
+      int key = keys[number];
+      for (int stream = streams.first(key); stream >= 0; stream = streams.next(key, stream)) {
+        if (mayOverlap(stream)) {
+          int schema = Streams.schema(contents.records, stream);
+          int streamCount = selected.size() / SELECTED_STRIDE + 1;
+          if (lastSelectedOfSchema[schema] == 0 || streamCount > to - from) {
+            fieldCount += lastSelectedOfSchema[schema] == 0 ? selectedFields.count(schema) : 0;
+            reserveBatch(to - from, Math.max(streamCount, to - from), fieldCount);
+          }
           select(number, stream, schema);
         }
       }
@@ -148,10 +162,9 @@ final class BufferScan implements SourceScan {
     sortFields(fieldCount);
   }
 
-  /** Reserves for one more stream. A metric has at most one member for each stream. */
-  private void reserveBatch(int keyCount, int fieldCount) {
-    long streams = selected.size() / SELECTED_STRIDE + 1L;
-    long ints = streams * (SELECTED_STRIDE + MEMBER_STRIDE) + schemasOfBatch.size();
+  /** A metric has at most one member for each stream. */
+  private void reserveBatch(int keyCount, long streamCount, int fieldCount) {
+    long ints = streamCount * (SELECTED_STRIDE + MEMBER_STRIDE) + schemasOfBatch.size();
     batchMemory.growTo(
         IntList.heapBytesToHold(ints)
             + (long) Integer.BYTES * keyCount
@@ -186,7 +199,7 @@ final class BufferScan implements SourceScan {
     long latest = Streams.maxNanos(contents.records, stream);
     if (labelsOnly && latest > maxNanos) {
       found.clear();
-      walk(stream, 0, true, 0);
+      walk(stream, 0, minNanos, maxNanos, 0);
       return found.count() > 0;
     }
     return latest >= minNanos;
@@ -219,7 +232,9 @@ final class BufferScan implements SourceScan {
 
   @Override
   public void listPieces(PieceSink sink) {
-    members.clear();
+    members.clearFor(selected.size() / SELECTED_STRIDE * MEMBER_STRIDE);
+    lastExpected = NO_MEMBER;
+    walkedLanes = 0;
     for (int place = metricStart; place < metricEnd; place++) {
       int at = lastSelectedOfSchema[fields.schema(place)] - 1;
       for (; at >= 0; at = selected.get(at + EARLIER) - 1) {
@@ -229,6 +244,7 @@ final class BufferScan implements SourceScan {
         members.add(selected.get(at + STREAM));
         members.add(fields.field(place));
         members.add(firstMemberOfKey[number - firstKey]);
+        members.add(NO_MEMBER);
         firstMemberOfKey[number - firstKey] = member;
       }
     }
@@ -244,6 +260,17 @@ final class BufferScan implements SourceScan {
   }
 
   @Override
+  public boolean expect(long handle) {
+    if (members.get((int) handle + NEXT) == NO_MEMBER) {
+      if (lastExpected != NO_MEMBER) {
+        members.set(lastExpected + FOLLOWER, (int) handle);
+      }
+      lastExpected = (int) handle;
+    }
+    return true;
+  }
+
+  @Override
   public boolean read(long handle, int weightMax, Column into) {
     if (!triedDecoding) {
       triedDecoding = true;
@@ -251,7 +278,7 @@ final class BufferScan implements SourceScan {
     }
     return decoded != null
         ? decoded.appendTo(into, members.get((int) handle + FIELD), weightMax)
-        : read((int) handle, false, weightMax, into);
+        : read((int) handle, Long.MIN_VALUE, weightMax, into);
   }
 
   private @Nullable DecodedRows decodeOnlyStream() {
@@ -264,7 +291,7 @@ final class BufferScan implements SourceScan {
       return null;
     }
     found.clear();
-    walk(stream, 0, false, DecodedRows.rowsMax(width));
+    walk(stream, 0, minNanos, maxNanos, DecodedRows.rowsMax(width));
     if (found.count() > DecodedRows.rowsMax(width)) {
       return null;
     }
@@ -272,25 +299,57 @@ final class BufferScan implements SourceScan {
     return DecodedRows.of(found, contents.rows.pages(), width);
   }
 
-  private boolean read(int firstMember, boolean latestOnly, int weightMax, Column into) {
+  private boolean read(int firstMember, long instantNanos, int weightMax, Column into) {
     found.clear();
-    boolean alone = members.get(firstMember + NEXT) == NO_MEMBER;
-    for (int member = firstMember; member != NO_MEMBER; member = members.get(member + NEXT)) {
-      walk(
-          members.get(member + STREAM),
-          members.get(member + FIELD),
-          latestOnly && alone,
-          weightMax);
-    }
-    if (!alone) {
+    if (members.get(firstMember + NEXT) == NO_MEMBER) {
+      walks.addTo(found, laneOf(firstMember, instantNanos, weightMax));
+    } else {
+      for (int member = firstMember;
+          member != NO_MEMBER && found.count() <= weightMax;
+          member = members.get(member + NEXT)) {
+        walk(
+            members.get(member + STREAM),
+            members.get(member + FIELD),
+            minNanos,
+            maxNanos,
+            weightMax - found.count());
+      }
       found.sort();
     }
     return found.count() <= weightMax && found.appendTo(into, contents.rows.pages(), weightMax);
   }
 
+  /** Unless the member has been walked, it is walked now, beside those that are expected next. */
+  private int laneOf(int member, long instantNanos, int rowsMax) {
+    if (instantNanos == walkedInstantNanos && rowsMax == walkedRowsMax) {
+      for (; nextLane < walkedLanes; nextLane++) {
+        if (walked[nextLane] == member) {
+          return nextLane;
+        }
+      }
+    }
+    walks.start(minNanos, maxNanos, instantNanos);
+    int lanes = 0;
+    for (int next = member;
+        next != NO_MEMBER && walks.hasRoom();
+        next = members.get(next + FOLLOWER)) {
+      walked[lanes++] = next;
+      walks.add(members.get(next + STREAM), members.get(next + FIELD));
+    }
+    walkedLanes = walks.walk(rowsMax);
+    // So that none is walked ahead twice, if a reader goes back to some for their earlier points.
+    for (int lane = 0; lane < walkedLanes; lane++) {
+      members.set(walked[lane] + FOLLOWER, NO_MEMBER);
+    }
+    walkedInstantNanos = instantNanos;
+    walkedRowsMax = rowsMax;
+    nextLane = 0;
+    return 0;
+  }
+
   @Override
-  public void readLatest(long handle, Column into) {
-    read((int) handle, true, Integer.MAX_VALUE, into);
+  public void readFrom(long handle, long instantNanos, Column into) {
+    read((int) handle, instantNanos, Integer.MAX_VALUE, into);
   }
 
   @Override
@@ -305,7 +364,7 @@ final class BufferScan implements SourceScan {
     Stretch.Reader reader =
         (fromNanos, toNanos, weightMax, into) -> {
           found.clear();
-          walk(stream, field, fromNanos, toNanos, false, Integer.MAX_VALUE);
+          walk(stream, field, fromNanos, toNanos, Integer.MAX_VALUE);
           return found.appendTo(into, contents.rows.pages(), weightMax);
         };
     long latest = Math.min(maxNanos, Streams.maxNanos(contents.records, stream));
@@ -317,8 +376,8 @@ final class BufferScan implements SourceScan {
     LongStream.Builder allHeads = LongStream.builder();
     int chains = 0;
     for (int member = (int) handle; member != NO_MEMBER; member = members.get(member + NEXT)) {
-      findHeads(members.get(member + STREAM));
-      for (int head : heads) {
+      for (int chain = 0; chain < Streams.CHAINS; chain++) {
+        int head = contents.head(members.get(member + STREAM), chain);
         if (head != RowLog.NO_ROW) {
           guard.admitPoints(++chains);
           allHeads.add(RowWalk.row(head, members.get(member + FIELD)));
@@ -338,46 +397,12 @@ final class BufferScan implements SourceScan {
     return new RowOrder(headsOf(handle), contents.rows.pages(), guard);
   }
 
-  /** Notes a stream's rows in the time range, newest write first, until there are too many. */
-  private void walk(int stream, int field, boolean latestOnly, int rowsMax) {
-    walk(stream, field, minNanos, maxNanos, latestOnly, rowsMax);
-  }
-
-  private void walk(
-      int stream, int field, long fromNanos, long toNanos, boolean latestOnly, int rowsMax) {
-    findHeads(stream);
-    byte[][] pages = contents.rows.pages();
-    for (int step = 0; heads[step % Streams.CHAINS] != RowLog.NO_ROW; step++) {
-      int address = heads[step % Streams.CHAINS];
-      byte[] page = pages[RowLog.page(address)];
-      int offset = RowLog.offset(address);
-      heads[step % Streams.CHAINS] = RowLog.previous(page, offset);
-      long nanos = RowLog.timestamp(page, offset);
-      if (nanos >= fromNanos && nanos <= toNanos) {
-        found.add(address, field);
-        if (found.count() > rowsMax) {
-          return;
-        }
-      }
-      if ((nanos < fromNanos || (latestOnly && nanos <= toNanos)) && RowLog.isPeak(page, offset)) {
-        return;
-      }
-    }
-  }
-
-  /** Finds each chain's newest row in the snapshot, and sorts them newest first. */
-  private void findHeads(int stream) {
-    for (int chain = 0; chain < Streams.CHAINS; chain++) {
-      int address = Streams.head(contents.records, stream, chain);
-      while (address >= contents.rowLimit) {
-        byte[] page = contents.rows.pages()[RowLog.page(address)];
-        address = RowLog.previous(page, RowLog.offset(address));
-      }
-      int place = chain;
-      for (; place > 0 && heads[place - 1] < address; place--) {
-        heads[place] = heads[place - 1];
-      }
-      heads[place] = address;
-    }
+  /** Adds a stream's rows in a range to {@link #found}, until they are over {@code rowsMax}. */
+  private void walk(int stream, int field, long fromNanos, long toNanos, int rowsMax) {
+    walkedLanes = 0;
+    walks.start(fromNanos, toNanos, Long.MIN_VALUE);
+    walks.add(stream, field);
+    walks.walk(rowsMax);
+    walks.addTo(found, 0);
   }
 }

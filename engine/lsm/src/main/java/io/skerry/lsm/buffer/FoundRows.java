@@ -8,6 +8,16 @@ import java.util.Arrays;
 
 /** The rows that a walk back through a buffer found for one series, newest write first. */
 final class FoundRows {
+  private static final int USUAL_VALUE_BYTES = 4;
+  private static final int TOUCHED_ROWS = 64;
+
+  /** Up to so many rows of a series are still in the cache from the walk that found them. */
+  private static final int CACHED_ROWS_MAX = 256;
+
+  /** Keeps the touching reads from being dropped. */
+  @SuppressWarnings("unused")
+  private int touched;
+
   /** Each is a {@link RowWalk#row}. */
   private long[] found = new long[8];
 
@@ -27,16 +37,41 @@ final class FoundRows {
     count = 0;
   }
 
-  void add(int address, int field) {
-    add(RowWalk.row(address, field));
+  void add(long row) {
+    int index = extend(1);
+    found[index] = row;
   }
 
-  void add(long row) {
-    if (count == found.length) {
-      guard.admitPoints(count);
-      found = Arrays.copyOf(found, 2 * count);
+  /** Adds rows for the caller to {@link #set}, and returns the index of the first. */
+  int extend(int more) {
+    int first = count;
+    if (count + more > found.length) {
+      guard.admitPoints(count + more);
+      found = Arrays.copyOf(found, Math.max(count + more + more / 8, 2 * count));
     }
-    found[count++] = row;
+    count += more;
+    return first;
+  }
+
+  void set(int index, long row) {
+    found[index] = row;
+  }
+
+  /** Brings a row's head, and most likely a field, into the cache. The caller keeps the result. */
+  static int touch(byte[][] pages, int address, int field) {
+    byte[] page = pages[RowLog.page(address)];
+    int offset = RowLog.offset(address);
+    int value = offset + RowLog.HEADER_BYTES + USUAL_VALUE_BYTES * (field + 1);
+    return page[offset] + page[Math.min(value, page.length - 1)];
+  }
+
+  /** Touches the next rows from an index, counting from the oldest write. */
+  private void touchFrom(int index, byte[][] pages) {
+    int sum = 0;
+    for (int at = Math.max(0, count - index - TOUCHED_ROWS); at < count - index; at++) {
+      sum += touch(pages, (int) (found[at] >>> Integer.SIZE), (int) found[at]);
+    }
+    touched += sum;
   }
 
   /** The address of a row, counting from the oldest write. */
@@ -67,6 +102,9 @@ final class FoundRows {
       if (into.weight() - count > weightMax) {
         into.truncate(first + index);
         return false;
+      }
+      if (count > CACHED_ROWS_MAX && index % TOUCHED_ROWS == 0) {
+        touchFrom(index, pages);
       }
       long row = found[count - 1 - index];
       int address = (int) (row >>> Integer.SIZE);

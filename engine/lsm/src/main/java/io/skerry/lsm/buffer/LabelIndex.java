@@ -8,14 +8,12 @@ import io.skerry.lsm.coding.IntList;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.Matcher;
-import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,32 +39,41 @@ final class LabelIndex {
     return heapBytes;
   }
 
-  /** The keys of {@code contents} that are wanted and that the label matchers accept. */
-  int[] select(BufferContents contents, Selection selection, IntPredicate wanted, ScanGuard guard) {
-    Reservation memory = new Reservation(guard);
+  /**
+   * The keys of {@code contents} that have a selected stream and that the label matchers accept.
+   */
+  int[] select(
+      BufferContents contents, Selection selection, SelectedStreams streams, ScanGuard guard) {
     IntList candidates =
         contents.keyCount <= UNINDEXED_KEYS_MAX || !guard.indexesLabels()
             ? null
             : candidates(contents, selection, guard);
     int count = candidates == null ? contents.keyLimit : candidates.size();
-    boolean anyKey = selection.matchers().stream().allMatch(Matcher::onMetricName);
+    boolean anyKey = selection.matchesAnyKey();
+    streams.prepareFor(count, guard);
     ByteWriter scratch = new ByteWriter();
     int tested = 0;
-    IntList selected = new IntList();
+    int kept = 0;
+    long listBytes = (long) Integer.BYTES * Math.min(count, contents.keyCount);
+    guard.reserve(listBytes);
+    int[] selected = new int[Math.min(count, contents.keyCount)];
     for (int index = 0; index < count; index++) {
       int key = candidates == null ? index : candidates.get(index);
       if (contents.firstStream(key) < 0) {
         continue;
       }
-      if (wanted.test(key) && (anyKey || matches(selection, contents.texts.text(key, scratch)))) {
-        memory.growTo(IntList.heapBytesToHold(selected.size() + 1));
-        selected.add(key);
+      if (streams.first(key) != SelectedStreams.NONE
+          && (anyKey || matches(selection, contents.texts.text(key, scratch)))) {
+        selected[kept++] = key;
       }
       if (++tested % KEYS_PER_REPORT == 0) {
         guard.admitKeys(KEYS_PER_REPORT);
       }
     }
-    return selected.toArray();
+    guard.reserve((long) Integer.BYTES * kept);
+    int[] accepted = Arrays.copyOf(selected, kept);
+    guard.release(listBytes);
+    return accepted;
   }
 
   private static boolean matches(Selection selection, Slice key) {

@@ -45,7 +45,16 @@ record Schemas(byte[] bytes, int[] starts, int count) {
     return new Slice(bytes, start, Keys.textEnd(bytes, at) - start);
   }
 
-  private int prefixAt(int schema) {
+  int length(int at) {
+    return Keys.textEnd(bytes, at) - Keys.textStart(bytes, at);
+  }
+
+  /** Where the suffix is that follows a prefix or suffix. */
+  int after(int at) {
+    return Keys.textEnd(bytes, at);
+  }
+
+  int prefixAt(int schema) {
     int at = starts[schema];
     while (bytes[at] < 0) {
       at++;

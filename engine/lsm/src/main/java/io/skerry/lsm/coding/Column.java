@@ -211,24 +211,43 @@ public final class Column {
     }
   }
 
-  /** Whether it has points, and all are decimals of one scale or all signed integers. */
-  public boolean hasOneScale() {
-    return size > 0
-        && (tags[0] <= Values.MAX_SCALE || tags[0] == Values.INTEGER)
-        && Arrays.equals(tags, 0, size - 1, tags, 1, size);
+  /** Whether it has points, and all are decimals or signed integers. */
+  public boolean hasOnlyDecimals() {
+    int highest = 0;
+    for (int index = hasOneTag() ? size - 1 : 0; index < size; index++) {
+      highest = Math.max(highest, tags[index]);
+    }
+    return size > 0 && highest <= Values.INTEGER;
   }
 
-  /** Only if it {@link #hasOneScale}. Valid until the column changes. */
+  /** Only if it {@link #hasOnlyDecimals}. Valid until the column changes. */
   public Floats toFloats() {
     if (floats.length < size) {
       floats = new double[numbers.length];
     }
-    Values.toDoubles(numbers, tags[0] == Values.INTEGER ? 0 : tags[0], floats, size);
+    if (hasOneTag()) {
+      Values.toDoubles(numbers, scaleAt(0), floats, size);
+    } else {
+      for (int index = 0; index < size; index++) {
+        floats[index] = Values.toDouble(numbers[index], scaleAt(index));
+      }
+    }
     return new Floats(times, floats, size);
+  }
+
+  private boolean hasOneTag() {
+    return size > 0 && Arrays.equals(tags, 0, size - 1, tags, 1, size);
+  }
+
+  private int scaleAt(int index) {
+    return tags[index] == Values.INTEGER ? 0 : tags[index];
   }
 
   /** Sorts by time and keeps, of the points with one time, the one that was added last. */
   public void resolve() {
+    if (size < 2) {
+      return;
+    }
     int written = size;
     size = lastWrites.choose(times, written);
     if (lastWrites.changesNothing(written)) {

@@ -33,6 +33,14 @@ public final class IntList {
     array[size++] = value;
   }
 
+  /** Forgets all, and makes room for this many at once. */
+  public void clearFor(int count) {
+    size = 0;
+    if (array.length < count) {
+      array = new int[count];
+    }
+  }
+
   public void clear() {
     size = 0;
   }

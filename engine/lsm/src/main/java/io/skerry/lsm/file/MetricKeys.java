@@ -1,7 +1,6 @@
 package io.skerry.lsm.file;
 
 import io.skerry.lsm.coding.IntList;
-import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.util.Arrays;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 record MetricKeys(FileIndex index, PageSource pages, Selection selection, ScanGuard guard) {
   /** The keys, ascending, or null unless the blocks' directories show that there are few. */
   int @Nullable [] ifFewerThan(long limit) {
-    if (selection.matchers().stream().noneMatch(Matcher::onMetricName)) {
+    if (selection.matchesAnyMetric()) {
       return null;
     }
     long bound = 0;

@@ -30,14 +30,17 @@ public final class CopiesApart {
   }
 
   static @Nullable CopiesApart of(Selection selection) {
-    List<Matcher> matchers = selection.matchers().stream().filter(Matcher::onReplica).toList();
-    return matchers.isEmpty() ? null : new CopiesApart(matchers);
+    return selection.namesReplica()
+        ? new CopiesApart(selection.matchers().stream().filter(Matcher::onReplica).toList())
+        : null;
   }
 
   /** A scan needs every copy, since a write to one may have replaced a point of another. */
   public static Selection ofAllCopies(Selection selection) {
-    return selection.withMatchers(
-        selection.matchers().stream().filter(matcher -> !matcher.onReplica()).toList());
+    return !selection.namesReplica()
+        ? selection
+        : selection.withMatchers(
+            selection.matchers().stream().filter(matcher -> !matcher.onReplica()).toList());
   }
 
   boolean hasBegun() {

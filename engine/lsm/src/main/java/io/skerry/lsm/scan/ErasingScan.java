@@ -230,11 +230,16 @@ final class ErasingScan implements SourceScan {
   }
 
   @Override
-  public void readLatest(long handle, Column into) {
+  public boolean expect(long handle) {
+    return scan.expect(handle);
+  }
+
+  @Override
+  public void readFrom(long handle, long instantNanos, Column into) {
     if (!partlyGone.isEmpty() && partlyGone.containsKey(handle)) {
       read(handle, Integer.MAX_VALUE, into);
     } else {
-      scan.readLatest(handle, into);
+      scan.readFrom(handle, instantNanos, into);
     }
   }
 

@@ -17,7 +17,6 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +54,7 @@ public final class MergingCursor implements SeriesCursor {
         }
       };
 
+  private static final int NO_SERIES = -1;
   private static final int STRETCH_POINTS_MAX = 1 << 24;
 
   /** {@link Claims} are looked up slice by slice, and a buffer walks a whole stretch for each. */
@@ -81,6 +81,9 @@ public final class MergingCursor implements SeriesCursor {
   private String metric = "";
   private long batch;
   private int nextSeries;
+
+  /** The current series, until its key is asked for. A sum of all series never asks. */
+  private int unspelled = NO_SERIES;
 
   /** Whether the current series is all in the column, and not yet in {@link #points}. */
   private boolean onlyInColumn;
@@ -126,7 +129,10 @@ public final class MergingCursor implements SeriesCursor {
       ScanGuard guard) {
     Selection ofAllCopies = CopiesApart.ofAllCopies(selection);
     List<SourceScan> scans = scansOf(sources.apply(ofAllCopies), ofAllCopies, guard);
-    boolean hasCopies = scans.stream().anyMatch(SourceScan::hasCopies);
+    boolean hasCopies = false;
+    for (SourceScan scan : scans) {
+      hasCopies = hasCopies || scan.hasCopies();
+    }
     if (hasCopies && selection.need() != Selection.Need.LABELS) {
       long marginNanos = reachNanos + longestBucketNanos(scans);
       Selection wider =
@@ -232,7 +238,15 @@ public final class MergingCursor implements SeriesCursor {
 
   private boolean moveToNext(@Nullable Predicate<SeriesKey> wanted) {
     onlyInColumn = false;
+    unspelled = NO_SERIES;
     do {
+      if (nextSeries == 0
+          && wanted == null
+          && !hasCopies
+          && apart == null
+          && need != Selection.Need.LABELS) {
+        announcePieces();
+      }
       while (nextSeries < pieces.series().size()) {
         int series = pieces.series().get(nextSeries);
         if (wanted != null) {
@@ -247,12 +261,22 @@ public final class MergingCursor implements SeriesCursor {
         }
         nextSeries++;
         if (apart == null && load(series)) {
-          batches.key(series, metric, key);
+          unspelled = series;
           return true;
         }
       }
     } while (startMetric() || startBatch());
     return false;
+  }
+
+  /** Only buffers gain by knowing the order of the reads, and they are the newest sources. */
+  private void announcePieces() {
+    for (int index = 0; index < pieces.series().size(); index++) {
+      int piece = pieces.newest(pieces.series().get(index));
+      while (piece != Pieces.NONE && scans.get(pieces.source(piece)).expect(pieces.handle(piece))) {
+        piece = pieces.earlier(piece);
+      }
+    }
   }
 
   @Override
@@ -270,7 +294,9 @@ public final class MergingCursor implements SeriesCursor {
       return false;
     }
     batch++;
-    Arrays.setAll(nextMetrics, source -> scans.get(source).nextMetric());
+    for (int source = 0; source < nextMetrics.length; source++) {
+      nextMetrics[source] = scans.get(source).nextMetric();
+    }
     return true;
   }
 
@@ -330,7 +356,7 @@ public final class MergingCursor implements SeriesCursor {
           : loadRolledUp(copies, copies.bySender());
     }
     switch (need) {
-      case ALL_POINTS -> loadAll(series, guard.partPoints());
+      case ALL_POINTS -> loadAll(series, asked.firstInstantNanos(), guard.partPoints());
       case LATEST_NUMBER -> loadLatest(series);
       case LABELS -> {
         // A split by 0.5.0 may have put the claimed samples into another region, which lists them.
@@ -479,12 +505,16 @@ public final class MergingCursor implements SeriesCursor {
     };
   }
 
-  private void loadAll(int series, int weightMax) {
+  private void loadAll(int series, long instantNanos, int weightMax) {
+    boolean skips = instantNanos > asked.minNanos() && weightMax == Integer.MAX_VALUE;
     listChain(series);
     column.clear();
     for (int index = chain.size() - 1; index >= 0; index--) {
       int piece = chain.get(index);
-      if (!scans.get(pieces.source(piece)).read(pieces.handle(piece), weightMax, column)) {
+      SourceScan scan = scans.get(pieces.source(piece));
+      if (skips) {
+        scan.readFrom(pieces.handle(piece), instantNanos, column);
+      } else if (!scan.read(pieces.handle(piece), weightMax, column)) {
         loadInParts();
         return;
       }
@@ -494,10 +524,22 @@ public final class MergingCursor implements SeriesCursor {
       }
     }
     column.resolve();
-    onlyInColumn = column.hasOneScale();
-    if (!onlyInColumn) {
-      emit(0, column.size(), false, points);
+    onlyInColumn = column.hasOnlyDecimals();
+    if (onlyInColumn) {
+      return;
     }
+    for (int index = 0; skips && index < column.size(); index++) {
+      if (hidesNumber(index)) {
+        loadAll(series, Long.MIN_VALUE, weightMax);
+        return;
+      }
+    }
+    emit(0, column.size(), false, points);
+  }
+
+  /** Whether the number in force at a point's time is an earlier one. */
+  private boolean hidesNumber(int index) {
+    return column.tags()[index] == Values.STRING || Overwritten.isVoid(column, index);
   }
 
   private void loadInParts() {
@@ -534,12 +576,12 @@ public final class MergingCursor implements SeriesCursor {
         continue;
       }
       column.clear();
-      scans.get(pieces.source(piece)).readLatest(pieces.handle(piece), column);
+      scans.get(pieces.source(piece)).readFrom(pieces.handle(piece), Long.MAX_VALUE, column);
       column.resolve();
       int last = column.size() - 1;
       if (last >= 0 && (!found || column.times()[last] > points.timestamps()[0])) {
-        if (column.tags()[last] == Values.STRING || Overwritten.isVoid(column, last)) {
-          loadAll(series, Integer.MAX_VALUE);
+        if (hidesNumber(last)) {
+          loadAll(series, Long.MIN_VALUE, Integer.MAX_VALUE);
           return;
         }
         emit(last, 1, false, points);
@@ -594,6 +636,10 @@ public final class MergingCursor implements SeriesCursor {
 
   @Override
   public SeriesKey key() {
+    if (unspelled != NO_SERIES) {
+      batches.key(unspelled, metric, key);
+      unspelled = NO_SERIES;
+    }
     return key;
   }
 

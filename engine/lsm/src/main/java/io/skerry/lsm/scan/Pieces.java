@@ -40,6 +40,10 @@ final class Pieces {
           (long) Integer.BYTES * seriesCount + IntList.heapBytesToHold(seriesCount));
       newestOfSeries = new int[seriesCount];
     }
+    if ((seriesCount + 1L) * STRIDE > records.length) {
+      recordMemory.growTo((seriesCount + 1L) * STRIDE * Long.BYTES);
+      records = new long[(seriesCount + 1) * STRIDE];
+    }
   }
 
   void add(int seriesNumber, int source, long handle, long maxNanos) {

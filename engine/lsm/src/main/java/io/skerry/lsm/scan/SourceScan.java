@@ -77,8 +77,16 @@ public interface SourceScan {
    */
   boolean read(long handle, int weightMax, Column into);
 
-  /** Like {@link #read}, but may leave out any point but the latest. */
-  default void readLatest(long handle, Column into) {
+  /**
+   * Hears of listed pieces in the order in which they will be read, and says whether that is of
+   * use.
+   */
+  default boolean expect(long handle) {
+    return false;
+  }
+
+  /** Like {@link #read}, but of the points up to an instant it may leave out all but the latest. */
+  default void readFrom(long handle, long instantNanos, Column into) {
     read(handle, Integer.MAX_VALUE, into);
   }
 

@@ -4,6 +4,7 @@ import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Row;
 import io.skerry.promql.model.Scalars;
 import io.skerry.series.ScanGuard;
+import java.util.Arrays;
 import java.util.function.UnaryOperator;
 
 /**
@@ -25,6 +26,9 @@ public record RangeCall(
     long anchorMillis) {
   /** Points that a window may hold before each step checks for cancellation. */
   static final int LARGE_WINDOW = 256;
+
+  /** How many of the steps before a series begins cost as much as a point. */
+  private static final int EMPTY_STEPS_PER_POINT = 4;
 
   /** The same function at other steps, for which its scalars are changed too. */
   public RangeCall at(Grid newTimes, Grid newEnds, UnaryOperator<Scalars> change) {
@@ -62,7 +66,10 @@ public record RangeCall(
     int from = 0;
     int to = 0;
     int stride = 0;
-    for (int step = 0; step < out.length; step++) {
+    int firstStep = size == 0 ? out.length : stepsEndingBefore(nanos[0], out.length);
+    Arrays.fill(out, 0, firstStep, Row.ABSENT);
+    window.work += firstStep / EMPTY_STEPS_PER_POINT;
+    for (int step = firstStep; step < out.length; step++) {
       long end = ends.at(step);
       long lastIncluded = Grid.lastNano(end);
       long lastExcluded = Grid.lastNano(end - rangeMillis);
@@ -87,6 +94,13 @@ public record RangeCall(
       describe(step, window);
       out[step] = function.apply(window);
     }
+  }
+
+  private int stepsEndingBefore(long nanos, int steps) {
+    return ends.stepMillis() <= 0 || Grid.lastNano(ends.startMillis()) >= nanos
+        ? 0
+        : Math.clamp(
+            Math.ceilDiv(Grid.toMillis(nanos) - ends.startMillis(), ends.stepMillis()), 0, steps);
   }
 
   /** Points mostly come at a steady rate, so the search starts where the last step suggests. */

@@ -30,8 +30,9 @@ public final class FragmentRunner {
   private final class Lane {
     final Pipeline pipeline;
     final boolean erasesName;
+    final boolean ignoresLabels;
     final double[] sourceValues;
-    final List<UnaryOperator<double[]>> stages;
+    final List<UnaryOperator<double[]>> stages = new ArrayList<>();
     final int stagesBeforeJoin;
     final RowsByKey partners = new RowsByKey();
     final RowsByKey joining = new RowsByKey();
@@ -46,12 +47,12 @@ public final class FragmentRunner {
     Lane(Pipeline pipeline) {
       this.pipeline = pipeline;
       erasesName = pipeline.erasesName();
+      ignoresLabels = pipeline.ignoresLabels();
       stagesBeforeJoin = pipeline.stagesBeforeJoin();
       sourceValues = budget.doubles(pipeline.source().times().count());
-      stages =
-          pipeline.stages().stream()
-              .map(stage -> stage.start(budget, guard, window, FragmentRunner.this::partner))
-              .toList();
+      for (Stage stage : pipeline.stages()) {
+        stages.add(stage.start(budget, guard, window, FragmentRunner.this::partner));
+      }
     }
 
     RegionJoin join() {
@@ -86,6 +87,7 @@ public final class FragmentRunner {
   private final Window window = new Window();
   private final BucketWindows overBuckets = new BucketWindows();
   private final SeriesKey current = new SeriesKey();
+  private final SeriesKey noLabels = new SeriesKey();
 
   public FragmentRunner(List<Pipeline> pipelines, QueryBudget budget) {
     this(pipelines, budget, budget);
@@ -95,7 +97,9 @@ public final class FragmentRunner {
   public FragmentRunner(List<Pipeline> pipelines, QueryBudget budget, ScanGuard guard) {
     this.guard = guard;
     this.budget = budget;
-    pipelines.forEach(pipeline -> lanes.add(new Lane(pipeline)));
+    for (Pipeline pipeline : pipelines) {
+      lanes.add(new Lane(pipeline));
+    }
     for (Pipeline pipeline : pipelines) {
       for (Stage stage : pipeline.stages()) {
         if (stage instanceof Stage.Joined joined) {
@@ -115,7 +119,7 @@ public final class FragmentRunner {
       endBatch(fragment, sink);
       lane.batch = series.batch();
     }
-    SeriesKey key = series.key();
+    SeriesKey key = lane.ignoresLabels ? noLabels : series.key();
     RangeCall source = lane.pipeline.source();
     Floats floats = series.floats();
     Samples samples =

@@ -29,11 +29,10 @@ final class GroupFinder {
     this.budget = budget;
     without = grouping.without();
     keepsMetric = grouping.keeps(Labels.METRIC_NAME);
-    names =
-        grouping.names().stream()
-            .distinct()
-            .map(name -> name.getBytes(UTF_8))
-            .toArray(byte[][]::new);
+    names = new byte[grouping.names().size()][];
+    for (int index = 0; index < names.length; index++) {
+      names[index] = grouping.names().get(index).getBytes(UTF_8);
+    }
     startWith("");
   }
 

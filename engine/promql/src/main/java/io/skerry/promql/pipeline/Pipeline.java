@@ -69,6 +69,28 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
     return output instanceof RawPoints ? Selection.Use.POINTS : source.function().use();
   }
 
+  /** Adds to a selection of its series and times what it needs of their points. */
+  public Selection reading(Selection selection) {
+    Selection used = selection.withUse(use());
+    return used.use() == Selection.Use.INSTANTS
+        ? used.withFirstInstant(Grid.lastNano(source.ends().startMillis()))
+        : used;
+  }
+
+  /** Whether it gives the same whatever labels the series have. */
+  boolean ignoresLabels() {
+    for (Stage stage : stages) {
+      if (stage.partner().isPresent() || stage instanceof Stage.Joined) {
+        return false;
+      }
+    }
+    return output instanceof Aggregation(var aggregator, var grouping, _)
+        && !aggregator.picksSeries()
+        && !grouping.without()
+        && grouping.names().isEmpty()
+        && stagesBeforeJoin() == stages.size();
+  }
+
   public boolean dropsName() {
     return source.function().dropsName() || stages.stream().anyMatch(Stage::dropsName);
   }
@@ -89,10 +111,12 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
 
   /** How many stages run on each stored series, before the metrics of a label key are joined. */
   int stagesBeforeJoin() {
-    return (int)
-        stages.stream()
-            .takeWhile(stage -> !(stage instanceof Stage.OverSubquery over && over.joinsMetrics()))
-            .count();
+    int count = 0;
+    while (count < stages.size()
+        && !(stages.get(count) instanceof Stage.OverSubquery over && over.joinsMetrics())) {
+      count++;
+    }
+    return count;
   }
 
   /** The number of values that each series has after the last stage. */

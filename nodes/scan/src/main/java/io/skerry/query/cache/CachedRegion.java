@@ -53,7 +53,8 @@ public final class CachedRegion implements Partial.Sink {
     List<Selection> selections = new ArrayList<>();
     for (ReadTask.Filter filter : missing.filters()) {
       Selection whole = task.selections.get(missing.origins().get(selections.size()));
-      selections.add(whole.between(filter.minNanos(), filter.maxNanos()));
+      Pipeline pipeline = missing.pipelines().get(selections.size());
+      selections.add(pipeline.reading(whole.between(filter.minNanos(), filter.maxNanos())));
     }
     return selections;
   }

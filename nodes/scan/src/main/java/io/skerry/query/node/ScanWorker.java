@@ -8,6 +8,7 @@ import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadMessage.Progress;
 import io.skerry.series.Holdings;
+import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,7 @@ final class ScanWorker implements ScanGuard {
   private final QueryBudget budget;
   private final ReadSettings settings;
   private final LongSupplier clock;
+  private final IntConsumer onRegexSteps = this::admitRegexSteps;
 
   private List<Selection> selections = List.of();
   private @Nullable Collector collector;
@@ -362,8 +365,11 @@ final class ScanWorker implements ScanGuard {
 
   /** One test of a key can cost as much as thousands of points, so its real work is counted. */
   private Selection metered(Selection selection) {
-    return selection.withMatchers(
-        selection.matchers().stream().map(each -> each.reporting(this::admitRegexSteps)).toList());
+    Matcher[] matchers = selection.matchers().toArray(new Matcher[0]);
+    for (int index = 0; index < matchers.length; index++) {
+      matchers[index] = matchers[index].reporting(onRegexSteps);
+    }
+    return selection.withMatchers(List.of(matchers));
   }
 
   private void admitRegexSteps(int steps) {

@@ -7,11 +7,12 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.series.Condition;
+import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What a storage node is to do with each of its regions. {@link Chunks} decodes the answers. */
@@ -67,9 +68,11 @@ public sealed interface ReadTask {
 
     @Override
     public List<Selection> selections() {
-      return IntStream.range(0, filters.size())
-          .mapToObj(index -> filters.get(index).compile().withUse(pipelines.get(index).use()))
-          .toList();
+      List<Selection> selections = new ArrayList<>();
+      for (Filter filter : filters) {
+        selections.add(pipelines.get(selections.size()).reading(filter.compile()));
+      }
+      return selections;
     }
   }
 
@@ -128,8 +131,11 @@ public sealed interface ReadTask {
     }
 
     public Selection compile() {
-      return new Selection(
-          conditions.stream().map(Condition::compile).toList(), minNanos, maxNanos, need);
+      Matcher[] matchers = new Matcher[conditions.size()];
+      for (int index = 0; index < matchers.length; index++) {
+        matchers[index] = conditions.get(index).compile();
+      }
+      return new Selection(List.of(matchers), minNanos, maxNanos, need);
     }
   }
 }

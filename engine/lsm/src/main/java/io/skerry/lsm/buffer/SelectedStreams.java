@@ -1,0 +1,69 @@
+package io.skerry.lsm.buffer;
+
+import io.skerry.series.ScanGuard;
+import org.jspecify.annotations.Nullable;
+
+/** Finds those of a key's streams that have a selected field. */
+final class SelectedStreams {
+  static final int NONE = -1;
+
+  private static final int SEVERAL = -2;
+
+  /**
+   * A record on a key's list costs a cache miss, and as much as this many that are read in order.
+   */
+  private static final int RECORDS_PER_MISS = 16;
+
+  private final BufferContents contents;
+  private final SelectedFields fields;
+
+  /** Once all records are read: for each key, one more than its only selected stream. */
+  private int @Nullable [] onlyOfKey;
+
+  SelectedStreams(BufferContents contents, SelectedFields fields) {
+    this.contents = contents;
+    this.fields = fields;
+  }
+
+  /** Hears how many keys will be asked about. */
+  void prepareFor(int keyCount, ScanGuard guard) {
+    if ((long) RECORDS_PER_MISS * keyCount >= contents.keyLimit) {
+      guard.reserve((long) Integer.BYTES * contents.keyLimit);
+      onlyOfKey = readAllRecords();
+    }
+  }
+
+  private int[] readAllRecords() {
+    int[] only = new int[contents.keyLimit];
+    long[] records = contents.records;
+    for (int stream = 0; stream < contents.streamCount; stream++) {
+      if (fields.count(Streams.schema(records, stream)) > 0) {
+        int key = Streams.key(records, stream);
+        only[key] = 1 + (only[key] == 0 ? stream : SEVERAL);
+      }
+    }
+    return only;
+  }
+
+  /** A key's first selected stream, or {@link #NONE}. */
+  int first(int key) {
+    int only = only(key);
+    return only == SEVERAL ? selectedFrom(contents.firstStream(key)) : only;
+  }
+
+  int next(int key, int stream) {
+    return only(key) == SEVERAL ? selectedFrom(contents.nextStream(stream)) : NONE;
+  }
+
+  private int only(int key) {
+    return onlyOfKey == null ? SEVERAL : onlyOfKey[key] - 1;
+  }
+
+  private int selectedFrom(int first) {
+    int stream = first;
+    while (stream != NONE && fields.count(Streams.schema(contents.records, stream)) == 0) {
+      stream = contents.nextStream(stream);
+    }
+    return stream;
+  }
+}
