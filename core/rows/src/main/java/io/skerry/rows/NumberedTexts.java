@@ -7,8 +7,8 @@ import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
 
 /**
- * Distinct keys and schemas, numbered from 0 in order of arrival. One thread adds to it and looks
- * texts up. Another may read the text of any number that it has been handed.
+ * Distinct keys and schemas, numbered from 0 in order of arrival. One thread adds to it. Another
+ * may read the text of any number that it has been handed, or that is below the {@link #count}.
  */
 public final class NumberedTexts {
   /** Stands in for a text that is lost. No key or schema is this one byte. */
@@ -29,7 +29,7 @@ public final class NumberedTexts {
   /** Open addressing: a hash's low byte above the number plus one, or zero when free. */
   private int[] slots = new int[4];
 
-  private int count;
+  private volatile int count;
   private int checksum;
   private long spelledBytes;
   private volatile boolean anyMarked;
@@ -131,10 +131,20 @@ public final class NumberedTexts {
     return out.all();
   }
 
+  /**
+   * For any thread: a text's number, or -1. It may miss a text while the table is growing, but
+   * never gives a wrong number.
+   */
+  public int tryFind(Slice text) {
+    return find(hasher.shortHash(text), text);
+  }
+
   int find(int hash, Slice text) {
-    for (int at = home(hash); slots[at] != 0; at = next(at)) {
-      if (hasByteOf(slots[at], hash)) {
-        int number = (slots[at] & NUMBER_MASK) - 1;
+    int known = count;
+    int[] all = slots;
+    for (int at = home(hash, all), slot; (slot = all[at]) != 0; at = next(at, all)) {
+      int number = (slot & NUMBER_MASK) - 1;
+      if (hasByteOf(slot, hash) && number < known) {
         long entry = entries[number];
         if ((int) (entry >>> Integer.SIZE) == hash && packed.isEqual((int) entry, text)) {
           return number;
@@ -163,23 +173,25 @@ public final class NumberedTexts {
       }
     }
     file(count);
-    return count++;
+    int number = count;
+    count = number + 1;
+    return number;
   }
 
   private void file(int number) {
     int hash = (int) (entries[number] >>> Integer.SIZE);
-    int at = home(hash);
+    int at = home(hash, slots);
     while (slots[at] != 0) {
-      at = next(at);
+      at = next(at, slots);
     }
     slots[at] = hash << NUMBER_BITS | (number + 1);
   }
 
-  private int home(int hash) {
+  private static int home(int hash, int[] slots) {
     return (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> Integer.SIZE);
   }
 
-  private int next(int at) {
+  private static int next(int at, int[] slots) {
     return at + 1 == slots.length ? 0 : at + 1;
   }
 

@@ -14,6 +14,7 @@ import io.skerry.lsm.file.NeededPages;
 import io.skerry.lsm.file.PageSource;
 import io.skerry.lsm.migration.OldFileIndexes;
 import io.skerry.lsm.migration.OversizedPage;
+import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.LabelSink;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -73,7 +75,10 @@ final class OpenFiles {
               OpenFile cached = cached(open.get(file.name()));
               OpenFile opened = cached != null ? cached : load(file, guard);
               return new FileScan.Opened(
-                  opened.index, opened.scannedPages(guard, readAhead), cached == null);
+                  opened.index,
+                  opened.scannedPages(guard, readAhead),
+                  cached == null,
+                  opened::tableNumbers);
             },
             selection,
             guard);
@@ -201,7 +206,7 @@ final class OpenFiles {
     OpenFile file = cached(slot);
     if (slot != null && file != null) {
       memory.release(slot);
-      file.releasePages();
+      file.releaseAll();
     }
     objects.forget(name);
   }
@@ -246,12 +251,16 @@ final class OpenFiles {
     return new MalformedException("file " + file.name() + " is damaged: " + how);
   }
 
+  private record TableNumbers(Object table, int[] numbers) {}
+
   private final class OpenFile {
     final Set<Selector> unmatched = ConcurrentHashMap.newKeySet();
     private final FileInfo info;
     private final FileIndex index;
     private final AtomicReferenceArray<Slot<Slice>> pages;
     private final Map<Integer, OversizedPage> oversized = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable Slot<TableNumbers>> tableNumbers =
+        new AtomicReference<>();
 
     OpenFile(FileInfo info, FileIndex index) {
       this.info = info;
@@ -333,19 +342,34 @@ final class OpenFiles {
               length,
               miss(guard, () -> wantsSegments.test(number)),
               bytes -> index.checkPage(number, bytes));
-      Slot<Slice> replaced = pages.getAndSet(number, memory.add(page, length, MemoryCache.NOTHING));
-      if (replaced != null) {
-        memory.release(replaced);
-      }
+      release(pages.getAndSet(number, memory.add(page, length, MemoryCache.NOTHING)));
       return page;
     }
 
-    void releasePages() {
-      for (int number = 0; number < pages.length(); number++) {
-        Slot<Slice> slot = pages.get(number);
-        if (slot != null) {
-          memory.release(slot);
+    /** Null for a file with more keys than the table. */
+    int @Nullable [] tableNumbers(KeyTable table) {
+      TableNumbers known = cached(tableNumbers.get());
+      if (known == null || !known.table.equals(table.identity())) {
+        if (index.keyCount() > table.count()) {
+          return null;
         }
+        known = new TableNumbers(table.identity(), new int[index.keyCount()]);
+        long bytes = (long) Integer.BYTES * index.keyCount();
+        release(tableNumbers.getAndSet(memory.add(known, bytes, MemoryCache.NOTHING)));
+      }
+      return known.numbers;
+    }
+
+    void releaseAll() {
+      release(tableNumbers.get());
+      for (int number = 0; number < pages.length(); number++) {
+        release(pages.get(number));
+      }
+    }
+
+    private void release(@Nullable Slot<?> slot) {
+      if (slot != null) {
+        memory.release(slot);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.skerry.lsm;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.lsm.coding.Column;
@@ -13,6 +14,7 @@ import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -68,7 +70,7 @@ final class Model {
     return expected;
   }
 
-  /** Checks all three kinds of read. */
+  /** Checks every kind of read. */
   void check(SeriesSnapshot snapshot, Selection selection) {
     var expected = expected(selection);
     var all = read(snapshot, selection);
@@ -82,9 +84,35 @@ final class Model {
     }
     var latest = read(snapshot, selection.withNeed(Selection.Need.LATEST_NUMBER));
     assertThat(latestNumbers(latest)).as("%s", selection).isEqualTo(latestNumbers(expected));
+    checkFromInstant(snapshot, selection, expected);
+
     var named = read(snapshot, selection.withNeed(Selection.Need.LABELS)).keySet();
     assertThat(named.containsAll(expected.keySet())).as("%s", selection).isTrue();
     assertThat(named).allMatch(labels -> series.containsKey(labels) && matches(selection, labels));
+  }
+
+  /** With small batches, so that series which are walked ahead are often given up. */
+  private static void checkFromInstant(
+      SeriesSnapshot snapshot,
+      Selection selection,
+      Map<Labels, NavigableMap<Long, Object>> expected) {
+    List<Long> times = expected.values().stream().flatMap(each -> each.keySet().stream()).toList();
+    long instant = times.isEmpty() ? 0 : times.get(times.size() / 2);
+    var found =
+        read(snapshot, selection.withFirstInstant(instant), new PartGuard(Integer.MAX_VALUE, true));
+    assertThat(found.keySet()).as("%s", selection).isEqualTo(expected.keySet());
+    expected.forEach(
+        (labels, points) -> {
+          long from =
+              points.headMap(instant, true).descendingMap().entrySet().stream()
+                  .filter(point -> !(point.getValue() instanceof String))
+                  .map(Map.Entry::getKey)
+                  .findFirst()
+                  .orElse(points.firstKey());
+          assertThat(requireNonNull(found.get(labels)).tailMap(from))
+              .as("from %d: %s", instant, selection)
+              .isEqualTo(points.tailMap(from));
+        });
   }
 
   /** The series and the labels that a snapshot lists. */

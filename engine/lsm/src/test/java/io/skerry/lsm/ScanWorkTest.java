@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.lsm.scan.ErasingSource;
+import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.rows.BatchBuilder;
@@ -111,14 +112,7 @@ class ScanWorkTest {
     int[] lookUps = {0};
     SourceScan inner =
         stored.scan(Selection.of(Matcher.metric("kwh"), matcher), guard).orElseThrow();
-    SourceScan counted =
-        proxy(
-            SourceScan.class,
-            (_, method, arguments) -> {
-              lookUps[0] += method.getName().equals("key") ? 1 : 0;
-              return method.invoke(inner, arguments);
-            });
-    Source source = proxy(Source.class, (_, _, _) -> Optional.of(counted));
+    Source source = countingKeys(inner, lookUps);
     SourceScan scan =
         ErasingSource.of(source, erasures.of(file, 0, 9))
             .scan(new Selection(List.of(), 0, 9, Selection.Need.ALL_POINTS), guard)
@@ -130,6 +124,32 @@ class ScanWorkTest {
     }
     assertThat(series[0]).isEqualTo(expectedSeries);
     return lookUps[0];
+  }
+
+  @Test
+  void aFileIsMatchedUpWithABufferByTheNumbersOfTheirTable() {
+    var view = (RegionView) store.view(List.of(file), List.of(), Long.MIN_VALUE, () -> {});
+    Selection all = Selection.of(Matcher.metric("kwh"));
+    SourceScan inner = view.opener().source(file).scan(all, guard).orElseThrow();
+    int[] spelled = {0};
+    List<Source> sources = List.of(countingKeys(inner, spelled), buffer.contents());
+    int series = 0;
+    for (SeriesCursor cursor = MergingCursor.open(sources, all, guard); cursor.next(); ) {
+      series++;
+    }
+    assertThat(series).isEqualTo(METERS);
+    assertThat(spelled[0]).isLessThan(100);
+  }
+
+  private static Source countingKeys(SourceScan inner, int[] count) {
+    SourceScan counted =
+        proxy(
+            SourceScan.class,
+            (_, method, arguments) -> {
+              count[0] += method.getName().equals("key") ? 1 : 0;
+              return method.invoke(inner, arguments);
+            });
+    return proxy(Source.class, (_, _, _) -> Optional.of(counted));
   }
 
   private static <T> T proxy(Class<T> type, InvocationHandler handler) {

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileMerge;
+import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.Overwritten;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
@@ -29,6 +30,7 @@ public final class BufferContents implements Source {
   final int rowCount;
   final NumberedTexts texts;
   final KeyOrder order;
+  final KeyTable table;
   final int keyCount;
 
   /** Above the table's number of each of its keys. */
@@ -59,6 +61,7 @@ public final class BufferContents implements Source {
     this.rowCount = rowCount;
     texts = keys.texts();
     order = keys.order;
+    table = keys.now();
     keyCount = streams.keyCount();
     keyLimit = streams.keyLimit();
     firstOfKey = streams.firstOfKey();

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
+import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
 import io.skerry.series.Reservation;
@@ -117,6 +118,18 @@ final class BufferScan implements SourceScan {
     guard.reserve((long) Integer.BYTES * contents.schemas.count());
     lastSelectedOfSchema = new int[contents.schemas.count()];
     fields = new SortedFields(contents.schemas, 0);
+  }
+
+  @Override
+  public KeyTable table() {
+    return contents.table;
+  }
+
+  @Override
+  public int @Nullable [] numbersIn(KeyTable table) {
+    return table.identity().equals(contents.table.identity()) && contents.keyLimit <= table.count()
+        ? keys
+        : null;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.lsm.scan.KeyTable;
 import io.skerry.rows.NumberedTexts;
 
 /** A table's texts, and what its buffers have worked out about the keys among them. */
@@ -7,6 +8,7 @@ public final class TableKeys {
   final LabelIndex labels = new LabelIndex();
   final KeyOrder order;
   private final NumberedTexts texts;
+  private final Object identity = new Object();
 
   public TableKeys(NumberedTexts texts) {
     this.texts = texts;
@@ -15,6 +17,10 @@ public final class TableKeys {
 
   public NumberedTexts texts() {
     return texts;
+  }
+
+  KeyTable now() {
+    return new KeyTable(identity, texts, texts.count());
   }
 
   public long heapBytes() {

@@ -197,7 +197,7 @@ public final class FileIndex {
       @Override
       public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
         return FileScan.open(
-            () -> new FileScan.Opened(FileIndex.this, pages, false), selection, guard);
+            () -> new FileScan.Opened(FileIndex.this, pages, false, _ -> null), selection, guard);
       }
 
       @Override
@@ -224,7 +224,7 @@ public final class FileIndex {
     return chunksEndOffset;
   }
 
-  int keyCount() {
+  public int keyCount() {
     return keys.keys().count();
   }
 

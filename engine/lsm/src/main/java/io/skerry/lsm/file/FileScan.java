@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
 import io.skerry.series.Reservation;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +51,14 @@ public final class FileScan implements SourceScan {
    * A file that is open.
    *
    * @param loaded whether its index was not cached, and so may well be evicted while it is held
+   * @param tableNumbers gives an array that scans share, or null. For each of the file's keys it
+   *     has one more than the table's number, or zero until a scan has looked that up
    */
-  public record Opened(FileIndex index, PageSource pages, boolean loaded) {}
+  public record Opened(
+      FileIndex index,
+      PageSource pages,
+      boolean loaded,
+      Function<KeyTable, int @Nullable []> tableNumbers) {}
 
   private final Supplier<Opened> opener;
   private final ScanGuard guard;
@@ -165,6 +173,31 @@ public final class FileScan implements SourceScan {
   public void key(int number, String metric, SeriesKey into) {
     StringCursor key = readers().keyIndex.key(storedNumber(number));
     into.set(metric, key.bytes(), 0, key.length());
+  }
+
+  @Override
+  public int @Nullable [] numbersIn(KeyTable table) {
+    int[] known = readers().file.tableNumbers.apply(table);
+    if (known == null) {
+      return null;
+    }
+    guard.reserve((long) Integer.BYTES * keyCount());
+    int[] numbers = new int[keyCount()];
+    for (int number = 0; number < numbers.length; number++) {
+      int stored = storedNumber(number);
+      int found = known[stored] - 1;
+      if (found < 0) {
+        StringCursor key = readers().keyIndex.key(stored);
+        found = table.texts().tryFind(new Slice(key.bytes(), 0, key.length()));
+        known[stored] = found + 1;
+      }
+      if (found < 0 || found >= table.count()) {
+        guard.release((long) Integer.BYTES * keyCount());
+        return null;
+      }
+      numbers[number] = found;
+    }
+    return numbers;
   }
 
   /** A file's keys are in order. */

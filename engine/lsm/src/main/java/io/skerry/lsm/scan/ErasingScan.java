@@ -77,6 +77,16 @@ final class ErasingScan implements SourceScan {
   }
 
   @Override
+  public @Nullable KeyTable table() {
+    return scan.table();
+  }
+
+  @Override
+  public int @Nullable [] numbersIn(KeyTable table) {
+    return scan.numbersIn(table);
+  }
+
+  @Override
   public boolean hasCopies() {
     return scan.hasCopies();
   }

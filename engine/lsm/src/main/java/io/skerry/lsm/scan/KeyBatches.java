@@ -45,6 +45,10 @@ final class KeyBatches {
   private final int batchBytes;
   private int keysPerSource;
   private boolean sorted;
+  private boolean begun;
+
+  /** Stands in for {@link #keys} and {@link #numbers} where it can. */
+  private @Nullable NumberedKeys numbered;
 
   /** Whether there is one source, and none of its keys has a mark. */
   private final boolean alone;
@@ -101,6 +105,14 @@ final class KeyBatches {
       scans.forEach(SourceScan::sortKeys);
       sorted = true;
     }
+    if (!begun && !hasCopies) {
+      begun = true;
+      numbered = NumberedKeys.of(scans, guard);
+    }
+    if (numbered != null) {
+      gather(numbered);
+      return true;
+    }
     keys.clear();
     numbers.clear();
     marks.clear();
@@ -114,8 +126,23 @@ final class KeyBatches {
     return true;
   }
 
+  private void gather(NumberedKeys into) {
+    guard.check();
+    into.clear();
+    byte[] last = lastKey();
+    for (int source = 0; source < scans.size(); source++) {
+      to[source] = endOf(source, last);
+      into.add(source, from[source], to[source]);
+    }
+  }
+
   private boolean isAllInOneBatch() {
-    return scans.stream().allMatch(scan -> scan.keyCount() <= keysPerSource);
+    for (SourceScan scan : scans) {
+      if (scan.keyCount() > keysPerSource) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private long keyBytes() {
@@ -217,11 +244,14 @@ final class KeyBatches {
 
   /** The count of distinct keys in the batch. */
   int size() {
-    return alone ? to[0] - from[0] : keys.size();
+    return alone ? to[0] - from[0] : numbered != null ? numbered.size() : keys.size();
   }
 
   /** The batch's number for one of a source's keys. */
   int number(int source, int keyNumber) {
+    if (numbered != null) {
+      return numbered.number(source, keyNumber);
+    }
     int place = keyNumber - from[source];
     return alone ? place : numbers.get(firstNumber[source] + place);
   }
@@ -240,6 +270,8 @@ final class KeyBatches {
   void key(int number, String metric, SeriesKey into) {
     if (alone) {
       scans.getFirst().key(from[0] + number, metric, into);
+    } else if (numbered != null) {
+      numbered.key(number, metric, into);
     } else {
       into.set(metric, keys.arena(), keys.start(number), keys.end(number) - keys.start(number));
     }

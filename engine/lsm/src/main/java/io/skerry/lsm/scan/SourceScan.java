@@ -27,6 +27,16 @@ public interface SourceScan {
     throw new UnsupportedOperationException();
   }
 
+  /** The table that holds its keys, if it has none of its own. */
+  default @Nullable KeyTable table() {
+    return null;
+  }
+
+  /** A table's number for each selected key, in their present order. Null unless all are known. */
+  default int @Nullable [] numbersIn(KeyTable table) {
+    return null;
+  }
+
   /** Whether a selected key is that of {@linkplain ReplicaMarks a replica's copy}. */
   default boolean hasCopies() {
     SeriesKey key = new SeriesKey();

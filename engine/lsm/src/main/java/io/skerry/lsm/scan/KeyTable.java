@@ -1,0 +1,12 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.rows.NumberedTexts;
+
+/**
+ * A region's table, as far as a reader may use it. Sources whose keys are all in it are matched up
+ * by its numbers, with no key spelled out.
+ *
+ * @param identity the same for every moment of one table. It refers to none of the table's memory
+ * @param count how many texts it has
+ */
+public record KeyTable(Object identity, NumberedTexts texts, int count) {}
