@@ -10,9 +10,9 @@ import io.skerry.log.service.Topic;
 import io.skerry.log.store.LogStore;
 import io.skerry.log.store.Remnants;
 import io.skerry.log.store.TopicLog;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +24,10 @@ final class Replicas implements LogStore.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
   private final Map<Integer, Topic> byTopic = new TreeMap<>();
+
+  /** The same, for the look-up that each stretch of a batch takes. */
+  private @Nullable Topic[] byId = {};
+
   private final Clients clients;
 
   /** The logs of another history. Their topics have no replica here until they are set aside. */
@@ -38,7 +42,7 @@ final class Replicas implements LogStore.Listener {
   }
 
   @Nullable Topic topic(int topic) {
-    return byTopic.get(topic);
+    return topic >= 0 && topic < byId.length ? byId[topic] : null;
   }
 
   @Nullable Replica of(int topic) {
@@ -103,13 +107,20 @@ final class Replicas implements LogStore.Listener {
         replica.onDirectoryRead();
       } else if (!foreign.containsKey(topic)
           && host.directory().membership(topic).members().contains(self)) {
-        byTopic.put(topic, new Topic(host, host.store().open(topic), clients, byTopic.values()));
+        Topic started = new Topic(host, host.store().open(topic), clients, byTopic.values());
+        byTopic.put(topic, started);
+        byId = Arrays.copyOf(byId, Math.max(byId.length, topic + 1));
+        byId[topic] = started;
       }
     }
   }
 
   private void close(Host host, int topic) {
-    Optional.ofNullable(byTopic.remove(topic)).map(Topic::replica).ifPresent(Replica::close);
+    Topic closed = byTopic.remove(topic);
+    if (closed != null) {
+      byId[topic] = null;
+      closed.replica().close();
+    }
     host.onChange().run();
   }
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node with many topics joins their runs, so that its index grows only as the regions do. */
 class MergeTest {
-  private static final int REGIONS_PER_TOPIC = 5;
+  private static final int REGIONS_PER_TOPIC = 8;
   private static final int PAGE_BYTES = 64 << 10;
 
   /** Segments of 64 KiB, and eight extents a region. */
@@ -27,7 +27,7 @@ class MergeTest {
   @ValueSource(ints = {12, 24})
   void aRegionHasAsManyExtentsHoweverManyTopicsShareItsNode(int topics) {
     start(topics);
-    write(600, 100);
+    write(450, 100);
     assertThat(extentsPerRegion()).isLessThan(12);
     restart();
     assertThat(extentsPerRegion()).isLessThan(12);
@@ -39,7 +39,7 @@ class MergeTest {
   @Test
   void entriesThatAreTooLargeToRegroupAreMergedToo() {
     start(12);
-    write(50, 1_200);
+    write(45, 1_200);
     assertThat(extentsPerRegion()).isLessThan(12);
     restart();
     assertAllIsRead();
@@ -48,7 +48,7 @@ class MergeTest {
   @Test
   void aNodeWithFewTopicsWritesNothingAgain() {
     start(2);
-    write(600, 100);
+    write(450, 100);
     assertThat(cluster.sum("skerry_log_merged_bytes_total")).isZero();
   }
 

@@ -95,7 +95,8 @@ final class LocalCluster implements Closeable {
           }
           StoppedUpgrade.run(store).ifPresent(System.err::println);
         };
-    var _ = options.format.loadOrFormat(store, logZones, check);
+    ClusterSpec spec = options.format.loadOrFormat(store, logZones, check);
+    options.log.expectTopics(Math.ceilDiv(ClusterSpec.REPLICAS * spec.topics(), logZones.size()));
     reopening = !SettingsStore.load(store).get(Deletes.SETTING).reopening().isEmpty();
     return unused;
   }

@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 /** A log node's settings. */
 public final class LogOptions implements RoleOptions {
   private static final LogSettings DEFAULTS = LogSettings.defaults();
+  private static final long HEAP_BYTES_PER_TOPIC = 64 << 20;
   private static final ByteSize MIN_TOPIC_BUDGET = new ByteSize(64 << 10);
 
   @Option(
@@ -35,6 +36,13 @@ public final class LogOptions implements RoleOptions {
       description = "The least mean time between a log node's syncs (default: ${DEFAULT-VALUE}).")
   TimeSpan syncInterval = new TimeSpan(DEFAULTS.syncInterval());
 
+  private int topics;
+
+  /** Says how many the node will hold, where that is known before it starts. */
+  public void expectTopics(int count) {
+    topics = count;
+  }
+
   @Override
   public Role role() {
     return Role.LOG;
@@ -43,7 +51,7 @@ public final class LogOptions implements RoleOptions {
   @Override
   public long heapBytes(boolean small) {
     // Three leaders may each send the largest entry at once, however small the footprint at rest.
-    return 1024L << 20;
+    return Math.clamp(topics * HEAP_BYTES_PER_TOPIC, 1L << 30, 4L << 30);
   }
 
   @Override

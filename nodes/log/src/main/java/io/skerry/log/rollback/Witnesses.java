@@ -10,9 +10,11 @@ import io.skerry.log.state.TopicState;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Sighting;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -33,7 +35,6 @@ final class Witnesses {
   private static final class Witness {
     final long firstAskedTick;
     long lastAskedTick = -TICKS_BETWEEN_SUMMONSES;
-    boolean heard;
 
     Witness(long tick) {
       firstAskedTick = tick;
@@ -42,7 +43,8 @@ final class Witnesses {
 
   private final Replica replica;
   private final Network.Channel<LogMessage> clients;
-  private final Map<Address, Witness> witnesses = new LinkedHashMap<>();
+  private final Map<Address, Witness> unheard = new LinkedHashMap<>();
+  private final Set<Address> heard = new HashSet<>();
 
   /** By region, those that the replica's state has not been seen to reach. */
   private final Map<Integer, Sighting> sightings = new TreeMap<>();
@@ -62,7 +64,8 @@ final class Witnesses {
 
   /** Forgets what it has heard, as at a start. */
   void restart() {
-    witnesses.clear();
+    unheard.clear();
+    heard.clear();
     sightings.clear();
     commits.clear();
     newborn = replica.stored() == null;
@@ -77,7 +80,7 @@ final class Witnesses {
     if (gathering && ticks % PATIENCE_TICKS == 1) {
       summonEveryone();
     }
-    witnesses.forEach(
+    unheard.forEach(
         (client, witness) -> {
           if (isAwaited(witness) || isDueAgain(witness)) {
             summon(client);
@@ -87,15 +90,19 @@ final class Witnesses {
 
   /** Asks a client, unless it has answered or was asked a moment ago. */
   void summon(Address client) {
-    Witness witness = witnesses.computeIfAbsent(client, _ -> new Witness(ticks));
-    if (!witness.heard && ticks - witness.lastAskedTick >= TICKS_BETWEEN_SUMMONSES) {
+    if (heard.contains(client)) {
+      return;
+    }
+    Witness witness = unheard.computeIfAbsent(client, _ -> new Witness(ticks));
+    if (ticks - witness.lastAskedTick >= TICKS_BETWEEN_SUMMONSES) {
       witness.lastAskedTick = ticks;
       clients.send(client, new LogMessage.Summons(replica.log().topic()));
     }
   }
 
   void onTestimony(Address client, LogMessage.Testimony testimony) {
-    witnesses.computeIfAbsent(client, _ -> new Witness(ticks)).heard = true;
+    heard.add(client);
+    unheard.remove(client);
     testimony.sightings().forEach(each -> sightings.merge(each.region(), each, Sighting::furthest));
     testimony.points().forEach(point -> onCommitSeen(new Position(point.term(), point.index())));
   }
@@ -109,7 +116,7 @@ final class Witnesses {
    */
   boolean allHeard() {
     summonEveryone();
-    return witnesses.values().stream().noneMatch(this::isAwaited);
+    return unheard.values().stream().noneMatch(this::isAwaited);
   }
 
   /**
@@ -133,12 +140,12 @@ final class Witnesses {
     List<Address> owners = replica.log().state().ownerAddresses();
     List<NodeInfo> gateways = newborn ? List.of() : replica.host().directory().gateways();
     Stream.concat(owners.stream(), gateways.stream().map(NodeInfo::address))
-        .filter(address -> !witnesses.containsKey(address))
+        .filter(address -> !unheard.containsKey(address))
         .forEach(this::summon);
   }
 
   private boolean isAwaited(Witness witness) {
-    return !witness.heard && ticks - witness.firstAskedTick < PATIENCE_TICKS;
+    return ticks - witness.firstAskedTick < PATIENCE_TICKS;
   }
 
   private boolean isDueAgain(Witness witness) {

@@ -64,7 +64,7 @@ final class BatchedAppends {
   }
 
   private void startAfresh() {
-    stretches = new ArrayList<>(stretches.size());
+    stretches = new ArrayList<>(stretches.size() * 5 / 4);
     gathered = gathered.array().length > KEPT_BYTES ? new ByteWriter(KEPT_BYTES) : gathered;
     gathered.reset();
   }

@@ -30,15 +30,28 @@ public final class Clients implements Network.Channel<LogMessage> {
 
   /** The last commit in each topic that the next message to some process tells of. */
   private static final class Points {
-    private final Map<Integer, CommitPoint> byTopic = new HashMap<>();
+    // By topic. An index is 0 if there is nothing to tell.
+    private long[] terms = {};
+    private long[] indexes = {};
 
     void add(CommitPoint point) {
-      byTopic.put(point.topic(), point);
+      int topic = point.topic();
+      if (topic >= indexes.length) {
+        terms = Arrays.copyOf(terms, topic + 1);
+        indexes = Arrays.copyOf(indexes, topic + 1);
+      }
+      terms[topic] = point.term();
+      indexes[topic] = point.index();
     }
 
     List<CommitPoint> take() {
-      List<CommitPoint> all = List.copyOf(byTopic.values());
-      byTopic.clear();
+      List<CommitPoint> all = new ArrayList<>();
+      for (int topic = 0; topic < indexes.length; topic++) {
+        if (indexes[topic] > 0) {
+          all.add(new CommitPoint(topic, terms[topic], indexes[topic]));
+          indexes[topic] = 0;
+        }
+      }
       return all;
     }
   }

@@ -26,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -310,7 +311,7 @@ final class Requests implements Service {
           new LogMessage.Appended(
               log.topic(),
               id,
-              refusals(verdict),
+              refusals(asked, verdict),
               leader.quorumHasPlenty(),
               anyStored(asked, verdict) ? List.of(point) : List.of());
     };
@@ -335,11 +336,18 @@ final class Requests implements Service {
     clients.send(client, reply);
   }
 
-  private List<LogMessage.Refusal> refusals(TopicState.Verdict verdict) {
+  private List<LogMessage.Refusal> refusals(Asked asked, TopicState.Verdict verdict) {
     if (verdict.refused().isEmpty()) {
       return List.of();
     }
-    return verdict.refused().stream()
+    // An entry may hold the appends of every client.
+    Set<Integer> own = new TreeSet<>();
+    AppendRecords cursor = new AppendRecords();
+    for (cursor.reset(recordsOf(asked)); cursor.next(); ) {
+      own.add(cursor.region());
+    }
+    return own.stream()
+        .filter(verdict.refused()::contains)
         .map(region -> new LogMessage.Refusal(region, log.state().region(region)))
         .toList();
   }

@@ -23,6 +23,9 @@ final class Catalog {
   /** A journal that takes longer than this to fill a segment gains too little from spares. */
   private static final int SPARE_TICKS = 100;
 
+  private static final int SEGMENTS_WANTED = 64;
+  private static final int MAX_SEGMENT_BYTES = 256 << 20;
+
   private final NodeContext context;
   private final LogSettings settings;
   private final FreeSpace space;
@@ -66,6 +69,22 @@ final class Catalog {
 
   NavigableSet<StoredFile> files() {
     return files;
+  }
+
+  /**
+   * The size at which a segment is closed. Each costs an extent of every region, so a node with
+   * many topics has larger ones, as far as its heap allows.
+   */
+  int segmentBytes() {
+    long wanted = topics.size() * settings.topicBudgetBytes() / SEGMENTS_WANTED;
+    return Math.clamp(
+        Math.min(wanted, settings.heapShareBytes()), settings.segmentBytes(), MAX_SEGMENT_BYTES);
+  }
+
+  /** A segment that one topic fills is closed sooner, or that topic could not keep its budget. */
+  boolean isFull(StoredFile segment) {
+    return segment.size >= segmentBytes()
+        || segment.largestCharge() >= settings.topicBudgetBytes() / 4;
   }
 
   /** That of the segment being written. */
@@ -197,14 +216,14 @@ final class Catalog {
         room.plenty() && ticksSinceSegment < SPARE_TICKS
             ? topics.size() * settings.topicBudgetBytes() - liveBytes
             : 0;
-    while (!spares.isEmpty() && (long) spares.size() * settings.segmentBytes() > spareBytes) {
+    while (!spares.isEmpty() && (long) spares.size() * segmentBytes() > spareBytes) {
       files.add(spares.removeLast());
     }
     List<StoredFile> garbage = files.stream().filter(this::dead).toList();
     List<StoredFile> kept =
         garbage.stream()
             .filter(this::reusable)
-            .limit(Math.max(0, spareBytes / settings.segmentBytes() - spares.size()))
+            .limit(Math.max(0, spareBytes / segmentBytes() - spares.size()))
             .toList();
     int floorBytes = FloorFiles.bytesFor(topics);
     if (!garbage.isEmpty()) {
@@ -269,8 +288,8 @@ final class Catalog {
   private boolean reusable(StoredFile file) {
     return file.kind == StoredFile.Kind.JOURNAL
         && file.generation > unusableThrough
-        && file.size >= settings.segmentBytes()
-        && file.size < 5L * settings.segmentBytes() / 4;
+        && file.size >= segmentBytes()
+        && file.size < 5L * segmentBytes() / 4;
   }
 
   boolean dead(StoredFile file) {

@@ -14,7 +14,9 @@ sealed class Extent permits MemoryExtent {
   final long first;
 
   /** The entries that the {@link Scrubber} has found damaged here, counted from the first. */
-  final BitSet damaged = new BitSet(0);
+  private @Nullable BitSet damaged;
+
+  private boolean released;
 
   int count;
   long bytes;
@@ -52,15 +54,31 @@ sealed class Extent permits MemoryExtent {
     slots = null;
     slotFile = file;
     slotStart = position;
-    if (data.extents.contains(this)) {
+    if (!released && file != data) {
       file.extents.add(this);
     }
   }
 
+  /** The first damaged entry from this one on, both counted from the first; -1 if there is none. */
+  int nextDamaged(int entry) {
+    return damaged == null ? -1 : damaged.nextSetBit(entry);
+  }
+
+  void markDamaged(int entry) {
+    damaged = damaged == null ? new BitSet() : damaged;
+    damaged.set(entry);
+  }
+
+  boolean released() {
+    return released;
+  }
+
+  /** Lets go of its files. */
   void release() {
-    data.extents.remove(this);
-    if (slotFile != null) {
-      slotFile.extents.remove(this);
+    released = true;
+    data.extents.onReleased();
+    if (slotFile != null && slotFile != data) {
+      slotFile.extents.onReleased();
     }
   }
 }

@@ -10,7 +10,9 @@ import java.util.List;
 record Floors(int topic, long since, long[] sequences) {
   static Floors of(TopicLog log) {
     return new Floors(
-        log.topic(), log.since(), log.regions().stream().mapToLong(RegionIndex::floor).toArray());
+        log.topic(),
+        log.since(),
+        log.unsortedRegions().stream().mapToLong(RegionIndex::floor).toArray());
   }
 
   void applyTo(long replicaSince, List<RegionIndex> regions) {

@@ -71,7 +71,7 @@ final class FlushRota {
     lookedAtBytes.put(log.topic(), oldestBytes);
     List<Waiting> queue = new ArrayList<>();
     int unflushed = 0;
-    for (RegionIndex region : log.regions()) {
+    for (RegionIndex region : log.unsortedRegions()) {
       StoredFile oldest = region.oldestFile();
       unflushed += oldest == null ? 0 : 1;
       Long age = oldest == null || region.hadTurn() ? null : ageBytes.get(oldest);

@@ -32,15 +32,7 @@ final class ImageWriter {
       List<Extent> extents,
       Regrouped regrouped) {}
 
-  private record Regrouped(
-      StoredFile file,
-      List<MemoryExtent> extents,
-      List<RunFile.Content> contents,
-      RunMemory.Lease memory) {
-    Regrouped(StoredFile file, List<MemoryExtent> extents, RunMemory.Lease memory) {
-      this(file, extents, extents.stream().map(MemoryExtent::close).toList(), memory);
-    }
-  }
+  private record Regrouped(StoredFile file, List<MemoryExtent> extents, RunMemory.Lease memory) {}
 
   private record Written(Layout index, Optional<Layout> runs) {}
 
@@ -114,6 +106,7 @@ final class ImageWriter {
     for (TopicLog log : topics) {
       for (Extent extent : log.takeUnwrittenExtents()) {
         if (extent instanceof MemoryExtent inMemory) {
+          inMemory.close();
           unwritten.add(inMemory);
         } else {
           extents.add(extent);
@@ -201,9 +194,10 @@ final class ImageWriter {
   }
 
   private Optional<Layout> write(Regrouped regrouped) throws IOException {
-    return regrouped.contents.isEmpty()
+    List<RunFile.Content> contents = regrouped.extents.stream().map(MemoryExtent::content).toList();
+    return contents.isEmpty()
         ? Optional.empty()
-        : Optional.of(RunFile.write(context, settings, regrouped.file.name(), regrouped.contents));
+        : Optional.of(RunFile.write(context, settings, regrouped.file.name(), contents));
   }
 
   private void finish(Regrouped regrouped, Layout layout) {

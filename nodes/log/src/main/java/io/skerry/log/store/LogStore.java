@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 /** Everything that a log node keeps on its disk, for all its topics. Used on the loop. */
 public final class LogStore {
   private static final int TICKS_PER_SPACE_CHECK = 5;
+  private static final int TICKS_PER_SORT = 5;
 
   /** However many topics a node holds, they take no more memory than this many could. */
   private static final int TAILS = 6;
@@ -70,7 +71,7 @@ public final class LogStore {
     memory = contents.memory;
     StoredFile segment = catalog.nextSegment();
     if (new DiskSpace(settings.diskReserveBytes(), contents.freeBytes, 0)
-        .mayRegroup(settings.segmentBytes())) {
+        .mayRegroup(catalog.segmentBytes())) {
       segment.regroupedIn = memory;
     }
     long firstBatch = BatchHeader.firstNumber(context.loop().random());
@@ -258,10 +259,15 @@ public final class LogStore {
   public void tick(int appenders) {
     this.appenders = appenders;
     releases.expectCrowd(appenders > CROWD);
+    for (TopicLog log : topics.values()) {
+      // In turns, so that no write waits for all of them.
+      if ((ticks + log.topic()) % TICKS_PER_SORT == 0) {
+        log.sortOutIndex();
+      }
+    }
     if (ticks++ % TICKS_PER_SPACE_CHECK == 0) {
       space.measure();
       aside.lookAgain();
-      topics.values().forEach(TopicLog::sortOutIndex);
       if (catalog.imageOutdated(settings.segmentBytes()) || rollWouldFreeRoom()) {
         rollIfImageFits();
       }
@@ -318,7 +324,7 @@ public final class LogStore {
 
   private void sync() {
     countUncommitted();
-    if (journal.segment().size >= settings.segmentBytes()) {
+    if (catalog.isFull(journal.segment())) {
       rollIfImageFits();
     }
     journal.flush();
@@ -349,7 +355,7 @@ public final class LogStore {
     catalog
         .takeMeanEntryBytes()
         .ifPresent(mean -> entriesSmall = mean < settings.smallEntryBytes());
-    return entriesSmall && room().mayRegroup(settings.segmentBytes()) && !images.busy();
+    return entriesSmall && room().mayRegroup(catalog.segmentBytes()) && !images.busy();
   }
 
   private void onDurable() {

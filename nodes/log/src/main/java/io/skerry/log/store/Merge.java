@@ -1,6 +1,7 @@
 package io.skerry.log.store;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
@@ -48,7 +49,7 @@ final class Merge {
   }
 
   /** Blocks. A run with a damaged entry stays where it is, for the {@link Scrubber} to find. */
-  Layout write(NodeContext context, LogSettings settings) throws IOException {
+  Layout write(NodeContext context, LogSettings settings, PageBuilder page) throws IOException {
     Disk disk = context.disk();
     // In a segment a region's entries are scattered, so reading ahead would be wasted.
     Map<String, DiskFile> ahead = new HashMap<>();
@@ -57,13 +58,16 @@ final class Merge {
         .map(StoredFile::name)
         .forEach(name -> ahead.put(name, new ReadAhead(disk::open, name, READ_AHEAD_BYTES)));
     DiskRead.Opener opener = name -> ahead.containsKey(name) ? ahead.get(name) : disk.open(name);
+    page.clear();
+    page.expect(settings.segmentBytes() / 8 * 9);
     List<RunFile.Content> contents = new ArrayList<>();
     for (var each = runs.iterator(); each.hasNext(); ) {
       Run run = each.next();
-      PageBuilder page = new PageBuilder(Integer.MAX_VALUE, Integer.MAX_VALUE);
-      page.expect(Math.toIntExact(run.parts.stream().mapToLong(part -> part.bytes).sum()));
+      int start = page.entries().length();
       var _ = new DiskRead(opener, page).run(run.pieces);
-      List<Block> blocks = Block.cut(page.entries(), settings.chunkBytes());
+      Slice all = page.entries();
+      List<Block> blocks =
+          Block.cut(new Slice(all.array(), start, all.length() - start), settings.chunkBytes());
       if (blocks.stream().mapToLong(Block::count).sum()
           == run.pieces.stream().mapToLong(DiskRead.Piece::count).sum()) {
         RegionIndex region = run.region();

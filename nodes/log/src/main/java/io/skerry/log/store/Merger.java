@@ -29,7 +29,7 @@ final class Merger {
   private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
 
   /** About the memory of one. No merge is worth its writes while they take less than a segment. */
-  private static final int EXTENT_BYTES = 200;
+  private static final int EXTENT_BYTES = 128;
 
   private static final int MAX_FILES = 256;
 
@@ -41,6 +41,9 @@ final class Merger {
 
   /** By topic, the newest file that has had its turn. */
   private final Map<Integer, StoredFile> doneThrough = new HashMap<>();
+
+  /** Holds what a turn copies. It is reused, or the collector would copy all that too. */
+  private final PageBuilder page = new PageBuilder(Integer.MAX_VALUE, Integer.MAX_VALUE);
 
   private boolean busy;
 
@@ -64,10 +67,10 @@ final class Merger {
     }
     extentCount.set((double) extents);
     if (busy
-        || extents * EXTENT_BYTES <= settings.segmentBytes()
+        || extents * EXTENT_BYTES <= catalog.segmentBytes()
         || extents
             <= settings.extentsPerRegion() * topics.stream().mapToLong(TopicLog::regionCount).sum()
-        || !room.mayRegroup(settings.segmentBytes())) {
+        || !room.mayRegroup(catalog.segmentBytes())) {
       return;
     }
     topics.stream()
@@ -146,8 +149,8 @@ final class Merger {
     context
         .loop()
         .offload(
-            Loop.Pool.BACKGROUND,
-            () -> merge.write(context, settings),
+            Loop.Pool.FLUSH,
+            () -> merge.write(context, settings, page),
             layout -> {
               catalog.add(file, layout.size());
               merge.install(layout);

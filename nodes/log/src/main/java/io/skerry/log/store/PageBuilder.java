@@ -29,6 +29,10 @@ final class PageBuilder {
     return firstTooLarge;
   }
 
+  void clear() {
+    out.reset();
+  }
+
   void expect(int bytes) {
     out.reserve(bytes);
   }

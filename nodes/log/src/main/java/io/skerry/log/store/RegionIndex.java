@@ -82,14 +82,14 @@ public final class RegionIndex {
   long firstDamaged() {
     long earliest = NONE;
     for (Extent extent : extents) {
-      int entry = extent.damaged.nextSetBit((int) (extent.firstLive() - extent.first));
+      int entry = extent.nextDamaged((int) (extent.firstLive() - extent.first));
       while (entry >= 0 && entry < extent.count) {
         Extent newest = Objects.requireNonNull(find(extent.first + entry));
         if (newest == extent) {
           earliest = Math.min(earliest, extent.first + entry);
           break;
         }
-        entry = extent.damaged.nextSetBit((int) (newest.last() + 1 - extent.first));
+        entry = extent.nextDamaged((int) (newest.last() + 1 - extent.first));
       }
     }
     return earliest;
@@ -147,8 +147,8 @@ public final class RegionIndex {
     open = null;
   }
 
-  MemoryExtent beginInMemory(StoredFile segment, long sequence) {
-    MemoryExtent extent = new MemoryExtent(this, segment, sequence);
+  MemoryExtent beginInMemory(StoredFile segment, long sequence, RunMemory memory) {
+    MemoryExtent extent = new MemoryExtent(this, segment, sequence, memory);
     extents.add(extent);
     segment.extents.add(extent);
     return extent;
@@ -200,7 +200,7 @@ public final class RegionIndex {
       boolean alone =
           reached < extent.first
               && (i + 1 == sorted.size() || extent.last() < sorted.get(i + 1).first);
-      if (alone && extent.slotFile != null && extent.damaged.isEmpty()) {
+      if (alone && extent.slotFile != null && extent.nextDamaged(0) < 0) {
         found.add(extent);
       }
       reached = Math.max(reached, extent.last());

@@ -97,7 +97,8 @@ final class Regrouper {
     }
     for (int place = 0; place < regions.length; place++) {
       if (counts[place] > 0 && nextSequences[place] - 1 > regions[place].floor()) {
-        Slice room = extentAt(place, segment, begun).grow(counts[place], sizes[place], memory);
+        Slice room =
+            extentAt(place, segment, memory, begun).grow(counts[place], sizes[place], memory);
         targets[place] = room.array();
         positions[place] = room.offset();
         warm(room);
@@ -122,11 +123,12 @@ final class Regrouper {
     Arrays.fill(extents, null);
   }
 
-  private MemoryExtent extentAt(int place, StoredFile segment, List<Extent> begun) {
+  private MemoryExtent extentAt(
+      int place, StoredFile segment, RunMemory memory, List<Extent> begun) {
     long first = nextSequences[place] - counts[place];
     MemoryExtent extent = extents[place];
     if (extent == null || !extent.takes(first)) {
-      extent = regions[place].beginInMemory(segment, first);
+      extent = regions[place].beginInMemory(segment, first, memory);
       extents[place] = extent;
       begun.add(extent);
     }

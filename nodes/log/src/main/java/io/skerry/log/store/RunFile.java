@@ -35,13 +35,21 @@ final class RunFile {
       NodeContext context, LogSettings settings, String name, List<Content> contents)
       throws IOException {
     List<Slice> body = new ArrayList<>();
-    contents.forEach(content -> content.blocks.forEach(block -> body.add(block.bytes())));
+    int entries = 0;
+    for (Content content : contents) {
+      for (Block block : content.blocks) {
+        body.add(block.bytes());
+        entries += block.count();
+      }
+    }
+    ByteWriter checksums = new ByteWriter(Integer.BYTES * entries);
     List<Run> runs = new ArrayList<>();
     for (Content content : contents) {
       int[] chunks = Chunks.of(content.first, content.blocks, settings.chunkBytes());
       runs.add(new Run(content.topic, content.region, content.first, chunks));
+      addChecksums(content, checksums);
     }
-    body.add(checksumsOf(contents));
+    body.add(checksums.slice());
     Header header = new Header(runs);
     Slice encoded = FORMAT.encode(header);
     long size = Framed.write(context.disk(), name, encoded, body);
@@ -64,18 +72,14 @@ final class RunFile {
     return new Layout(Optional.empty(), placed, size);
   }
 
-  private static Slice checksumsOf(List<Content> contents) {
+  private static void addChecksums(Content content, ByteWriter out) {
     Slots checksums = new Slots();
-    ByteWriter out = new ByteWriter();
-    for (Content content : contents) {
-      long sequence = content.first;
-      for (Block block : content.blocks) {
-        for (ByteReader in = new ByteReader(block.bytes()); in.hasRemaining(); sequence++) {
-          int length = in.readVarInt();
-          out.writeInt(checksums.checksum(sequence, in.array(), in.skip(length), length));
-        }
+    long sequence = content.first;
+    for (Block block : content.blocks) {
+      for (ByteReader in = new ByteReader(block.bytes()); in.hasRemaining(); sequence++) {
+        int length = in.readVarInt();
+        out.writeInt(checksums.checksum(sequence, in.array(), in.skip(length), length));
       }
     }
-    return out.slice();
   }
 }

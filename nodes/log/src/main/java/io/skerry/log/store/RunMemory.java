@@ -1,6 +1,5 @@
 package io.skerry.log.store;
 
-import io.skerry.base.bytes.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,9 @@ import java.util.List;
  * otherwise copy every byte of the log.
  */
 final class RunMemory {
+  /** What lies before each block, for its extent's use. */
+  static final int LINK_BYTES = 4 * Integer.BYTES;
+
   private static final int MAX_SLAB_BYTES = 128 << 10;
   private static final int FIRST_BLOCK_BYTES = 256;
 
@@ -21,11 +23,14 @@ final class RunMemory {
    */
   record Lease(List<byte[]> slabs, long bytes) {}
 
+  /** Where a block lies among the {@link #slabs}. */
+  record Room(int slab, int start, int length) {}
+
   private final int slabBytes;
   private final int blockBytes;
-  private final int maxFreeSlabs;
   private final ArrayDeque<byte[]> free = new ArrayDeque<>();
   private List<byte[]> slabs = new ArrayList<>();
+  private int sharedSlab;
   private int usedInSlab;
   private long openBytes;
   private long leasedBytes;
@@ -33,7 +38,6 @@ final class RunMemory {
   RunMemory(LogSettings settings) {
     slabBytes = Math.min(MAX_SLAB_BYTES, settings.segmentBytes());
     blockBytes = settings.chunkBytes() / 16;
-    maxFreeSlabs = settings.segmentBytes() / slabBytes * 5 / 4;
     usedInSlab = slabBytes;
   }
 
@@ -41,19 +45,26 @@ final class RunMemory {
    * A block for an extent that holds so much already. One for a few bytes has room for more, since
    * each block costs an object. A quiet region's stay small.
    */
-  Slice allocate(int leastBytes, long usedBytes) {
+  Room allocate(int leastBytes, long usedBytes) {
     int usual = (int) Math.min(blockBytes, Math.max(FIRST_BLOCK_BYTES, usedBytes));
     int size = leastBytes > blockBytes / 4 ? leastBytes : Math.max(leastBytes, usual);
     openBytes += size;
     if (size > slabBytes / 4) {
-      return Slice.of(new byte[size]);
+      slabs.add(new byte[LINK_BYTES + size]);
+      return new Room(slabs.size() - 1, LINK_BYTES, size);
     }
-    if (usedInSlab + size > slabBytes) {
+    if (usedInSlab + LINK_BYTES + size > slabBytes) {
+      sharedSlab = slabs.size();
       slabs.add(free.isEmpty() ? new byte[slabBytes] : free.removeLast());
       usedInSlab = 0;
     }
-    usedInSlab += size;
-    return new Slice(slabs.getLast(), usedInSlab - size, size);
+    usedInSlab += LINK_BYTES + size;
+    return new Room(sharedSlab, usedInSlab - size, size);
+  }
+
+  /** A view of those of the present lease. A large block has one of its own. */
+  List<byte[]> slabs() {
+    return slabs;
   }
 
   /** About how much is held that is yet to be written to files. */
@@ -73,8 +84,9 @@ final class RunMemory {
 
   void giveBack(Lease lease) {
     leasedBytes -= lease.bytes;
-    free.addAll(lease.slabs);
-    while (free.size() > Math.min(maxFreeSlabs, lease.slabs.size() * 5 / 4)) {
+    List<byte[]> usual = lease.slabs.stream().filter(slab -> slab.length == slabBytes).toList();
+    free.addAll(usual);
+    while (free.size() > usual.size() * 5 / 4) {
       free.removeFirst();
     }
   }

@@ -175,9 +175,10 @@ final class Scrubber {
   }
 
   private boolean mark(Extent extent, int skipped, BitSet entries) {
-    boolean news = entries.stream().anyMatch(entry -> !extent.damaged.get(skipped + entry));
+    boolean news =
+        entries.stream().anyMatch(entry -> extent.nextDamaged(skipped + entry) != skipped + entry);
     if (news) {
-      entries.stream().forEach(entry -> extent.damaged.set(skipped + entry));
+      entries.stream().forEach(entry -> extent.markDamaged(skipped + entry));
       awaitingRepair.add(extent.region);
     }
     return news;

@@ -2,10 +2,8 @@ package io.skerry.log.store;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +39,7 @@ final class StoredFile {
   final long serial;
 
   /** The live extents whose entries or slots are here. */
-  final Set<Extent> extents = new LinkedHashSet<>();
+  final LiveExtents extents = new LiveExtents();
 
   long size;
 
@@ -68,6 +66,7 @@ final class StoredFile {
   private final String name;
   private long[] weightByTopic = {};
   private long weight;
+  private long largestCharge;
 
   StoredFile(Kind kind, long generation, long serial) {
     this.kind = kind;
@@ -113,6 +112,12 @@ final class StoredFile {
     }
     weightByTopic[topic] += bytes;
     weight += bytes;
+    largestCharge = Math.max(largestCharge, weightByTopic[topic]);
+  }
+
+  /** The most that one topic has put in the file. */
+  long largestCharge() {
+    return largestCharge;
   }
 
   /** Counts the file toward no topic's budget, since another file has taken over its entries. */

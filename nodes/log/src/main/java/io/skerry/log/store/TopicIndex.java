@@ -49,6 +49,11 @@ final class TopicIndex implements TopicState.Effects {
 
   List<RegionIndex> all() {
     sortOut();
+    return unsorted();
+  }
+
+  /** Their floors are up to date, but they may lack the last half second of entries. */
+  List<RegionIndex> unsorted() {
     return Arrays.asList(byPlace);
   }
 
@@ -150,7 +155,7 @@ final class TopicIndex implements TopicState.Effects {
     unwritten = new ArrayList<>();
     regrouper.closeExtents();
     taken.forEach(extent -> extent.region.close());
-    taken.removeIf(extent -> !extent.data.extents.contains(extent));
+    taken.removeIf(Extent::released);
     return taken;
   }
 }

@@ -324,6 +324,11 @@ public final class TopicLog {
         .anyMatch(at -> tail.at(at).segment() == segment);
   }
 
+  /** See {@link TopicIndex#unsorted}. */
+  List<RegionIndex> unsortedRegions() {
+    return index.unsorted();
+  }
+
   int regionCount() {
     return regions.count();
   }
