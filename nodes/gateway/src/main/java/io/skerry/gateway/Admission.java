@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Admitted writes have half of the memory, and waiting ones what is left, so those stuck behind
  * a hot region never keep out the rest. Large writes give way first: they may not use the last
  * eighth of any room, and are the first to be refused when too many wait.
+ *
+ * <p>Back-fill takes what live writes leave: they are admitted before it and shed after it, and it
+ * leaves them some of each room. Only its {@link BackFillShare} goes on their terms.
  */
 final class Admission {
   /**
@@ -33,6 +37,9 @@ final class Admission {
    */
   private static final int REGION_SHARES = 8;
 
+  private static final Comparator<Write> BY_ARRIVAL =
+      Comparator.comparingLong(write -> write.number);
+
   private final GatewaySettings settings;
 
   /** Routes rows again if regions have been split since they were packed. */
@@ -41,12 +48,23 @@ final class Admission {
   private final Destinations destinations;
   private final BiConsumer<Write, String> refuse;
 
+  // Apart, so that a correction does not queue behind a bulk load.
+  private final BackFillPace smallBackFill = new BackFillPace();
+  private final BackFillPace largeBackFill = new BackFillPace();
+
+  /** Who is admitted first, second and last. */
+  private final List<Predicate<Write>> turns =
+      List.of(
+          write -> write.backFill && !yields(write),
+          write -> !write.backFill,
+          write -> write.backFill);
+
   /** In order of arrival. */
   private final List<Write> waiting = new ArrayList<>();
 
   private long waitingBytes;
   private long admittedBytes;
-  private boolean saturated;
+  private Saturation saturation = Saturation.NONE;
   private int rowsInTick;
 
   /** What the write last judged has for each region that has a limit. */
@@ -76,9 +94,9 @@ final class Admission {
     return waitingBytes;
   }
 
-  /** Whether the last admission ran out of memory, and enough writes wait to fill what is freed. */
-  boolean isSaturated() {
-    return saturated;
+  /** As of the last admission. */
+  Saturation saturation() {
+    return saturation;
   }
 
   /** Whether admitted writes hold half of their memory. */
@@ -99,23 +117,26 @@ final class Admission {
     List<Write> admitted = new ArrayList<>();
     List<Write> late = new ArrayList<>();
     rowsInTick = 0;
-    waiting.removeIf(
-        write -> {
-          if (isLate(write, nowNanos) || write.listener.hasLeft()) {
-            late.add(write);
-          } else if (open && fits(write)) {
-            hold(write, nowNanos);
-            admitted.add(write);
-          } else {
-            return false;
-          }
-          waitingBytes -= write.bytes;
-          return true;
-        });
-    List<Write> shed = shedLargest();
-    saturated =
-        !hasRoom(admittedBytes, settings.memoryBytes() / 2, false)
-            && waitingBytes >= settings.memoryBytes() / 8;
+    for (Predicate<Write> turn : turns) {
+      waiting.removeIf(
+          write -> {
+            if (!turn.test(write)) {
+              return false;
+            } else if (isLate(write, nowNanos) || write.listener.hasLeft()) {
+              late.add(write);
+            } else if (open && fits(write, nowNanos)) {
+              hold(write, nowNanos);
+              admitted.add(write);
+            } else {
+              return false;
+            }
+            waitingBytes -= write.bytes;
+            return true;
+          });
+    }
+    admitted.sort(BY_ARRIVAL);
+    List<Write> shed = shed();
+    saturation = judgeSaturation(nowNanos);
     late.forEach(
         write -> refuse.accept(write, open ? cause(write) : "the gateway has no controller yet"));
     shed.forEach(write -> refuse.accept(write, "too many writes are waiting: " + cause(write)));
@@ -127,6 +148,12 @@ final class Admission {
     waiting.stream()
         .filter(write -> write.blocker == parent)
         .forEach(write -> write.blocker = Write.NO_REGION);
+  }
+
+  /** Frees what an admitted write held. */
+  void release(Write write, long nowNanos) {
+    release(write.bytes);
+    write.slots.forEach(slot -> slot.release(nowNanos));
   }
 
   /** Frees memory of admitted writes. */
@@ -147,10 +174,48 @@ final class Admission {
     return nowNanos - write.arrivedNanos >= (floods ? deadlineNanos / 2 : deadlineNanos);
   }
 
-  private boolean fits(Write write) {
-    boolean small = write.bytes <= settings.smallWriteBytes();
-    if (!hasRoom(admittedBytes, settings.memoryBytes() / 2, small)
-        || (!small && rowsInTick >= FULL_TICK_ROWS)) {
+  /** Parsing pauses only if enough writes wait to fill what is freed. */
+  private Saturation judgeSaturation(long nowNanos) {
+    if (waitingBytes < settings.memoryBytes() / 32) {
+      return Saturation.NONE;
+    } else if (!hasRoom(admittedBytes, settings.memoryBytes() / 2, false)
+        && waitingBytes >= settings.memoryBytes() / 8) {
+      return Saturation.ALL;
+    }
+    return largeBackFill.isFull(nowNanos) && waiting.stream().anyMatch(write -> write.backFill)
+        ? Saturation.BACK_FILL
+        : Saturation.NONE;
+  }
+
+  /** The node in whose window and share a write counts. */
+  private @Nullable Peer pacer(Write write) {
+    return destinations.leader(write.packed.region(0));
+  }
+
+  private boolean yields(Write write) {
+    Peer pacer = write.backFill ? pacer(write) : null;
+    return pacer != null && !pacer.backFillShare.asksFor(write.bytes);
+  }
+
+  private boolean isInWindow(Write write, long nowNanos) {
+    Peer pacer = pacer(write);
+    return pacer == null || paceOf(write).hasRoom(pacer, nowNanos);
+  }
+
+  private BackFillPace paceOf(Write write) {
+    return isSmall(write) ? smallBackFill : largeBackFill;
+  }
+
+  private boolean isSmall(Write write) {
+    return write.bytes <= settings.smallWriteBytes();
+  }
+
+  private boolean fits(Write write, long nowNanos) {
+    boolean small = isSmall(write);
+    write.yields = yields(write);
+    if (!hasRoom(admittedBytes, settings.memoryBytes() / (write.yields ? 3 : 2), small)
+        || (!small && rowsInTick >= FULL_TICK_ROWS)
+        || (write.yields && !isInWindow(write, nowNanos))) {
       write.blocker = Write.NO_REGION;
       return false;
     }
@@ -197,6 +262,7 @@ final class Admission {
         && !peer.clock.doubts(write.arrivedNanos)
         && !destinations.stalled[region]
         && hasRoom(peer, small)
+        && (!write.yields || peer.unansweredBytes < peer.backFillCreditBytes(small))
         && hasRoom(
             destinations.unansweredBytes(region),
             Math.ceilDiv(peer.creditBytes(), REGION_SHARES),
@@ -248,6 +314,11 @@ final class Admission {
   /** Counts the write that has just been found to fit. */
   private void hold(Write write, long nowNanos) {
     admittedBytes += write.bytes;
+    Peer pacer = Objects.requireNonNull(pacer(write));
+    pacer.backFillShare.count(write.backFill, write.bytes);
+    if (write.backFill) {
+      write.slots = paceOf(write).take(pacer, write.bytes, nowNanos);
+    }
     rowsInTick += write.rows.count();
     PackedRows packed = write.packed;
     for (int run = 0; run < packed.runs(); run++) {
@@ -258,24 +329,28 @@ final class Admission {
   }
 
   /** Sheds to an eighth under the bound, so that the sort is not paid for at every arrival. */
-  private List<Write> shedLargest() {
+  private List<Write> shed() {
     long bound = Math.max(settings.memoryBytes() / 2, settings.memoryBytes() - admittedBytes);
     if (waitingBytes <= bound || waiting.size() == 1) {
       return List.of();
     }
-    waiting.sort(Comparator.comparingLong(write -> write.bytes));
+    waiting.sort(
+        Comparator.comparing((Write write) -> write.yields)
+            .thenComparingLong(write -> write.bytes));
     List<Write> shed = new ArrayList<>();
     while (waitingBytes > bound - bound / 8 && waiting.size() > 1) {
       shed.add(waiting.removeLast());
       waitingBytes -= shed.getLast().bytes;
     }
-    waiting.sort(Comparator.comparingLong(write -> write.number));
+    waiting.sort(BY_ARRIVAL);
     return shed;
   }
 
   private String cause(Write write) {
     if (write.blocker == Write.NO_REGION) {
-      return "the gateway is short of memory or time";
+      return write.yields
+          ? "the cluster is busy, and puts live writes before back-fill"
+          : "the gateway is short of memory or time";
     }
     Peer peer = destinations.leader(write.blocker);
     String region = "region " + write.blocker;
@@ -294,6 +369,9 @@ final class Admission {
     } else if (write.heavy) {
       return region + " is over its share of memory, and this sender is among its heaviest";
     }
-    return "the storage node at " + peer.address + " has no room";
+    return "the storage node at "
+        + peer.address
+        + " has no room"
+        + (write.yields ? " for back-fill" : "");
   }
 }

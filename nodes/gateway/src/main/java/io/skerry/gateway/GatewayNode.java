@@ -176,7 +176,7 @@ public final class GatewayNode implements Node {
 
   /** Writes rows whose deadlines count from an earlier moment. */
   public void write(PackedRows rows, long arrivedNanos, WriteListener listener) {
-    Write write = new Write(writesBegun++, rows, listener, arrivedNanos);
+    Write write = new Write(writesBegun++, rows, listener, arrivedNanos, loop.wallMillis());
     writesOpen++;
     if (rows.runs() == 0 || superseded) {
       WriteResult result = superseded ? new WriteResult.Refused(SUPERSEDED) : STORED;
@@ -199,9 +199,8 @@ public final class GatewayNode implements Node {
     ticks.request();
   }
 
-  /** Whether another large write would only wait or be refused, whatever its regions. */
-  public boolean isSaturated() {
-    return admission.isSaturated();
+  public Saturation saturation() {
+    return admission.saturation();
   }
 
   /** When a tick that is asked for now will run. */
@@ -297,7 +296,7 @@ public final class GatewayNode implements Node {
 
   private void endAdmitted(Write write) {
     Invariant.check(write.openRows == 0, "a sent write ends with its last row");
-    admission.release(write.bytes);
+    admission.release(write, loop.nowNanos());
     end(write, write.doubt == null ? STORED : new WriteResult.InDoubt(write.doubt));
   }
 

@@ -24,6 +24,7 @@ final class Peer {
   final Address address;
   private final int rank;
   final NodeClock clock = new NodeClock();
+  final BackFillShare backFillShare = new BackFillShare();
 
   /** The bytes of the unacknowledged parts of the regions that it is believed to lead. */
   long unansweredBytes;
@@ -90,6 +91,11 @@ final class Peer {
 
   long creditBytes() {
     return creditBytes;
+  }
+
+  /** Small writes may use half of what is kept for live ones. */
+  long backFillCreditBytes(boolean small) {
+    return creditBytes - room.liveOnlyBytes() / (small ? 2 : 1);
   }
 
   /** Whether any of its regions is unconfirmed or has a limit. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * sender's to their partition key, and the sender's to the whole region. Requests that are mostly
  * for this region count apart from those that merely touch it, and in the second flow so do those
  * of very different sizes. A flow that passes the limit's rate is heavy until that rate rises, or
- * the region has no limit any more.
+ * the region has no limit any more. Back-fill counts apart from live writes.
  *
  * <p>A flood over many keys makes the second flow heavy, with any light writer that is in it. But
  * while the flood is held back it seldom has the same keys twice, and such a writer always does. So
@@ -51,11 +51,16 @@ final class RegionLimit {
     private FlowKey flow(long partition) {
       int sizeClass = partition < 0 ? Long.numberOfLeadingZeros(bytes) / 2 : 0;
       return new FlowKey(
-          write.listener.sender(), 2 * bytes > write.rows.bytes(), sizeClass, partition);
+          write.listener.sender(),
+          write.backFill,
+          2 * bytes > write.rows.bytes(),
+          sizeClass,
+          partition);
     }
   }
 
-  private record FlowKey(int sender, boolean aimed, int sizeClass, long partition) {}
+  private record FlowKey(
+      int sender, boolean backFill, boolean aimed, int sizeClass, long partition) {}
 
   private record Keys(FlowKey flow, int count, int hash) {}
 

@@ -1,6 +1,8 @@
 package io.skerry.gateway;
 
+import io.skerry.rows.Freshness;
 import io.skerry.rows.RoutedRows;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from its arrival until its answer. */
@@ -24,6 +26,15 @@ final class Write {
   final WriteListener listener;
   final long arrivedNanos;
 
+  /** See {@link Freshness}. */
+  final boolean backFill;
+
+  /** While it waits: whether it was last judged as back-fill that must give way. */
+  boolean yields;
+
+  /** Of admitted back-fill. */
+  List<BackFillWindow.Slot> slots = List.of();
+
   /** The memory that it holds, its connection's state included. */
   long bytes;
 
@@ -45,12 +56,14 @@ final class Write {
   /** The most runs that its cut holds of it. */
   private int runs;
 
-  Write(long number, PackedRows packed, WriteListener listener, long arrivedNanos) {
+  Write(
+      long number, PackedRows packed, WriteListener listener, long arrivedNanos, long wallMillis) {
     this.number = number;
     this.packed = packed;
     rows = packed.rows();
     this.listener = listener;
     this.arrivedNanos = arrivedNanos;
+    backFill = Freshness.of(rows, wallMillis).isBackFill();
     runs = packed.runs();
     bytes = weigh();
     openRows = rows.count();

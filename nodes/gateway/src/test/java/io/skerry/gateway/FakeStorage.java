@@ -51,28 +51,38 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   /** How long it takes over each message, one after another. */
   long nanosPerMessage;
 
+  /** And over each byte of a frame's parts. */
+  long nanosPerByte;
+
   private long busyUntilNanos = Long.MIN_VALUE;
 
   FakeStorage(NodeContext context, List<Region> regions) {
     this.context = context;
     this.regions = regions;
-    room = new Room(context.incarnation(), 1, 1 << 20, List.of());
+    room = new Room(context.incarnation(), 1, 1 << 20, List.of(), 0);
     channel = context.network().open(WriteMessage.PROTOCOL, this);
   }
 
   void setRoom(long creditBytes, Room.Limit... limits) {
-    room = new Room(room.incarnation(), room.version() + 1, creditBytes, List.of(limits));
+    room = new Room(room.incarnation(), room.version() + 1, creditBytes, List.of(limits), 0);
+  }
+
+  void keepForLiveWrites(long bytes) {
+    room =
+        new Room(room.incarnation(), room.version() + 1, room.creditBytes(), room.limits(), bytes);
   }
 
   @Override
   public void onMessage(Address from, WriteMessage message) {
     frames++;
     framesWithRows += message instanceof WriteMessage.Numbered ? 1 : 0;
-    if (nanosPerMessage == 0) {
+    int bytes =
+        message instanceof WriteMessage.Numbered numbered ? numbered.frame().parts().length() : 0;
+    if (nanosPerMessage == 0 && nanosPerByte == 0) {
       answer(from, message);
     } else {
       long nowNanos = context.loop().nowNanos();
-      busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + nanosPerMessage;
+      busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + nanosPerMessage + bytes * nanosPerByte;
       context
           .loop()
           .after(Duration.ofNanos(busyUntilNanos - nowNanos), () -> answer(from, message));
@@ -171,7 +181,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     region.mark = cut;
     region.texts.addAll(part.definitions());
     for (SentPart.Row row : part.rows()) {
-      region.timestamps.add(row.nanos());
+      region.timestamps.add(Rig.numberOf(row.nanos()));
       region.keys.add(region.texts.get(row.key()));
     }
     return true;

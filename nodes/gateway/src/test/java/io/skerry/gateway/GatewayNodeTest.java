@@ -300,7 +300,9 @@ class GatewayNodeTest {
     Stream.generate(() -> rig.writeMany(0, largeRows)).limit(5).forEach(large::add);
     rig.world.runFor(ofMillis(200));
     assertThat(large).filteredOn(sent -> sent.result instanceof Refused).hasSizeBetween(4, 7);
-    assertThat(rig.gateway.isSaturated()).as("one full node leaves room for others").isFalse();
+    assertThat(rig.gateway.saturation())
+        .as("one full node leaves room for others")
+        .isEqualTo(Saturation.NONE);
     assertThat(rig.await(rig.write(1))).isInstanceOf(Stored.class);
     rig.nodes.getFirst().setRoom(1 << 20);
     assertThat(rig.await(small)).isInstanceOf(Stored.class);
@@ -312,7 +314,7 @@ class GatewayNodeTest {
     Stream.generate(() -> rig.writeMany(0, largeRows)).limit(20).forEach(_ -> {});
     rig.world.runFor(ofMillis(600));
 
-    assertThat(rig.gateway.isSaturated()).isFalse();
+    assertThat(rig.gateway.saturation()).isEqualTo(Saturation.NONE);
 
     Sent healthy = rig.writeMany(1, largeRows);
     assertThat(rig.await(healthy)).isInstanceOf(Stored.class);
@@ -345,11 +347,11 @@ class GatewayNodeTest {
         .limit(20)
         .forEach(_ -> {});
     rig.world.runFor(ofMillis(200));
-    assertThat(rig.gateway.isSaturated()).isTrue();
+    assertThat(rig.gateway.saturation()).isEqualTo(Saturation.ALL);
 
     rig.hosts.forEach(SimHost::resume);
     rig.world.runFor(ofSeconds(3));
-    assertThat(rig.gateway.isSaturated()).isFalse();
+    assertThat(rig.gateway.saturation()).isEqualTo(Saturation.NONE);
   }
 
   @Test

@@ -24,7 +24,12 @@ import java.util.stream.IntStream;
 final class Rig {
   static final int REGIONS = 8;
 
-  /** A write's rows all have its number as their timestamp. */
+  /** A time that is always fresh. Storage notes timestamps without it. */
+  static final long LIVE_NANOS = 1L << 62;
+
+  /**
+   * A write's rows all have its number as their timestamp, plus that time unless it is back-fill.
+   */
   static final class Sent {
     long number;
     int[] regions;
@@ -75,6 +80,11 @@ final class Rig {
     nodes.forEach(node -> node.frames = 0);
   }
 
+  /** The number of the live write that has this timestamp, or else the timestamp. */
+  static long numberOf(long nanos) {
+    return nanos >> Integer.SIZE == LIVE_NANOS >> Integer.SIZE ? nanos - LIVE_NANOS : nanos;
+  }
+
   Address address(int node) {
     return hosts.get(node).info().address();
   }
@@ -97,13 +107,21 @@ final class Rig {
   }
 
   Sent writeNamed(String metric, int... targets) {
+    return writeFrom(LIVE_NANOS, metric, targets);
+  }
+
+  Sent backFill(int region, int rows) {
+    return writeFrom(0, "m", IntStream.range(0, rows).map(_ -> region).toArray());
+  }
+
+  private Sent writeFrom(long originNanos, String metric, int[] targets) {
     Sent sent = new Sent();
     sent.number = ++writes;
     sent.regions = targets;
     sent.startedNanos = world.nowNanos();
     BatchBuilder batch = new BatchBuilder();
     for (int region : targets) {
-      batch.point(metric, labels.get(region), sent.number, 1.5);
+      batch.point(metric, labels.get(region), originNanos + sent.number, 1.5);
     }
     WriteListener listener =
         result -> {

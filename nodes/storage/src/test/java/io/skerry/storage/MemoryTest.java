@@ -167,6 +167,19 @@ class MemoryTest {
   }
 
   @Test
+  void backFillLeavesLiveWritesRoomUntilFlushesEnd() {
+    Rig rig = new Rig(16, 16, SETTINGS);
+    rig.world.store().setErrorChance(1);
+    for (int part = 0; rig.sender.hasRoomForBackFill(0); part++) {
+      rig.write(part % 16, 1, 3_000);
+    }
+    assertThat(rig.memory("s1").creditBytes()).isBetween(BUDGET / 10, BUDGET / 5);
+
+    rig.world.store().setErrorChance(0);
+    rig.await("room for back-fill", () -> rig.sender.hasRoomForBackFill(0));
+  }
+
+  @Test
   void aHotRegionThatCannotFlushIsSlowedThenClosedAlone() {
     Rig rig = new Rig(3, 10, SETTINGS);
     rig.world.store().failPuts(key -> key.startsWith(ObjectKeys.prefix(0)));

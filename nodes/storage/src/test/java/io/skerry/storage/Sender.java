@@ -94,6 +94,11 @@ final class Sender {
     return rooms.getOrDefault(stream(region).leader, Room.INITIAL).limits();
   }
 
+  boolean hasRoomForBackFill(int region) {
+    Room room = rooms.getOrDefault(stream(region).leader, Room.INITIAL);
+    return room.creditBytes() > room.liveOnlyBytes();
+  }
+
   /** Writes a part if the node's room admits it, and says whether it did. */
   boolean offer(int region, int padding) {
     Address leader = stream(region).leader;

@@ -16,10 +16,12 @@ import java.util.List;
  * @param incarnation of the storage node
  * @param version rises within an incarnation
  * @param limits the regions that are slowed or closed
+ * @param liveOnlyBytes how much of the credit back-fill must leave. It may be more than there is
  */
-public record Room(long incarnation, long version, long creditBytes, List<Limit> limits) {
+public record Room(
+    long incarnation, long version, long creditBytes, List<Limit> limits, long liveOnlyBytes) {
   /** What a gateway assumes of a node that it has not heard from. */
-  public static final Room INITIAL = new Room(0, 0, 256 << 10, List.of());
+  public static final Room INITIAL = new Room(0, 0, 256 << 10, List.of(), 0);
 
   /**
    * A region over its share of memory holds back its heavy senders, whatever the size of their

@@ -101,7 +101,7 @@ class WriteMessageTest {
                 new WriteMessage.Wait(3),
                 new WriteMessage.Leader(4, 5, "s1", new Address("127.0.0.1", 9)),
                 new WriteMessage.Superseded(6)),
-            new Room(8, 9, 10, List.of(Room.Limit.closing(3, Room.Closure.LOG))),
+            new Room(8, 9, 10, List.of(Room.Limit.closing(3, Room.Closure.LOG)), 4),
             -11,
             12,
             true,

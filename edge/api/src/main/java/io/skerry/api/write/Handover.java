@@ -1,6 +1,8 @@
 package io.skerry.api.write;
 
-import java.util.concurrent.TimeUnit;
+import io.skerry.gateway.Saturation;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Counts the bytes of parsed writes that the gateway's loop has yet to take. Parsers stop well
@@ -9,8 +11,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class Handover {
   private final long maxBytes;
+  private final List<Runnable> onRelief = new CopyOnWriteArrayList<>();
   private volatile long bytes;
-  private volatile boolean saturated;
+  private volatile Saturation saturation = Saturation.NONE;
 
   Handover(long maxBytes) {
     this.maxBytes = maxBytes;
@@ -25,15 +28,25 @@ final class Handover {
     return true;
   }
 
+  /** Runs a task whenever parsing may be able to go on. */
+  void onRelief(Runnable task) {
+    onRelief.add(task);
+  }
+
   synchronized void clear() {
+    boolean wasLong = isLong();
     bytes = 0;
-    notifyAll();
+    if (wasLong) {
+      onRelief.forEach(Runnable::run);
+    }
   }
 
   /** While the gateway can send no more of what it has taken, the handover counts as long. */
-  synchronized void setSaturated(boolean value) {
-    saturated = value;
-    notifyAll();
+  synchronized void setSaturation(Saturation next) {
+    if (next != saturation) {
+      saturation = next;
+      onRelief.forEach(Runnable::run);
+    }
   }
 
   boolean isFull() {
@@ -42,17 +55,10 @@ final class Handover {
 
   /** Whether parsing should wait. */
   boolean isLong() {
-    return saturated || bytes >= maxBytes / 4 * 3;
+    return saturation == Saturation.ALL || bytes >= maxBytes / 4 * 3;
   }
 
-  /** Returns once the handover is not long, or at a deadline by {@link System#nanoTime}. */
-  synchronized void awaitShort(long deadlineNanos) {
-    try {
-      while (isLong() && deadlineNanos - System.nanoTime() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
+  boolean takesBackFill() {
+    return saturation == Saturation.NONE && bytes < maxBytes / 8;
   }
 }

@@ -3,6 +3,7 @@ package io.skerry.api.write;
 import io.skerry.base.env.Loop;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.PackedRows;
+import io.skerry.gateway.Saturation;
 import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.limits.Sender;
@@ -73,8 +74,8 @@ final class Mailbox {
 
   /** No letters may come while parsers wait, so the end of saturation is polled for. */
   private void watchSaturation() {
-    watching = gateway.isSaturated();
-    handover.setSaturated(watching);
+    watching = gateway.saturation() != Saturation.NONE;
+    handover.setSaturation(gateway.saturation());
     if (watching) {
       loop.after(SATURATION_POLL, this::watchSaturation);
     }

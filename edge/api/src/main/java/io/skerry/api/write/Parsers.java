@@ -1,24 +1,28 @@
 package io.skerry.api.write;
 
+import io.skerry.api.write.ParseQueue.Entry;
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.SettingsLease;
 import io.skerry.ingest.WriteParser;
 import io.skerry.rows.Partitioner;
+import io.skerry.runtime.Sockets;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 
 /**
  * Chooses the thread that parses a request. An HTTP thread parses what is quick, since a hand-over
  * would cost more. The rest queues for a pool, so that small requests never wait behind it. Under
  * overload the pool waits for the loop, and requests are refused from its queue, before any work is
- * spent on them. The cluster's settings decide what a request stores, so the pool also waits for
- * the lease on those.
+ * spent on them. Back-fill then always queues, behind live writes. The cluster's settings decide
+ * what a request stores, so the pool also waits for the lease on those.
  */
 final class Parsers {
   /** One request. Exactly one of its two calls runs to the end, on any thread. */
@@ -28,15 +32,15 @@ final class Parsers {
 
     void refuse(String cause);
 
+    /** Judges by a quick look at the body. */
+    boolean isBackFill(Slice body);
+
     /** Requests of one kind take about as long for each byte. There are only a few kinds. */
     String kind();
   }
 
-  /** Leaves half of the time for admission to a request that is parsed after its wait. */
-  private static final long QUEUE_NANOS = 2_000_000_000;
-
   /** The gateway admits no older request, so parsing it further would only hold up the others. */
-  private static final long LATE_NANOS = 2 * QUEUE_NANOS;
+  private static final long LATE_NANOS = 2 * ParseQueue.MAX_WAIT_NANOS;
 
   /** Parsing this much takes a few milliseconds, once the parser has been compiled. */
   private static final int QUICK_BYTES = 1 << 20;
@@ -90,7 +94,7 @@ final class Parsers {
   /** Threads, and the bodies that wait for them. */
   private final class Pool {
     private final Executor threads;
-    private final AtomicLong queuedBytes = new AtomicLong();
+    private final ParseQueue queue = new ParseQueue(queueBytes, handover);
 
     @SuppressWarnings("ThreadLocalUsage") // A parser belongs to one cluster's partitioner.
     private final ThreadLocal<Worker> workers;
@@ -109,34 +113,39 @@ final class Parsers {
       threads = executor;
     }
 
-    void add(Job job, Slice body, long expectedBytes, long arrivedNanos) {
-      if (queuedBytes.getAndAdd(body.length()) >= queueBytes) {
-        queuedBytes.addAndGet(-body.length());
-        job.refuse(OVERLOADED);
-        return;
+    void add(Entry entry) {
+      if (queue.offer(entry)) {
+        threads.execute(this::parseNext);
+      } else if (entry.backFill()) {
+        refuseSlowly(entry.job());
+      } else {
+        entry.job().refuse(OVERLOADED);
       }
-      Slice copy = Slice.of(body.toArray());
-      threads.execute(
-          () -> {
-            handover.awaitShort(arrivedNanos + QUEUE_NANOS);
-            boolean vouched = awaitLease.test(arrivedNanos + QUEUE_NANOS);
-            queuedBytes.addAndGet(-copy.length());
-            if (vouched) {
-              parse(workers.get(), job, copy, expectedBytes, arrivedNanos);
-            } else {
-              job.refuse(SettingsLease.NOT_HELD);
-            }
-          });
+    }
+
+    private void parseNext() {
+      try {
+        Entry entry = queue.take();
+        if (awaitLease.test(entry.arrivedNanos() + ParseQueue.MAX_WAIT_NANOS)) {
+          parse(workers.get(), entry);
+        } else {
+          entry.job().refuse(SettingsLease.NOT_HELD);
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 
   static final String OVERLOADED = "the gateway is overloaded";
+  private static final String LIVE_FIRST = OVERLOADED + " and puts live writes before back-fill";
 
   private final Partitioner partitioner;
   private final long queueBytes;
   private final Handover handover;
   private final LongPredicate awaitLease;
   private final Pool ordinary;
+  private final Semaphore slowRefusals = new Semaphore(Sockets.CONNECTIONS_MAX);
 
   /** By kind. A parser is up to a hundred times slower until it has been compiled. */
   private final Map<String, Double> nanosPerByte = new ConcurrentHashMap<>();
@@ -177,15 +186,36 @@ final class Parsers {
         self.hasTime(startNanos)
             && expectedBytes <= quickBytes
             && (expectedBytes <= SMALL_BYTES || hasProvedQuick(job, expectedBytes));
-    if ((quick || expectedBytes <= TINY_BYTES)
-        && !handover.isFull()
-        && awaitLease.test(startNanos)) {
-      parse(self, job, body, expectedBytes, arrivedNanos);
+    boolean tiny = expectedBytes <= TINY_BYTES;
+    boolean inPlace = (quick || tiny) && !handover.isFull() && awaitLease.test(startNanos);
+    // While nothing waits, it does not matter how old the points are.
+    boolean calm = ordinary.queue.isEmpty() && handover.takesBackFill();
+    boolean backFill = !(inPlace && (calm || tiny)) && job.isBackFill(body);
+    var entry = new Entry(job, body, expectedBytes, arrivedNanos, backFill);
+    if (inPlace && !backFill) {
+      parse(self, entry);
       self.spentNanos += System.nanoTime() - startNanos;
     } else {
-      (expectedBytes > WriteParser.LARGE_BYTES ? large : ordinary)
-          .add(job, body, expectedBytes, arrivedNanos);
+      (expectedBytes > WriteParser.LARGE_BYTES ? large : ordinary).add(entry);
     }
+  }
+
+  /**
+   * A sender that is refused at once sends again at once, and reading such bodies would take the
+   * HTTP threads from live writes. The delays vary, so that senders do not return together.
+   */
+  private void refuseSlowly(Job job) {
+    if (!slowRefusals.tryAcquire()) {
+      job.refuse(LIVE_FIRST);
+      return;
+    }
+    double nanos = ParseQueue.MAX_WAIT_NANOS * ThreadLocalRandom.current().nextDouble(0.5, 1.5);
+    CompletableFuture.delayedExecutor((long) nanos, TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(
+            () -> {
+              slowRefusals.release();
+              job.refuse(LIVE_FIRST);
+            });
   }
 
   private boolean hasProvedQuick(Job job, long expectedBytes) {
@@ -193,27 +223,30 @@ final class Parsers {
     return pace != null && expectedBytes * pace <= QUICK_NANOS;
   }
 
-  private void parse(Worker worker, Job job, Slice body, long expectedBytes, long arrivedNanos) {
+  private void parse(Worker worker, Entry entry) {
+    Job job = entry.job();
     long startNanos = System.nanoTime();
-    if (startNanos - arrivedNanos >= QUEUE_NANOS) {
-      job.refuse(OVERLOADED + ", or left the request unread for too long");
+    if (entry.nanosLeft() <= 0) {
+      job.refuse(
+          (entry.backFill() ? LIVE_FIRST : OVERLOADED)
+              + ", or left the request unread for too long");
       return;
     }
     worker.parser.setWatch(
         () -> {
-          if (System.nanoTime() - arrivedNanos >= LATE_NANOS) {
+          if (System.nanoTime() - entry.arrivedNanos() >= LATE_NANOS) {
             throw new LateException();
           }
         });
     try {
-      job.parse(worker.parser, body);
-      if (expectedBytes > SMALL_BYTES) {
-        double sample = (double) (System.nanoTime() - startNanos) / expectedBytes;
+      job.parse(worker.parser, entry.body());
+      if (entry.expectedBytes() > SMALL_BYTES) {
+        double sample = (double) (System.nanoTime() - startNanos) / entry.expectedBytes();
         // One slow parse may only have waited for a core, so it can at most double the estimate.
         nanosPerByte.merge(job.kind(), sample, (before, now) -> Math.min(now, 2 * before));
       }
     } catch (LargeException _) {
-      large.add(job, body, expectedBytes, arrivedNanos);
+      large.add(entry);
     } catch (LateException _) {
       job.refuse(OVERLOADED + ", and could not parse the request in time");
     }

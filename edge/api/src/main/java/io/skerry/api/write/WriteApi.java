@@ -16,6 +16,7 @@ import io.skerry.gateway.limits.Limit;
 import io.skerry.gateway.limits.Limiter;
 import io.skerry.gateway.replicas.Replicas;
 import io.skerry.ingest.BodyException;
+import io.skerry.ingest.BodyFormat;
 import io.skerry.ingest.KnownLabels;
 import io.skerry.ingest.Limits;
 import io.skerry.ingest.OtlpEncoding;
@@ -158,7 +159,8 @@ public final class WriteApi {
                 parameters.precision(byDefault),
                 parameters.labels(),
                 ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()));
-    return exchange -> write(InfluxHandshake.announce(exchange), decoder, Style.LINES);
+    return exchange ->
+        write(InfluxHandshake.announce(exchange), BodyFormat.LINES, decoder, Style.LINES);
   }
 
   private void remoteWrite(HttpExchange exchange) {
@@ -173,7 +175,11 @@ public final class WriteApi {
             throw bad;
           }
         };
-    write(exchange, decoder, new WriteParameters(exchange).remoteWriteStyle());
+    write(
+        exchange,
+        BodyFormat.REMOTE_WRITE,
+        decoder,
+        new WriteParameters(exchange).remoteWriteStyle());
   }
 
   private void jsonLines(HttpExchange exchange) {
@@ -184,7 +190,7 @@ public final class WriteApi {
                 parameters.isGzip(),
                 parameters.precision(Precision.PRESUMED_MILLISECONDS),
                 parameters.labels());
-    write(exchange, decoder, Style.PLAIN);
+    write(exchange, BodyFormat.JSON_LINES, decoder, Style.PLAIN);
   }
 
   private void otlp(HttpExchange exchange) {
@@ -192,18 +198,23 @@ public final class WriteApi {
     Decoder decoder =
         (parser, parameters, body) ->
             parser.otlp(body, parameters.isGzip(), encoding, parameters.labels(), lookback);
-    write(exchange, decoder, new Style.Otlp(encoding));
+    BodyFormat format = encoding == OtlpEncoding.JSON ? BodyFormat.OTLP_JSON : BodyFormat.OTLP;
+    write(exchange, format, decoder, new Style.Otlp(encoding));
   }
 
-  private void write(HttpExchange exchange, Decoder decoder, Style style) {
-    Request request = new Request(exchange, decoder, style);
+  private void write(HttpExchange exchange, BodyFormat format, Decoder decoder, Style style) {
+    Request request = new Request(exchange, format, decoder, style);
     Slice body = body(exchange);
     parsers.submit(request, body, expectedBytes(exchange, body), request.arrivedNanos);
   }
 
+  private static String encodingOf(HttpExchange exchange) {
+    return Objects.requireNonNullElse(exchange.header("content-encoding"), "");
+  }
+
   /** What a body says of its size once decompressed. It may be wrong. */
   private static long expectedBytes(HttpExchange exchange, Slice body) {
-    String encoding = Objects.requireNonNullElse(exchange.header("content-encoding"), "");
+    String encoding = encodingOf(exchange);
     long stated = 0;
     if (body.length() >= Long.BYTES + 2 && encoding.contains("gzip")) {
       stated = Integer.toUnsignedLong(Bytes.getInt(body.array(), body.end() - Integer.BYTES));
@@ -216,12 +227,14 @@ public final class WriteApi {
   /** A write from when its body is whole until it is in the mailbox, or is answered. */
   private final class Request implements Parsers.Job {
     private final HttpExchange exchange;
+    private final BodyFormat format;
     private final Decoder decoder;
     private final Style style;
     private final long arrivedNanos;
 
-    Request(HttpExchange exchange, Decoder decoder, Style style) {
+    Request(HttpExchange exchange, BodyFormat format, Decoder decoder, Style style) {
       this.exchange = exchange;
+      this.format = format;
       this.decoder = decoder;
       this.style = style;
       arrivedNanos = GatewayNode.arrivalOf(exchange.readNanos(), exchange.held());
@@ -269,6 +282,12 @@ public final class WriteApi {
     @Override
     public void refuse(String cause) {
       Answer.refuse(exchange, style, cause);
+    }
+
+    @Override
+    public boolean isBackFill(Slice body) {
+      return format.isBackFill(
+          body, encodingOf(exchange).contains("gzip"), System.currentTimeMillis());
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.gateway.Saturation;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.RequestLabels;
 import io.skerry.ingest.WriteParser;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -25,6 +27,10 @@ class ParsersTest {
 
   /** Completes with the handover's state when the request was parsed, or with "refused". */
   private CompletableFuture<String> submit(int bytes, Duration age) {
+    return submit(bytes, age, false);
+  }
+
+  private CompletableFuture<String> submit(int bytes, Duration age, boolean backFill) {
     var outcome = new CompletableFuture<String>();
     Parsers.Job job =
         new Parsers.Job() {
@@ -36,6 +42,11 @@ class ParsersTest {
           @Override
           public void refuse(String cause) {
             outcome.complete("refused");
+          }
+
+          @Override
+          public boolean isBackFill(Slice body) {
+            return backFill;
           }
 
           @Override
@@ -63,6 +74,11 @@ class ParsersTest {
           @Override
           public void refuse(String cause) {
             thread.completeExceptionally(new AssertionError(cause));
+          }
+
+          @Override
+          public boolean isBackFill(Slice body) {
+            return false;
           }
 
           @Override
@@ -104,12 +120,39 @@ class ParsersTest {
 
   @Test
   void parsingResumesWhenTheGatewayIsNoLongerSaturated() throws Exception {
-    handover.setSaturated(true);
+    handover.setSaturation(Saturation.ALL);
     var waiting = submit(ORDINARY_BYTES, Duration.ofHours(-1));
     handover.clear();
     assertThat(handover.isLong()).isTrue();
-    handover.setSaturated(false);
+    handover.setSaturation(Saturation.NONE);
     assertThat(waiting.get()).isEqualTo("short");
+  }
+
+  @Test
+  void liveWritesPassBackFillThatHasFilledItsQueueAndEveryThread() throws Exception {
+    handover.setSaturation(Saturation.BACK_FILL);
+    var backFill =
+        Stream.generate(() -> submit(20_000, Duration.ofHours(-1), true)).limit(100).toList();
+    assertThat(backFill.getLast().get()).isEqualTo("refused");
+    assertThat(submit(ORDINARY_BYTES, Duration.ofHours(-1)).get()).isEqualTo("short");
+    assertThat(backFill.getFirst()).isNotDone();
+
+    handover.setSaturation(Saturation.NONE);
+    assertThat(backFill.getFirst().get()).isEqualTo("short");
+  }
+
+  @Test
+  void queuedBackFillGetsOneTurnInNine() throws Exception {
+    var queue = new ParseQueue(1 << 20, handover);
+    long arrived = System.nanoTime() + Duration.ofHours(1).toNanos();
+    for (int request = 0; request < 200; request++) {
+      queue.offer(new ParseQueue.Entry(null, Slice.EMPTY, 8_000, arrived, request < 100));
+    }
+    var order = new StringBuilder();
+    for (int turn = 0; turn < 20; turn++) {
+      order.append(queue.take().backFill() ? 'B' : 'l');
+    }
+    assertThat(order).hasToString("llllllllBllllllllBll");
   }
 
   @Test
@@ -130,6 +173,11 @@ class ParsersTest {
           @Override
           public void refuse(String cause) {
             outcome.complete("refused");
+          }
+
+          @Override
+          public boolean isBackFill(Slice body) {
+            return false;
           }
 
           @Override

@@ -120,6 +120,7 @@ public final class Gateways {
   private List<Room.Limit> limits = List.of();
   private long roomVersion;
   private boolean creditOpen = true;
+  private boolean backFillOpen = true;
 
   /** Each gateway's part of the log's headroom, as of the last {@link #update}. */
   private long logCreditBytes = Long.MAX_VALUE;
@@ -190,7 +191,7 @@ public final class Gateways {
 
   /** Whether gateways have been told to hold anything back. */
   public boolean restricted() {
-    return !creditOpen || !limits.isEmpty();
+    return !backFillOpen || !limits.isEmpty();
   }
 
   /** How many gateways have written lately, as of the last {@link #update}. */
@@ -228,21 +229,37 @@ public final class Gateways {
     logCreditBytes =
         headroom == Long.MAX_VALUE ? headroom : 1 + headroom / Math.max(1, bySlot.size());
     boolean open = creditBytes() > 0;
-    if (open != creditOpen || logCreditBytes < logCreditBefore || !newLimits.equals(limits)) {
+    boolean openToBackFill = creditBytes() > liveOnlyBytes();
+    if (open != creditOpen
+        || openToBackFill != backFillOpen
+        || logCreditBytes < logCreditBefore
+        || !newLimits.equals(limits)) {
       creditOpen = open;
+      backFillOpen = openToBackFill;
       limits = newLimits;
       bySlot.values().forEach(Session::oweReply);
     }
   }
 
-  /** Half of an equal share of what is free, since new series take more memory than their rows. */
   private long creditBytes() {
     long free = memory.creditBytes();
-    return free <= 0 ? 0 : Math.min(logCreditBytes, 1 + free / (2L * Math.max(1, active)));
+    return free <= 0 ? 0 : Math.min(logCreditBytes, 1 + shareOf(free));
+  }
+
+  /** Less than the reserve, if the log's headroom already keeps gateways from that memory. */
+  private long liveOnlyBytes() {
+    long unofferedBytes = Math.max(0, shareOf(memory.creditBytes()) - creditBytes());
+    return Math.max(0, shareOf(memory.liveReserveBytes()) - unofferedBytes);
+  }
+
+  /** Half of an equal share, since new series take more memory than their rows. */
+  private long shareOf(long freeBytes) {
+    return freeBytes / (2L * Math.max(1, active));
   }
 
   private void reply() {
-    Room room = new Room(context.incarnation(), ++roomVersion, creditBytes(), limits);
+    Room room =
+        new Room(context.incarnation(), ++roomVersion, creditBytes(), limits, liveOnlyBytes());
     for (Session session : unanswered) {
       channel.send(
           session.address,

@@ -51,6 +51,17 @@ final class FlushPolicy {
     flushForRoom(leaders, followerBytes, waiting);
   }
 
+  /** The size of the frozen buffers, but for those that the store refuses while it takes others. */
+  long flushingBytes(List<Leader> leaders) {
+    long bytes = 0;
+    for (Leader leader : leaders) {
+      if (!leader.data().frozen().isEmpty() && !flusher.failsAlone(leader.checkpointer())) {
+        bytes += leader.data().frozen().stream().mapToLong(RegionData.Frozen::bytes).sum();
+      }
+    }
+    return bytes;
+  }
+
   /** Flushes a small buffer, which tells a store that is away from one that refuses a region. */
   void tryStore(List<Leader> leaders) {
     List<Leader> flushing =

@@ -92,6 +92,7 @@ public final class Governor {
     if (leaders.stream().anyMatch(hotRegions::awaitsVerdictOnStore)) {
       flushes.tryStore(leaders);
     }
+    memory.setFlushingBytes(flushes.flushingBytes(leaders));
     askLeadersToFlush();
     List<Room.Limit> limits = limits();
     rationReplay();

@@ -35,6 +35,7 @@ public final class MemoryBudget {
   private long deferredBytes;
   private long inheritedBytes;
   private long excessBytes;
+  private long flushingBytes;
   private long driftBytes;
 
   /** Calls {@code onDrift} each time that buffers have changed by a small part of the limit. */
@@ -148,6 +149,19 @@ public final class MemoryBudget {
   /** What gateways may still be promised; not positive if nothing. */
   public long creditBytes() {
     return creditLevel() - used() - deferredBytes;
+  }
+
+  /** Sets the size of the frozen buffers that flushes are expected to free. */
+  public void setFlushingBytes(long bytes) {
+    flushingBytes = bytes;
+  }
+
+  /**
+   * The last of the credit, on which live writes go on until a flush ends. Back-fill is kept from
+   * no more than flushes will free, or it could wait for ever.
+   */
+  public long liveReserveBytes() {
+    return Math.min(limit * 15 / 100, flushingBytes);
   }
 
   /** Buffers that are not on their way to files are kept below this. */
