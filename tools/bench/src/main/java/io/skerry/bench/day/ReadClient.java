@@ -8,6 +8,7 @@ import io.skerry.bench.store.ConnectionPool;
 import io.skerry.bench.store.StoreClient;
 import io.skerry.bench.wire.Connection;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -17,6 +18,9 @@ import java.util.concurrent.Semaphore;
 final class ReadClient implements AutoCloseable {
   /** Keeps a storm within the machine's ports and descriptors. A further read fails unsent. */
   private static final int MAX_OPEN_READS = 8192;
+
+  /** A read that a live gateway has kept for longer would only add to the load. */
+  private static final Duration RETRIES_WITHIN = Duration.ofSeconds(30);
 
   private static final String VMALERT_HEADERS =
       """
@@ -109,11 +113,12 @@ final class ReadClient implements AutoCloseable {
 
   private Connection.Reply post(Request request) throws IOException {
     byte[] form = request.form.getBytes(UTF_8);
+    long beganNanos = System.nanoTime();
     for (int attempt = 1; ; attempt++) {
       try {
         return connections.post(request.path, request.headers, form, form.length);
       } catch (IOException e) {
-        if (attempt == attempts) {
+        if (attempt == attempts || System.nanoTime() - beganNanos > RETRIES_WITHIN.toNanos()) {
           throw e;
         }
       }

@@ -66,6 +66,10 @@ public final class Mover {
     Move move = null;
     LongAccumulator worstWait = writes.watchWorstWait();
     try {
+      if (placementIsDue()) {
+        // A lost gateway may hold these calls for minutes, and no other move must wait for them.
+        place(client.get("/admin/regions"), client.get("/admin/nodes"));
+      }
       move = choose();
       if (move != null) {
         String to = controllerChooses ? "" : "?to=" + move.target;
@@ -82,10 +86,15 @@ public final class Mover {
     }
   }
 
-  private synchronized @Nullable Move choose() throws IOException {
-    if (System.nanoTime() >= placementExpiresNanos) {
-      readPlacement();
+  private synchronized boolean placementIsDue() {
+    boolean due = System.nanoTime() >= placementExpiresNanos;
+    if (due) {
+      placementExpiresNanos = System.nanoTime() + PLACEMENT_LIFETIME.toNanos();
     }
+    return due;
+  }
+
+  private synchronized @Nullable Move choose() {
     List<String> idle = leaders.keySet().stream().filter(id -> !moving.contains(id)).toList();
     if (idle.isEmpty() || nodes.size() < 2) {
       return null;
@@ -104,20 +113,18 @@ public final class Mover {
     return new Move(region, target);
   }
 
-  private void readPlacement() throws IOException {
-    JsonNode regions = client.get("/admin/regions");
+  private synchronized void place(JsonNode regions, JsonNode members) {
     leaders.clear();
     for (JsonNode region : regions) {
       leaders.put(region.path("id").asString(), region.path("leader").asString(""));
     }
     nodes.clear();
-    for (JsonNode node : client.get("/admin/nodes")) {
+    for (JsonNode node : members) {
       if (node.path("role").asString().equals("storage")
           && node.path("state").asString().equals("up")) {
         nodes.add(node.path("id").asString());
       }
     }
-    placementExpiresNanos = System.nanoTime() + PLACEMENT_LIFETIME.toNanos();
   }
 
   private synchronized void fail(IOException cause) {
