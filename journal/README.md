@@ -40,6 +40,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The log acknowledges to the gateway](receipts.md)
 - [Direct fan-out against cells](fan-out.md)
 - [Gateways that relay for each other](relay.md)
+- [Taking the leader off the write path](granted-append.md)
 - [Admitting a request whole](admission.md)
 - [A write that was given up must not land later](late-writes.md)
 - [How old a request is when a gateway reads it](age-of-a-request.md)
