@@ -2,6 +2,8 @@ package io.skerry.runtime.http;
 
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -10,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An event loop for requests that are not needed before their route's next batch. Waking a thread
  * and warming its caches costs more than a small request does, so it leaves requests in their
- * sockets, and reads many at a time and all of them in time. A task, such as an answer, wakes it.
+ * sockets, and reads many at a time and all of them in time. Answers wait neither for the end of a
+ * nap, nor for the requests that have gathered.
  */
 final class BatchingLoop extends SingleThreadIoEventLoop {
   /** A shorter nap saves too little. */
@@ -20,6 +23,8 @@ final class BatchingLoop extends SingleThreadIoEventLoop {
   private static final long MAX_NAP_NANOS = 20_000_000;
 
   private final BatchingLoops group;
+  private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
+  private final Runnable writeAnswers = this::writeAnswers;
   private LongSupplier nextBatchNanos = System::nanoTime;
   private volatile @Nullable Thread napper;
 
@@ -53,6 +58,24 @@ final class BatchingLoop extends SingleThreadIoEventLoop {
   /** A body is part read. Its sender may be waiting for room in the socket, so no nap follows. */
   void notePartialBody() {
     awaitsBody = true;
+  }
+
+  /** Takes the writing of an answer from another thread. */
+  void answer(Runnable write) {
+    answers.add(write);
+    Thread asleep = napper;
+    if (asleep != null) {
+      LockSupport.unpark(asleep);
+    } else {
+      execute(writeAnswers);
+    }
+  }
+
+  /** To be called whenever a connection has been read. */
+  void writeAnswers() {
+    for (Runnable write = answers.poll(); write != null; write = answers.poll()) {
+      safeExecute(write);
+    }
   }
 
   @Override
@@ -92,11 +115,14 @@ final class BatchingLoop extends SingleThreadIoEventLoop {
 
   private void nap(long nanos) {
     if (nanos > 0) {
+      long endNanos = System.nanoTime() + nanos;
       napper = Thread.currentThread();
-      if (!hasTasks()) {
-        LockSupport.parkNanos(nanos);
+      while (!hasTasks() && endNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(endNanos - System.nanoTime());
+        writeAnswers();
       }
       napper = null;
+      writeAnswers();
     }
   }
 }

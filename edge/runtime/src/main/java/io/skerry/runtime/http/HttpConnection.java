@@ -173,8 +173,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (call != null && !call.received && channel.eventLoop() instanceof BatchingLoop loop) {
-      loop.notePartialBody();
+    if (channel.eventLoop() instanceof BatchingLoop loop) {
+      if (call != null && !call.received) {
+        loop.notePartialBody();
+      }
+      loop.writeAnswers();
     }
   }
 
@@ -345,11 +348,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Sends a whole answer. Called from any thread. */
   void send(HttpResponse response) {
-    onLoop(
+    Runnable write =
         () -> {
           markKeepAlive(response);
           writeLast(response);
-        });
+        };
+    if (channel.eventLoop() instanceof BatchingLoop loop && !loop.inEventLoop()) {
+      loop.answer(() -> onLoop(write));
+    } else {
+      onLoop(write);
+    }
   }
 
   /** Sends the head of a streamed answer. Called from any thread. */
