@@ -48,7 +48,7 @@ public final class GatewayOptions implements RoleOptions {
   @Option(
       names = "--http-threads",
       paramLabel = "N",
-      description = "A gateway's threads for parsing (default: half the cores, up to 4).")
+      description = "A gateway's threads for parsing (default: half the cores, up to 8).")
   @Nullable Integer httpThreads;
 
   @Option(
@@ -110,7 +110,7 @@ public final class GatewayOptions implements RoleOptions {
   public int httpThreads() {
     return httpThreads != null
         ? httpThreads
-        : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+        : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
   }
 
   @Override

@@ -5,18 +5,21 @@ import java.time.Duration;
 
 /**
  * Runs a task when asked. After a lull it runs at once. Otherwise it waits for the rest of a burst,
- * since a run costs about the same whatever it holds, and averages at most one run an interval. One
- * unused run is saved up, so that a straggler need not wait out a whole interval.
+ * since a run costs about the same whatever it holds, and averages at most one run an interval. A
+ * few unused runs are saved up, so that the stragglers of a tick need not wait.
  */
 final class GroupCommitTimer {
   /** Longer than a busy gateway's longest tick. */
-  private static final int INTERVALS_PER_LULL = 12;
+  private static final int INTERVALS_PER_LULL = 24;
 
   /** A burst has ended once nothing has come for this fraction of an interval. */
   private static final int QUIET_DIVISOR = 4;
 
   /** A burst from a crowd lasts as long as gateways take to reach it. */
-  private static final int INTERVALS_PER_CROWD = 4;
+  private static final int INTERVALS_PER_CROWD = 8;
+
+  /** A node may lead some topics and follow several other leaders, which all release together. */
+  private static final int SAVED_RUNS = 3;
 
   private final Loop loop;
   private final long intervalNanos;
@@ -83,7 +86,9 @@ final class GroupCommitTimer {
   private void run() {
     scheduled = false;
     lastRunNanos = loop.nowNanos();
-    allowedNanos = lastRunNanos + Math.max(0, allowedNanos + intervalNanos - lastRunNanos);
+    long savedNanos = (SAVED_RUNS - 1) * intervalNanos;
+    allowedNanos =
+        lastRunNanos + Math.max(-savedNanos, allowedNanos + intervalNanos - lastRunNanos);
     task.run();
   }
 }

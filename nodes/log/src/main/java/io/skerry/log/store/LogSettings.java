@@ -34,12 +34,12 @@ public record LogSettings(
   }
 
   public static LogSettings defaults() {
-    return new LogSettings(1024L * MIB, 256L * MIB, 32 * MIB, Duration.ofMillis(4));
+    return new LogSettings(1024L * MIB, 256L * MIB, 32 * MIB, Duration.ofMillis(2));
   }
 
   /** Limits so small that a few writes roll segments, trim them and outrun the tail. */
   public static LogSettings tiny() {
-    return new LogSettings(32 << 10, 32 << 10, 16 << 10, Duration.ofMillis(4));
+    return new LogSettings(32 << 10, 32 << 10, 16 << 10, Duration.ofMillis(2));
   }
 
   public LogSettings withTopicBudgetBytes(long bytes) {
