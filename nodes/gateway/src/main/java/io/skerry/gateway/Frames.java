@@ -39,7 +39,7 @@ final class Frames {
   private int[] nextParts = {};
   private long[] previousCuts = {};
 
-  /** The parts of the frame in hand. */
+  /** The parts of the node in hand. */
   private int[] parts = {};
 
   /** Keeps the reads that warm the cache from being dropped. */
@@ -111,33 +111,33 @@ final class Frames {
     // All gateways take the nodes in one order, so that each node hears them at one moment.
     begun.sort(Peer.SENDING_ORDER);
     for (Peer peer : begun) {
-      while (peer.firstPart != END) {
-        int count = takeParts(peer, cut);
-        if (manyNewKeys) {
-          writer.warm(cut, parts, count);
-        }
-        Slice packed = pack(cut, count, isNew && peer.takesNumbers);
-        sendFrame(peer, cut, packed, timing, !isNew || timing == TickTimer.Timing.WAVE);
-        partsSent.add(count);
+      int count = takeParts(peer);
+      if (manyNewKeys) {
+        writer.warm(cut, parts, count);
       }
+      for (int next = 0; next < count; ) {
+        next = pack(cut, next, count, isNew && peer.takesNumbers);
+        sendFrame(peer, cut, writer.parts(), timing, !isNew || timing == TickTimer.Timing.WAVE);
+      }
+      partsSent.add(count);
     }
     begun.clear();
   }
 
-  /** Takes as many of the node's parts as fit a frame, and returns their count. */
-  private int takeParts(Peer peer, Cut cut) {
+  /** Moves a node's parts to {@link #parts}, and returns their count. */
+  private int takeParts(Peer peer) {
     int count = 0;
-    for (long bytes = 0; peer.firstPart != END && bytes < FULL_FRAME_BYTES; count++) {
-      parts[count] = peer.firstPart;
-      bytes += cut.bytes(peer.firstPart);
-      peer.firstPart = nextParts[peer.firstPart];
+    for (; peer.firstPart != END; peer.firstPart = nextParts[peer.firstPart]) {
+      parts[count++] = peer.firstPart;
     }
     return count;
   }
 
-  private Slice pack(Cut cut, int count, boolean keepsNumbers) {
+  /** Packs as many of the parts as fit a frame, and returns the index of the next. */
+  private int pack(Cut cut, int first, int end, boolean keepsNumbers) {
     writer.beginFrame();
-    for (int index = 0; index < count; index++) {
+    int index = first;
+    for (; index < end && writer.size() < FULL_FRAME_BYTES; index++) {
       int part = parts[index];
       long gap = previousCuts[part] == 0 ? 0 : cut.number - previousCuts[part];
       if (keepsNumbers) {
@@ -146,7 +146,7 @@ final class Frames {
         writer.writeAlone(cut, part, gap);
       }
     }
-    return writer.parts();
+    return index;
   }
 
   private void sendFrame(

@@ -34,6 +34,10 @@ final class PartWriter {
     frame.reset();
   }
 
+  int size() {
+    return frame.rows().size();
+  }
+
   /** The frame's parts, valid until the next frame is begun. */
   Slice parts() {
     return frame.parts();
