@@ -31,9 +31,13 @@ public final class NumberSlots {
     return 3L * texts > slots.length;
   }
 
-  /** Pulls a text's slot into the processor's cache, if the caller keeps the result. */
+  /**
+   * Pulls a text's slot and the next two into the processor's cache, if the caller keeps the
+   * result.
+   */
   public static long touch(long[] slots, long low) {
-    return slots[(int) low & (slots.length - 2)];
+    int at = (int) low & (slots.length - 2);
+    return slots[at] + slots[(at + 5) & (slots.length - 1)];
   }
 
   /** A text's number, or {@link #ABSENT}. */

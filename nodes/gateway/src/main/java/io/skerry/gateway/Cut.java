@@ -27,7 +27,6 @@ final class Cut {
   static final int RUN_INTS = 4;
 
   private static final int CLOSED = 0;
-  private static final int CACHE_LINE_BYTES = 64;
 
   final long number;
   final long nanos;
@@ -131,27 +130,6 @@ final class Cut {
   /** As {@link PackedRows#offset}. Only for the cut's first sending. */
   int offset(int run) {
     return runs[run * RUN_INTS + OFFSET];
-  }
-
-  /** Other cores packed the runs. Fetching them in order is quicker than as frames need them. */
-  int warm() {
-    int sum = 0;
-    for (Write write : writes) {
-      byte[] packed = Objects.requireNonNull(write).packed.bytes;
-      for (int at = 0; at < packed.length; at += CACHE_LINE_BYTES) {
-        sum += packed[at];
-      }
-    }
-    return sum;
-  }
-
-  /** Whether over an eighth of its runs are not packed, as when a gateway has just started. */
-  boolean hasManyLooseRuns() {
-    int loose = 0;
-    for (int at = OFFSET; at < runs.length; at += RUN_INTS) {
-      loose += runs[at] == PackedRows.LOOSE ? 1 : 0;
-    }
-    return loose > runs.length / RUN_INTS / 8;
   }
 
   /**

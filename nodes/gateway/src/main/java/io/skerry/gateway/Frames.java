@@ -28,6 +28,7 @@ final class Frames {
   private final long lifetimeNanos;
   private final IntSupplier wantedPeriods;
   private final PartWriter writer;
+  private final Prefetcher prefetcher;
   private final KeyNumbers numbers;
   private final List<Peer> begun = new ArrayList<>();
   private final Set<Peer> toAsk = new LinkedHashSet<>();
@@ -42,10 +43,6 @@ final class Frames {
   /** The parts of the node in hand. */
   private int[] parts = {};
 
-  /** Keeps the reads that warm the cache from being dropped. */
-  @SuppressWarnings("UnusedVariable")
-  private int warmed;
-
   Frames(
       NodeContext context,
       Network.Channel<WriteMessage> channel,
@@ -58,6 +55,7 @@ final class Frames {
     this.channel = channel;
     this.numbers = numbers;
     writer = new PartWriter(numbers);
+    prefetcher = new Prefetcher(numbers);
     this.identity = identity;
     lifetimeNanos = partLifetime.toNanos();
 
@@ -88,7 +86,6 @@ final class Frames {
 
   /** Sends the parts that were added, of a cut that has just been made. */
   void send(Cut cut, TickTimer.Timing timing) {
-    warmed += cut.warm();
     flush(cut, timing, true);
     numbers.endCut(cut.number);
   }
@@ -107,14 +104,10 @@ final class Frames {
   }
 
   private void flush(Cut cut, TickTimer.Timing timing, boolean isNew) {
-    boolean manyNewKeys = isNew && cut.hasManyLooseRuns();
     // All gateways take the nodes in one order, so that each node hears them at one moment.
     begun.sort(Peer.SENDING_ORDER);
     for (Peer peer : begun) {
       int count = takeParts(peer);
-      if (manyNewKeys) {
-        writer.warm(cut, parts, count);
-      }
       for (int next = 0; next < count; ) {
         next = pack(cut, next, count, isNew && peer.takesNumbers);
         sendFrame(peer, cut, writer.parts(), timing, !isNew || timing == TickTimer.Timing.WAVE);
@@ -137,7 +130,10 @@ final class Frames {
   private int pack(Cut cut, int first, int end, boolean keepsNumbers) {
     writer.beginFrame();
     int index = first;
-    for (; index < end && writer.size() < FULL_FRAME_BYTES; index++) {
+    for (int warm = first; index < end && writer.size() < FULL_FRAME_BYTES; index++) {
+      if (index == warm && keepsNumbers) {
+        warm = prefetcher.fetch(cut, parts, index, end);
+      }
       int part = parts[index];
       long gap = previousCuts[part] == 0 ? 0 : cut.number - previousCuts[part];
       if (keepsNumbers) {

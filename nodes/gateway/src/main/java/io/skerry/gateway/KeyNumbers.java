@@ -103,6 +103,11 @@ final class KeyNumbers {
     return (int) (cut - firstCuts[region]);
   }
 
+  /** Reads what every part of the region needs. See {@link Prefetcher}. */
+  long touch(int region) {
+    return counts[region] + firstCuts[region];
+  }
+
   /** How many texts have a number. */
   int count(int region) {
     return counts[region];

@@ -36,6 +36,11 @@ final class PackedRun {
     Bytes.putInt(out, run + TAIL_BYTES, end - run - HEADER_BYTES);
   }
 
+  /** Reads the start of a run. See {@link Prefetcher}. */
+  static int touch(byte[] packed, int run) {
+    return packed[run] + packed[run + HEADER_BYTES];
+  }
+
   /** Writes a run after a row of the given time, and returns the time of its own last row. */
   static long copy(byte[] packed, int run, long lastNanos, ByteWriter out) {
     int tailBytes = Bytes.getInt(packed, run + TAIL_BYTES);

@@ -22,10 +22,6 @@ final class PartWriter {
   private long[] table = NO_TABLE;
   private int count;
 
-  /** Keeps the reads that warm the cache from being dropped. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmed;
-
   PartWriter(KeyNumbers numbers) {
     this.numbers = numbers;
   }
@@ -41,29 +37,6 @@ final class PartWriter {
   /** The frame's parts, valid until the next frame is begun. */
   Slice parts() {
     return frame.parts();
-  }
-
-  /** Fetches the slots that the loose rows of some parts need, so that the cache misses overlap. */
-  void warm(Cut cut, int[] parts, int partCount) {
-    long[][] tables = numbers.tables();
-    long sum = 0;
-    for (int index = 0; index < partCount; index++) {
-      sum += tables[cut.region(parts[index])].length;
-    }
-    for (int index = 0; index < partCount; index++) {
-      long[] slots = tables[cut.region(parts[index])];
-      for (int run = cut.firstRun(parts[index]); run < cut.endRun(parts[index]); run++) {
-        PackedRows packed = cut.rows(run);
-        int end = cut.offset(run) == PackedRows.LOOSE ? cut.endPlace(run) : 0;
-        for (int place = cut.firstPlace(run); place < end; place++) {
-          RoutedRows rows = packed.rows();
-          int row = packed.row(place);
-          sum += NumberSlots.touch(slots, rows.keyHashLow(row));
-          sum += rows.bodies()[rows.valuesOffset(row)] + rows.schemaIndexes()[row];
-        }
-      }
-    }
-    warmed = sum;
   }
 
   /** Writes a part of a new cut, which builds on the region's numbering and adds to it. */
