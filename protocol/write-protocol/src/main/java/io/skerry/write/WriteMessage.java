@@ -61,8 +61,8 @@ public sealed interface WriteMessage {
    *     whoever leads the regions by now
    * @param clockNanos the node's monotonic clock, for {@link NodeClock}
    * @param periods the most that an active gateway would like, so that all can tick together
-   * @param takesNumbers whether the node reads {@link Numbered} frames, and has the memory to give
-   *     notice before it forgets their numbers
+   * @param takesNumbers whether the node has the memory to give notice before it forgets a
+   *     gateway's numbers. If not, each part stands alone
    * @param takesInquiries whether the node answers an {@link Inquiry}
    * @param points how far the topics of the parts that are done have committed
    */
