@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class BatchQueue {
   private static final int KEPT_BYTES = 256 << 10;
 
+  /** Writers apply all that they hear of at once. This much holds up the loop for a millisecond. */
+  private static final int BYTES_PER_ANSWER = 96 << 10;
+
   /** The log's delay in answering a batch with receipts, and some slack. */
   private static final long LAZY_NANOS = LogMessage.Committed.DELAY.toNanos() * 3 / 2;
 
@@ -75,6 +78,9 @@ final class BatchQueue {
   private boolean offering;
 
   private final SendWindow window;
+
+  /** Of the batches since the last that asked to be answered at once. */
+  private int unhurriedBytes;
 
   /** When the oldest batch became the oldest, or was last known to be on its way. */
   private long progressNanos;
@@ -160,9 +166,10 @@ final class BatchQueue {
       if (window.isHalfFull()) {
         expectAnswers();
       }
-      nodes.send(
-          leader,
-          new LogMessage.Batch(batch.id, batch.runs, batch.dueNanos - loop.nowNanos() <= 0));
+      unhurriedBytes += batch.runs.length();
+      boolean hurried = batch.dueNanos - loop.nowNanos() <= 0 || unhurriedBytes >= BYTES_PER_ANSWER;
+      unhurriedBytes = hurried ? 0 : unhurriedBytes;
+      nodes.send(leader, new LogMessage.Batch(batch.id, batch.runs, hurried));
     }
   }
 

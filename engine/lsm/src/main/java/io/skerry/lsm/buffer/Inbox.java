@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inbox {
   /** Loading this much takes about a millisecond, which is the longest the writer can wait. */
-  private static final int BYTES_MAX = 1 << 20;
+  private static final int BYTES_MAX = 128 << 10;
 
   private static final int BYTES_MIN = 4 << 10;
 
