@@ -55,22 +55,22 @@ public final class KnownLabels {
    * push each other out before any came again.
    *
    * @param turn counts the caller's calls
+   * @return whether an entry was free
    */
-  void offer(long low, long high, KeyDigest key, int turn) {
+  boolean offer(long low, long high, KeyDigest key, int turn) {
     int at = bucketOf(low);
-    if (words[at + CHECK] != 0) {
-      int draw = (turn * 0x9E3779B9) >>> 29;
-      if (words[at + ENTRY_WORDS + CHECK] == 0 || draw == 1) {
-        at += ENTRY_WORDS;
-      } else if (draw != 0) {
-        return;
-      }
+    boolean free = words[at + ENTRY_WORDS + CHECK] == 0;
+    int entry = free ? (words[at + CHECK] == 0 ? 0 : 1) : (turn * 0x9E3779B9) >>> 29;
+    if (entry > 1) {
+      return false;
     }
+    at += entry * ENTRY_WORDS;
     long top = high >>> Integer.SIZE << Integer.SIZE | Integer.toUnsignedLong(key.partition);
     words[at + CHECK] = low ^ top ^ key.low ^ key.high;
     words[at + TOP] = top;
     words[at + KEY_LOW] = key.low;
     words[at + KEY_HIGH] = key.high;
+    return free;
   }
 
   private int bucketOf(long low) {

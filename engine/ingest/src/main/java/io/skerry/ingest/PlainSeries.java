@@ -25,6 +25,14 @@ final class PlainSeries {
 
   private static final int RUN_MAX = 32;
 
+  /**
+   * The table pays if it knows a third of the series. After a trial in which it was too full for
+   * that, it rests.
+   */
+  static final int TRIAL_SERIES = 1 << 16;
+
+  static final int REST_SERIES = 7 * TRIAL_SERIES;
+
   /** A tag, and milliseconds from 1971 to 2109. Of these bytes, the tag and the varint's marks. */
   private static final int TIME_BYTES = 7;
 
@@ -59,6 +67,12 @@ final class PlainSeries {
   private final long[] contextHash = new long[2];
   private int offers;
 
+  /** The series of this trial so far, and how many of them the table had no room for. */
+  private int tried;
+
+  private int crowdedOut;
+  private int restsLeft;
+
   /** Keeps the reads that warm the cache from being dropped. */
   @SuppressWarnings("UnusedVariable")
   private long warmed;
@@ -76,6 +90,15 @@ final class PlainSeries {
 
   /** Takes in the run of series that starts with a field of the request, and returns its length. */
   int scan(int position, int limit) {
+    if (tried >= TRIAL_SERIES) {
+      restsLeft = 3 * crowdedOut > 2 * tried ? REST_SERIES : 0;
+      tried = 0;
+      crowdedOut = 0;
+    }
+    if (restsLeft > 0) {
+      restsLeft--;
+      return 0;
+    }
     int count = 0;
     while (count < RUN_MAX && position < limit && frame(count, position, limit)) {
       position = ends[count++];
@@ -88,6 +111,7 @@ final class PlainSeries {
       sum += known.warm(low(series));
     }
     warmed = sum;
+    tried += count;
     return count;
   }
 
@@ -137,8 +161,8 @@ final class PlainSeries {
   /** Call it only if parsing found nothing but sound labels before the {@link #sample}. */
   void remember(int series, KeyDigest key) {
     // A key that gets the first partition may get another later.
-    if (key.partition != 0) {
-      known.offer(low(series), high(series), key, offers++);
+    if (key.partition != 0 && !known.offer(low(series), high(series), key, offers++)) {
+      crowdedOut++;
     }
   }
 

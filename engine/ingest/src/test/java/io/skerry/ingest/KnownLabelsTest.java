@@ -39,9 +39,37 @@ class KnownLabelsTest {
       assertThat(Point.all(parsed))
           .containsExactly(
               new Point("m" + (int) value, Map.of("site", "s"), NOW * 1_000_000, value));
-      parsedAtOnce.add(parsed.rows().key(0).array().length == parsed.rows().bodies().length);
+      parsedAtOnce.add(isParsed(parsed.rows(), 0));
     }
     assertThat(parsedAtOnce).containsExactly(true, false, false);
+  }
+
+  @Test
+  void aTableThatIsFarTooSmallRestsAndIsTriedAgain() {
+    WriteParser parser = new WriteParser(BY_SITE);
+    parser.setKnownLabels(new KnownLabels(1 << 10));
+    Slice manySites = sites(4096, 4096);
+    for (int series = 0; series < PlainSeries.TRIAL_SERIES; series += 4096) {
+      parser.remoteWrite(manySites, false, RequestLabels.NONE);
+    }
+    Slice twoSites = sites(4096, 2);
+    for (int series = 0; series <= PlainSeries.REST_SERIES; series += 4096) {
+      RoutedRows rows = parser.remoteWrite(twoSites, false, RequestLabels.NONE).rows();
+      assertThat(isParsed(rows, 4095)).isEqualTo(series < PlainSeries.REST_SERIES);
+    }
+  }
+
+  private static Slice sites(int samples, int sites) {
+    List<Series> series =
+        IntStream.range(0, samples)
+            .mapToObj(n -> Series.of(1, NOW, "__name__", "m", "site", "s" + n % sites))
+            .toList();
+    return RemoteWrites.snappy(RemoteWrites.encode(false, series));
+  }
+
+  /** A key that is parsed only when it is read gets an array of its own. */
+  private static boolean isParsed(RoutedRows rows, int row) {
+    return rows.key(row).array().length == rows.bodies().length;
   }
 
   @Property(tries = 60, seed = "1")
