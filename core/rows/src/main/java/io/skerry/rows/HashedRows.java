@@ -5,8 +5,8 @@ import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
 
 /**
- * Rows that lie in a few arrays, with their {@link Digests} and the hashes of their schemas, ready
- * for {@link Numbering}. Hashing them all first lets the cache misses of their look-ups overlap.
+ * Rows that lie in a few arrays, with the {@link Digests} of their keys and schemas, ready for
+ * {@link Numbering}. Hashing them all first lets the cache misses of their look-ups overlap.
  * Reusable.
  *
  * <p>A <i>text</i> is a key or a schema. Schemas come first, so row {@code r} has the text {@code
@@ -31,7 +31,7 @@ public final class HashedRows {
   private int textCount;
   private int[] texts = new int[TEXT_INTS * 16];
 
-  /** For each text. A schema uses the two words of the hash alone. */
+  /** For each text. */
   long[] digests = new long[Digests.WORDS * 16];
 
   public HashedRows(Digests hasher) {
@@ -90,7 +90,7 @@ public final class HashedRows {
       throw new MalformedException("schema " + schema + " is not defined");
     }
     int at = addText(0, body, schema);
-    hasher.putRow(sources[0], body, digests, at);
+    hasher.putText(sources[0], Rows.keyOffset(body), Rows.keyLength(sources[0], body), digests, at);
   }
 
   public int count() {
