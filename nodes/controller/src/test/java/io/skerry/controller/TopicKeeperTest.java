@@ -116,13 +116,12 @@ class TopicKeeperTest {
   }
 
   @Test
-  void leadsEachTopicInItsRegionsZoneUntilThoseAreScattered() {
+  void leadsEachTopicInItsRegionsZone() {
     cluster.addStorageInZones(3);
     cluster.run(30_000);
     List<String> atHome = List.of("a1", "a1", "b1", "b1", "c0", "c0");
     assertThat(topics).extracting(topic -> topic.leader).isEqualTo(atHome);
     int settled = steps;
-    swapLeaders(0, 2);
     cluster.restartControllers();
     bytesPerSecond = 20_000_000;
     cluster.run(60_000);
@@ -131,7 +130,10 @@ class TopicKeeperTest {
     bytesPerSecond = 0;
     swapLeaders(1, 4);
     cluster.run(60_000);
-    assertThat(topicsByLeader()).containsExactly(6L);
+    assertThat(topics)
+        .extracting(topic -> topic.leader)
+        .containsExactly("a1", "c0", "b1", "b1", "a1", "c0");
+    assertThat(steps).isEqualTo(settled + 2);
   }
 
   private void swapLeaders(int region, int other) {

@@ -1,8 +1,6 @@
 package io.skerry.controller.topics;
 
-import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
-import io.skerry.controller.cluster.HomeZones;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Topics;
@@ -26,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>But a leader sends each byte to both followers, so under heavy writing its network matters
  * more than messages do, and then every log node leads. See journal/ten-times.md.
  *
- * <p>While most regions are led in their topics' {@link HomeZones}, so are the topics.
+ * <p>Either way it prefers the zone in which most of a topic's regions are led, if there is one.
  */
 final class LeaderPlan {
   /**
@@ -34,38 +32,30 @@ final class LeaderPlan {
    */
   private static final long MAX_BYTES_PER_SECOND = 16 << 20;
 
-  /** Leaders go home once this share of the regions is, and stay until it falls to the second. */
-  private static final double SHARE_TO_GO_HOME = 0.75;
+  /** A leader goes to a zone that has this share of its regions, and stays down to the second. */
+  private static final double SHARE_TO_GO = 0.7;
 
-  private static final double SHARE_TO_STAY_HOME = 0.6;
+  private static final double SHARE_TO_STAY = 0.6;
 
   private final Roster roster;
-  private final ClusterSpec cluster;
   private boolean spread;
 
-  /** True at first, so that a new controller leaves leaders that are at home there. */
-  private boolean atHome = true;
-
-  LeaderPlan(Roster roster, ClusterSpec cluster) {
+  LeaderPlan(Roster roster) {
     this.roster = roster;
-    this.cluster = cluster;
   }
 
   /**
-   * For each topic its leader, or null if no voter is fit. The plan ignores who leads now, so it is
-   * the same at every review.
+   * For each topic its leader, or null if no voter is fit. But for the margin between those shares
+   * the plan ignores who leads now, so it is the same at every review.
    */
   @Nullable Member[] review(Topics topics, List<Member> fit) {
     double mean = fit.stream().mapToLong(node -> node.journalBytesPerSecond).average().orElse(0);
     spread = mean * (spread ? 2 : 1) > MAX_BYTES_PER_SECOND;
-    HomeZones homes = new HomeZones(roster, cluster);
-    atHome = shareAtHome(topics, homes) >= (atHome ? SHARE_TO_STAY_HOME : SHARE_TO_GO_HOME);
     List<List<Member>> preferred = new ArrayList<>();
     for (int topic = 0; topic < topics.count(); topic++) {
       List<Member> voters = fitVoters(topics, topic, fit);
-      String home = homes.of(topic);
-      List<Member> there = voters.stream().filter(node -> node.zone().equals(home)).toList();
-      preferred.add(atHome && !there.isEmpty() ? there : voters);
+      List<Member> near = nearItsRegions(topic, topics.leader(topic), voters);
+      preferred.add(near.isEmpty() ? voters : near);
     }
     return spread ? even(topics, fit, preferred) : gathered(fit, preferred);
   }
@@ -74,16 +64,20 @@ final class LeaderPlan {
     return spread;
   }
 
-  private double shareAtHome(Topics topics, HomeZones homes) {
-    long led = 0;
-    long away = 0;
-    for (Member node : roster.withRole(Role.STORAGE)) {
-      led += node.leads.size();
-      for (int topic = 0; topic < topics.count(); topic++) {
-        away += homes.isHome(topic, node) ? 0 : node.leadsIn(topic);
-      }
-    }
-    return 1 - (double) away / Math.max(1, led);
+  private List<Member> nearItsRegions(int topic, @Nullable Member leader, List<Member> voters) {
+    Map<String, Integer> byZone = new HashMap<>();
+    roster.withRole(Role.STORAGE).stream()
+        .filter(node -> node.leadsIn(topic) > 0)
+        .forEach(node -> byZone.merge(node.zone(), node.leadsIn(topic), Integer::sum));
+    int regions = byZone.values().stream().mapToInt(count -> count).sum();
+    return voters.stream()
+        .filter(
+            node -> {
+              boolean leadsThere = leader != null && leader.zone().equals(node.zone());
+              double share = leadsThere ? SHARE_TO_STAY : SHARE_TO_GO;
+              return byZone.getOrDefault(node.zone(), 0) >= share * regions;
+            })
+        .toList();
   }
 
   private static List<Member> fitVoters(Topics topics, int topic, List<Member> fit) {

@@ -55,7 +55,7 @@ public final class TopicKeeper {
   public TopicKeeper(Surroundings around, Roster roster) {
     this.around = around;
     this.roster = roster;
-    leaderPlan = new LeaderPlan(roster, around.cluster());
+    leaderPlan = new LeaderPlan(roster);
     activatedAt = around.ticks().now();
   }
 
