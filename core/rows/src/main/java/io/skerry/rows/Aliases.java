@@ -28,14 +28,14 @@ public final class Aliases implements IntUnaryOperator {
     numbers = array;
   }
 
-  /** A batch as {@link NumberedRows}, whose texts get the first numbers. */
+  /** A batch as {@link DeltaRows}, whose texts get the first numbers. */
   public Slice number(Slice batch, NumberedTexts table) {
     HashedRows hashed = HashedRows.of(batch);
     ByteWriter texts = new ByteWriter();
     ByteWriter rows = new ByteWriter();
     new Numbering().write(hashed, 0, hashed.count(), texts, rows);
     define(texts.slice(), table);
-    return rows.slice();
+    return DeltaRowsWriter.of(rows.slice());
   }
 
   public int count() {

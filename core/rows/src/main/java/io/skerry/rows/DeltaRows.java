@@ -1,210 +1,185 @@
 package io.skerry.rows;
 
-import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import java.util.function.IntPredicate;
 
 /**
- * Codes {@link NumberedRows} for the log, each as its difference from the row before. A part
- * depends on no other. Reusable.
+ * A reusable cursor over a part's rows as the log and a write buffer take them: numbered, and each
+ * as its difference from the row before. A {@link DeltaRowsWriter} writes them.
  *
  * <pre>
- * row    = head:number step? (schema:number length:number? value* | change*)
+ * rows   = headBytes:number head* (value* | change*)*
+ * head   = flags:number step? (schema:number length:number?)?
  * change = difference:number | 0:u8 value
  * </pre>
  *
- * <p>The lowest bit of {@code head} says that the schema is that of the row before, and then each
+ * <p>The lowest bit of {@code flags} says that the schema is that of the row before, and then each
  * value is a change to the one in its place there. A difference keeps that value's tag. The next
  * two bits give the form of the step in time, and the rest is the difference in the key's number.
  * The lowest bit of {@code schema} says that the values' length follows. Otherwise there is one
- * value, whose head gives its length. Differences and steps are zigzag.
+ * value, whose head gives its length. Differences and steps are zigzag. No rows take no bytes.
  *
  * <p>A <i>number</i> has up to 56 bits, in one to eight bytes, low byte first. They begin with a
  * zero bit for each byte after the first, and then a one. So it is read with no branch, unlike a
  * varint, whose lengths here could not be predicted.
  */
 public final class DeltaRows {
-  private static final int NUMBER_BITS = 56;
-  private static final int NO_STEP = 0;
-  private static final int MILLIS = 1;
-  private static final int NANOS = 2;
+  static final int NO_STEP = 0;
+  static final int MILLIS = 1;
+  static final int NANOS = 2;
 
   /** Nanoseconds in eight bytes, and not as a number. */
-  private static final int WIDE_NANOS = 3;
+  static final int WIDE_NANOS = 3;
 
-  private static final long NANOS_PER_MILLI = 1_000_000;
-
-  /** Covers what precedes a row's values in either form, and what writers overwrite past them. */
-  private static final int ROW_SLACK_BYTES = 64;
+  static final long NANOS_PER_MILLI = 1_000_000;
 
   private byte[] source = Slice.EMPTY.array();
-  private int position;
+  private int head;
+  private int headsEnd;
+  private int value;
+  private int schema;
+  private int key;
+  private long nanos;
+  private boolean changes;
 
-  /** Appends the coded rows and returns true, unless they would take more room than they do. */
-  public static boolean encode(Slice rows, ByteWriter out) {
-    int start = out.size();
-    byte[] plain = rows.array();
-    int schema = -1;
-    int key = 0;
-    long nanos = 0;
-    int before = 0;
-    int beforeEnd = 0;
-    NumberedRows row = new NumberedRows();
-    for (row.reset(plain, rows.offset(), rows.length()); row.next(); ) {
-      int values = row.valuesOffset();
-      int length = row.valuesLength();
-      boolean sameSchema = row.schema() == schema;
-      byte[] array = out.reserve(ROW_SLACK_BYTES + Long.BYTES * length);
-      int at = putHead(array, out.size(), sameSchema, row.key() - key, row.nanos() - nanos);
-      if (sameSchema) {
-        at = putChanges(plain, before, beforeEnd, values, values + length, array, at);
-      } else {
-        boolean sized = length == 0 || length != Values.headAndPayloadBytes(plain[values]);
-        at = putNumber(array, at, 2L * row.schema() + (sized ? 1 : 0));
-        at = sized ? putNumber(array, at, length) : at;
-        at = Bytes.copyWithSlack(plain, values, array, at, length);
+  /** Of the row's values, or of the row's before if they are changes. Negative for one value. */
+  private int length;
+
+  /** A copy of the rows whose schema and key both have a number that passes the test. */
+  public static Slice filter(Slice rows, IntPredicate test) {
+    DeltaRows row = new DeltaRows();
+    DeltaRowsWriter kept = new DeltaRowsWriter();
+    ByteWriter values = new ByteWriter();
+    for (row.reset(rows.array(), rows.offset(), rows.length()); row.next(); ) {
+      int from = values.size();
+      row.readValues(values);
+      if (test.test(row.schema) && test.test(row.key)) {
+        kept.add(row.schema, row.key, row.nanos, values.array(), from, values.size());
       }
-      if (at - start > rows.length()) {
-        out.setSize(start);
+    }
+    return kept.finish();
+  }
+
+  /** Whether every number in the rows is below a count. */
+  public static boolean areBelow(Slice rows, int count) {
+    DeltaRows row = new DeltaRows();
+    for (row.reset(rows.array(), rows.offset(), rows.length()); row.next(); ) {
+      if (row.schema >= count || row.key >= count) {
         return false;
       }
-      out.setSize(at);
-      schema = row.schema();
-      key = row.key();
-      nanos = row.nanos();
-      before = values;
-      beforeEnd = values + length;
     }
     return true;
   }
 
-  private static int putHead(byte[] array, int at, boolean sameSchema, int keys, long nanos) {
-    long millis = nanos / NANOS_PER_MILLI;
-    boolean whole = millis * NANOS_PER_MILLI == nanos;
-    long step = Bytes.zigzag(whole ? millis : nanos);
-    int form =
-        step == 0 ? NO_STEP : whole ? MILLIS : step >>> NUMBER_BITS == 0 ? NANOS : WIDE_NANOS;
-    int end =
-        putNumber(array, at, Bytes.zigzag(keys) << 3 | (long) form << 1 | (sameSchema ? 1 : 0));
+  public void reset(byte[] array, int offset, int bytes) {
+    source = array;
+    head = offset;
+    int headBytes = bytes == 0 ? 0 : (int) readHeadNumber();
+    headsEnd = head + headBytes;
+    value = headsEnd;
+    key = 0;
+    nanos = 0;
+  }
+
+  /** Moves to the next row, if there is one. */
+  public boolean next() {
+    if (head >= headsEnd) {
+      return false;
+    }
+    long flags = readHeadNumber();
+    key += (int) Bytes.unzigzag(flags >>> 3);
+    int form = (int) (flags >>> 1) & 3;
     if (form == WIDE_NANOS) {
-      Bytes.putLong(array, end, step);
-      return end + Long.BYTES;
+      nanos += Bytes.unzigzag(Bytes.getLong(source, head));
+      head += Long.BYTES;
+    } else if (form != NO_STEP) {
+      nanos += Bytes.unzigzag(readHeadNumber()) * (form == MILLIS ? NANOS_PER_MILLI : 1);
     }
-    return form == NO_STEP ? end : putNumber(array, end, step);
+    changes = (flags & 1) != 0;
+    if (!changes) {
+      long shape = readHeadNumber();
+      schema = (int) (shape >>> 1);
+      length = (shape & 1) == 0 ? -1 : (int) readHeadNumber();
+    }
+    return true;
   }
 
-  private static int putChanges(
-      byte[] plain, int before, int beforeEnd, int from, int to, byte[] array, int at) {
+  public int schema() {
+    return schema;
+  }
+
+  public int key() {
+    return key;
+  }
+
+  public long nanos() {
+    return nanos;
+  }
+
+  /**
+   * Appends the row's {@link Values}, and returns their length. Call it for every row of a part or
+   * for none, with a writer that ends in the values of the row before.
+   */
+  public int readValues(ByteWriter out) {
+    int start = out.size();
+    if (changes) {
+      readChanges(out);
+    } else {
+      copy(length < 0 ? Values.headAndPayloadBytes(source[value]) : length, out);
+    }
+    length = out.size() - start;
+    return length;
+  }
+
+  private void readChanges(ByteWriter out) {
+    int room = Values.MAX_NUMBER_BYTES * length;
+    byte[] array = out.reserve(room);
+    int start = out.size();
+    int at = start;
     ValueReader old = new ValueReader();
-    ValueReader value = new ValueReader();
-    old.reset(plain, before);
-    value.reset(plain, from);
-    for (int start = from; start < to; start = value.position()) {
-      int tag = value.next();
-      boolean alike = old.next() == tag && tag != Values.STRING;
-      long difference = Bytes.zigzag(value.number() - old.number());
-      if (alike && difference >>> NUMBER_BITS == 0) {
-        at = putNumber(array, at, difference);
-      } else {
-        array[at] = 0;
-        at = Bytes.copyWithSlack(plain, start, array, at + 1, value.position() - start);
-      }
-    }
-    Invariant.check(old.position() == beforeEnd, "rows of one schema have as many values");
-    return at;
-  }
-
-  private static int putNumber(byte[] array, int at, long number) {
-    int bytes = Bytes.varLongSize(number);
-    Bytes.putLong(array, at, (number << 1 | 1) << (bytes - 1));
-    return at + bytes;
-  }
-
-  /** Appends the rows that were {@linkplain #encode encoded}. */
-  public void decode(Slice coded, ByteWriter out) {
-    source = coded.array();
-    position = coded.offset();
-    int end = position + coded.length();
-    long schema = 0;
-    long key = 0;
-    int values = out.size();
-    while (position < end) {
-      int changedBytes = Values.MAX_NUMBER_BYTES * (out.size() - values);
-      int copiedBytes = Math.min(end - position, Rows.MAX_VALUES_BYTES);
-      byte[] array = out.reserve(ROW_SLACK_BYTES + changedBytes + copiedBytes);
-      long head = readNumber();
-      key += Bytes.unzigzag(head >>> 3);
-      long step = readStep((int) (head >>> 1) & 3);
-      int stepBytes = (Long.SIZE + 7 - Long.numberOfLeadingZeros(step)) >>> 3;
-      boolean sameSchema = (head & 1) != 0;
-      schema = sameSchema ? schema : readNumber();
-      int lengths = Bytes.putVarLong(array, Bytes.putVarLong(array, out.size(), schema >>> 1), key);
-      if (sameSchema) {
-        int before = values;
-        Bytes.putLong(array, lengths + Integer.BYTES, step);
-        values = lengths + Integer.BYTES + stepBytes;
-        out.setSize(readChanges(array, before, out.size(), values));
-        putWideVarInt(array, lengths, (out.size() - values) << NumberedRows.STEP_BITS | stepBytes);
-      } else {
-        int length =
-            (schema & 1) != 0 ? (int) readNumber() : Values.headAndPayloadBytes(source[position]);
-        int at = Bytes.putVarLong(array, lengths, length << NumberedRows.STEP_BITS | stepBytes);
-        Bytes.putLong(array, at, step);
-        values = at + stepBytes;
-        out.setSize(copy(length, array, values));
-      }
-    }
-    source = Slice.EMPTY.array();
-  }
-
-  /** Returns zigzag nanoseconds. */
-  private long readStep(int form) {
-    if (form == WIDE_NANOS) {
-      position += Long.BYTES;
-      return Bytes.getLong(source, position - Long.BYTES);
-    }
-    long step = form == NO_STEP ? 0 : readNumber();
-    return form == MILLIS ? Bytes.zigzag(Bytes.unzigzag(step) * NANOS_PER_MILLI) : step;
-  }
-
-  private int readChanges(byte[] array, int before, int beforeEnd, int at) {
-    ValueReader old = new ValueReader();
-    for (old.reset(array, before); old.position() < beforeEnd; ) {
+    for (old.reset(array, start - length); old.position() < start; ) {
       int tag = old.next();
-      at =
-          source[position] == 0
-              ? copyValue(array, at)
-              : Values.putNumber(array, at, tag, old.number() + Bytes.unzigzag(readNumber()));
+      long word = Values.wordAt(source, value);
+      if ((byte) word != 0) {
+        value += bytesOf(word);
+        at = Values.putNumber(array, at, tag, old.number() + Bytes.unzigzag(numberOf(word)));
+      } else {
+        out.setSize(at);
+        copyValue(out);
+        array = out.reserve(room);
+        at = out.size();
+      }
     }
-    return at;
+    out.setSize(at);
   }
 
-  private int copyValue(byte[] array, int at) {
-    ValueReader value = new ValueReader();
-    value.reset(source, ++position);
-    value.next();
-    return copy(value.position() - position, array, at);
+  private void copyValue(ByteWriter out) {
+    ValueReader whole = new ValueReader();
+    whole.reset(source, ++value);
+    whole.next();
+    copy(whole.position() - value, out);
   }
 
-  private int copy(int length, byte[] array, int at) {
-    position += length;
-    return Bytes.copyWithSlack(source, position - length, array, at, length);
+  private void copy(int bytes, ByteWriter out) {
+    byte[] array = out.reserve(bytes + Bytes.SHORT_COPY);
+    out.setSize(Bytes.copyWithSlack(source, value, array, out.size(), bytes));
+    value += bytes;
   }
 
-  private long readNumber() {
-    long word = Values.wordAt(source, position);
-    int bytes = Long.numberOfTrailingZeros(word) + 1;
-    position += bytes;
-    int unused = Long.SIZE - Byte.SIZE * bytes;
-    return word << unused >>> (unused + bytes);
+  private long readHeadNumber() {
+    long word = Values.wordAt(source, head);
+    head += bytesOf(word);
+    return numberOf(word);
   }
 
-  /** A varint of four bytes whatever its size, so that what follows can be written first. */
-  private static void putWideVarInt(byte[] array, int at, int value) {
-    array[at] = (byte) (value | 0x80);
-    array[at + 1] = (byte) (value >>> 7 | 0x80);
-    array[at + 2] = (byte) (value >>> 14 | 0x80);
-    array[at + 3] = (byte) (value >>> 21);
+  private static int bytesOf(long word) {
+    return Long.numberOfTrailingZeros(word) + 1;
+  }
+
+  private static long numberOf(long word) {
+    int unused = Long.SIZE - Byte.SIZE * bytesOf(word);
+    return word << unused >>> (unused + bytesOf(word));
   }
 }

@@ -13,8 +13,8 @@ public final class ForeignRows {
   static final int SCHEMA = 0;
   static final int KEY = 1;
 
-  /** Where the rest of a row begins after its two numbers, and where it ends. */
-  static final int REST = 2;
+  /** Where a row's values begin, and where they end. */
+  static final int VALUES = 2;
 
   static final int END = 3;
   static final int ROW_INTS = 4;
@@ -24,6 +24,7 @@ public final class ForeignRows {
   final HashedRows texts;
   byte[] array = Slice.EMPTY.array();
   int[] rows = new int[16 * ROW_INTS];
+  long[] nanos = new long[16];
   private int count;
 
   public ForeignRows(Digests hasher) {
@@ -37,6 +38,7 @@ public final class ForeignRows {
     count = 0;
     if (rows.length > KEPT_ROWS * ROW_INTS) {
       rows = new int[KEPT_ROWS * ROW_INTS];
+      nanos = new long[KEPT_ROWS];
     }
   }
 
@@ -61,8 +63,10 @@ public final class ForeignRows {
     array = in.array();
     if ((count + more) * ROW_INTS > rows.length) {
       rows = Arrays.copyOf(rows, 2 * (count + more) * ROW_INTS);
+      nanos = Arrays.copyOf(nanos, 2 * (count + more));
     }
     int[] out = rows;
+    long time = 0;
     int end = (count + more) * ROW_INTS;
     for (int at = count * ROW_INTS; at < end; at += ROW_INTS) {
       int schema = in.readVarInt();
@@ -72,8 +76,11 @@ public final class ForeignRows {
       }
       out[at + SCHEMA] = schema;
       out[at + KEY] = key;
-      out[at + REST] = in.position();
-      in.skip(NumberedRows.bytesAfter(in.readVarInt()));
+      int lengths = in.readVarInt();
+      int stepBytes = NumberedRows.stepBytes(lengths);
+      time += NumberedRows.stepAt(array, in.skip(stepBytes), stepBytes);
+      nanos[at / ROW_INTS] = time;
+      out[at + VALUES] = in.skip(lengths >>> NumberedRows.STEP_BITS);
       out[at + END] = in.position();
     }
     count += more;

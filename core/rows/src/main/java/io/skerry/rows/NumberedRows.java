@@ -1,13 +1,12 @@
 package io.skerry.rows;
 
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
-import java.util.function.IntPredicate;
 
 /**
- * A reusable cursor over rows as the log holds them, with numbers in place of key and schema.
- * {@link Numbering} writes them, and a {@link NumberedTexts} says what the numbers stand for.
+ * A reusable cursor over rows as frames and log entries up to version 3 hold them, with numbers in
+ * place of key and schema. {@link Numbering} writes them, and a {@link NumberedTexts} says what the
+ * numbers stand for.
  *
  * <pre>
  * row  = schema:varint key:varint lengths:varint step value*
@@ -42,40 +41,13 @@ public final class NumberedRows {
     return at + stepBytes;
   }
 
-  /** How many bytes of a row follow its {@code lengths}. */
-  static int bytesAfter(int lengths) {
-    return (lengths & ((1 << STEP_BITS) - 1)) + (lengths >>> STEP_BITS);
+  static int stepBytes(int lengths) {
+    return lengths & ((1 << STEP_BITS) - 1);
   }
 
-  /** A copy of the rows whose schema and key both have a number that passes the test. */
-  public static Slice filter(Slice rows, IntPredicate test) {
-    NumberedRows row = new NumberedRows();
-    row.reset(rows.array(), rows.offset(), rows.length());
-    ByteWriter out = new ByteWriter();
-    long lastNanos = 0;
-    while (row.next()) {
-      if (test.test(row.schema) && test.test(row.key)) {
-        out.writeVarInt(row.schema);
-        out.writeVarInt(row.key);
-        out.writeVarInt(row.valuesLength() << STEP_BITS | Long.BYTES);
-        out.writeLong(Bytes.zigzag(row.nanos - lastNanos));
-        out.write(row.array, row.valuesOffset, row.valuesLength());
-        lastNanos = row.nanos;
-      }
-    }
-    return out.slice();
-  }
-
-  /** Whether every number in the rows is below a count. */
-  public static boolean areBelow(Slice rows, int count) {
-    NumberedRows row = new NumberedRows();
-    row.reset(rows.array(), rows.offset(), rows.length());
-    while (row.next()) {
-      if (row.schema >= count || row.key >= count) {
-        return false;
-      }
-    }
-    return true;
+  /** In nanoseconds. */
+  static long stepAt(byte[] array, int offset, int bytes) {
+    return Bytes.unzigzag(Values.wordAt(array, offset) & ~(-1L << (bytes << 2) << (bytes << 2)));
   }
 
   public void reset(byte[] source, int offset, int length) {
@@ -93,9 +65,9 @@ public final class NumberedRows {
     schema = readVarInt();
     key = readVarInt();
     int lengths = readVarInt();
-    nanos += Bytes.unzigzag(readStep(lengths & ((1 << STEP_BITS) - 1)));
-    valuesOffset = position;
-    position += lengths >>> STEP_BITS;
+    nanos += stepAt(array, position, stepBytes(lengths));
+    valuesOffset = position + stepBytes(lengths);
+    position = valuesOffset + (lengths >>> STEP_BITS);
     return true;
   }
 
@@ -127,18 +99,5 @@ public final class NumberedRows {
       value |= (next & 0x7F) << shift;
     }
     return value;
-  }
-
-  private long readStep(int bytes) {
-    int offset = position;
-    position += bytes;
-    if (offset <= array.length - Long.BYTES) {
-      return Bytes.getLong(array, offset) & ~(-1L << (bytes << 2) << (bytes << 2));
-    }
-    long step = 0;
-    for (int index = bytes - 1; index >= 0; index--) {
-      step = step << 8 | (array[offset + index] & 0xFF);
-    }
-    return step;
   }
 }

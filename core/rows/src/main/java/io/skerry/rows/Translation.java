@@ -2,9 +2,9 @@ package io.skerry.rows;
 
 import static io.skerry.rows.ForeignRows.END;
 import static io.skerry.rows.ForeignRows.KEY;
-import static io.skerry.rows.ForeignRows.REST;
 import static io.skerry.rows.ForeignRows.ROW_INTS;
 import static io.skerry.rows.ForeignRows.SCHEMA;
+import static io.skerry.rows.ForeignRows.VALUES;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
@@ -17,7 +17,6 @@ import java.util.function.IntUnaryOperator;
  */
 public final class Translation {
   private static final int FIXED_BYTES = 48;
-  private static final int MAX_NUMBERS_BYTES = 2 * 5;
 
   private final long id;
   private int[] numbers = new int[4];
@@ -77,22 +76,31 @@ public final class Translation {
     }
   }
 
-  /** Writes some rows as {@link NumberedRows} of this process's numbers. */
+  /** Writes a part's rows with this process's numbers. */
+  public void write(ForeignRows rows, int from, int to, DeltaRowsWriter out) {
+    int[] ints = rows.rows;
+    for (int row = from, at = from * ROW_INTS; row < to; row++, at += ROW_INTS) {
+      out.add(
+          numbers[ints[at + SCHEMA]],
+          numbers[ints[at + KEY]],
+          rows.nanos[row],
+          rows.array,
+          ints[at + VALUES],
+          ints[at + END]);
+    }
+  }
+
+  /** The same, as {@link NumberedRows}. */
   public void write(ForeignRows rows, int from, int to, ByteWriter out) {
-    if (from == to) {
-      return;
+    int[] ints = rows.rows;
+    for (int row = from, at = from * ROW_INTS; row < to; row++, at += ROW_INTS) {
+      int length = ints[at + END] - ints[at + VALUES];
+      long step = rows.nanos[row] - (row == from ? 0 : rows.nanos[row - 1]);
+      byte[] array = out.reserve(NumberedRows.HEAD_BYTES_MAX + length + Bytes.SHORT_COPY);
+      int schema = numbers[ints[at + SCHEMA]];
+      int values =
+          NumberedRows.putHead(array, out.size(), schema, numbers[ints[at + KEY]], length, step);
+      out.setSize(Bytes.copyWithSlack(rows.array, ints[at + VALUES], array, values, length));
     }
-    int[] row = rows.rows;
-    int restBytes = row[(to - 1) * ROW_INTS + END] - row[from * ROW_INTS + REST];
-    byte[] array = out.reserve(restBytes + (to - from) * MAX_NUMBERS_BYTES + Bytes.SHORT_COPY);
-    int size = out.size();
-    for (int at = from * ROW_INTS; at < to * ROW_INTS; at += ROW_INTS) {
-      size = Bytes.putVarLong(array, size, numbers[row[at + SCHEMA]]);
-      size = Bytes.putVarLong(array, size, numbers[row[at + KEY]]);
-      size =
-          Bytes.copyWithSlack(
-              rows.array, row[at + REST], array, size, row[at + END] - row[at + REST]);
-    }
-    out.setSize(size);
   }
 }

@@ -1,6 +1,6 @@
 /**
- * Rows as a gateway parses them. The log and a write buffer take them as {@link
- * io.skerry.rows.NumberedRows}.
+ * Rows as a gateway parses them. Frames carry them as {@link io.skerry.rows.NumberedRows}, and the
+ * log and a write buffer take {@link io.skerry.rows.DeltaRows}.
  *
  * <pre>
  * batch  = version:u8 row*

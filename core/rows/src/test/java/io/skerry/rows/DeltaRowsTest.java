@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,10 +20,10 @@ class DeltaRowsTest {
   };
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final DeltaRowsWriter writer = new DeltaRowsWriter();
 
   @Test
   void rowsOfEveryKindReadBack() {
-    int coded = 0;
     for (int round = 0; round < 2000; round++) {
       BatchBuilder batch = new BatchBuilder();
       int fields = 1;
@@ -36,9 +37,8 @@ class DeltaRowsTest {
             values, field -> value(random.nextInt(8) == 0 ? random.nextInt(KINDS) : usual + field));
         batch.row(schema(fields), key(random.nextInt(20)), nanos, values);
       }
-      coded += codedBytes(batch) > 0 ? 1 : 0;
+      assertThat(codedBytes(batch)).isPositive();
     }
-    assertThat(coded).as("some are smaller as they are").isBetween(1000, 1990);
   }
 
   @Test
@@ -69,20 +69,37 @@ class DeltaRowsTest {
     assertThat(codedBytes(batch)).isBetween(3000, 3020);
   }
 
-  /** Checks that the rows read back, and returns their coded size, or 0 if they stay plain. */
-  private static int codedBytes(BatchBuilder batch) {
+  /** Checks that the rows read back, whole and filtered, and returns their coded size. */
+  private int codedBytes(BatchBuilder batch) {
     HashedRows hashed = HashedRows.of(batch.build());
     ByteWriter plain = new ByteWriter();
     new Numbering().write(hashed, 0, hashed.count(), new ByteWriter(), plain);
-    ByteWriter coded = new ByteWriter(0);
-    if (DeltaRows.encode(Slice.of(plain.toArray()), coded)) {
-      ByteWriter decoded = new ByteWriter(0);
-      new DeltaRows().decode(Slice.of(coded.toArray()), decoded);
-      assertThat(NumberedRows.filter(decoded.slice(), _ -> true))
-          .isEqualTo(NumberedRows.filter(plain.slice(), _ -> true));
+    ByteWriter out = new ByteWriter(0);
+    writer.addAll(Slice.of(plain.toArray()));
+    writer.finish(out);
+    Slice coded = Slice.of(out.toArray());
+    assertHolds(coded, plain, _ -> true);
+    IntPredicate some = number -> number % 3 != 2;
+    assertHolds(DeltaRows.filter(coded, some), plain, some);
+    return coded.length();
+  }
+
+  private static void assertHolds(Slice coded, ByteWriter plain, IntPredicate kept) {
+    NumberedRows expected = new NumberedRows();
+    DeltaRows row = new DeltaRows();
+    row.reset(coded.array(), coded.offset(), coded.length());
+    ByteWriter values = new ByteWriter(0);
+    for (expected.reset(plain.array(), 0, plain.size()); expected.next(); ) {
+      if (kept.test(expected.schema()) && kept.test(expected.key())) {
+        assertThat(row.next()).isTrue();
+        assertThat(new long[] {row.schema(), row.key(), row.nanos()})
+            .containsExactly(expected.schema(), expected.key(), expected.nanos());
+        int length = row.readValues(values);
+        assertThat(new Slice(values.array(), values.size() - length, length))
+            .isEqualTo(new Slice(plain.array(), expected.valuesOffset(), expected.valuesLength()));
+      }
     }
-    assertThat(coded.size()).isLessThanOrEqualTo(plain.size());
-    return coded.size();
+    assertThat(row.next()).isFalse();
   }
 
   private Object value(int kind) {

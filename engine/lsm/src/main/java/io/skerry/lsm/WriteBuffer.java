@@ -50,7 +50,7 @@ public final class WriteBuffer {
   }
 
   /**
-   * Copies in {@link io.skerry.rows.NumberedRows}. Later rows win over earlier ones.
+   * Copies in {@link io.skerry.rows.DeltaRows}. Later rows win over earlier ones.
    *
    * @param tableNumbers the table's number for each of the rows'. Any thread may call it, later
    */

@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Aliases;
+import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Numbering;
 
@@ -30,6 +31,6 @@ final class BufferFeed {
     numbering.write(hashed, 0, hashed.count(), defined, rows);
     aliases.define(defined.slice(), buffer.table().texts());
     buffer.onTableGrown();
-    buffer.append(aliases, rows.slice());
+    buffer.append(aliases, DeltaRowsWriter.of(rows.slice()));
   }
 }

@@ -7,6 +7,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Aliases;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Numbering;
@@ -114,14 +115,14 @@ final class WriteBufferTest {
     HashedRows batch = HashedRows.of(rows(0, 5, 0));
     numbering.write(batch, 0, 5, defined, rows);
     Aliases aliases = new Aliases();
-    Slice part = rows.slice();
+    Slice part = DeltaRowsWriter.of(rows.slice());
     WriteBuffer buffer = new WriteBuffer();
     aliases.define(defined.slice(), buffer.table().texts());
     buffer.append(aliases, part);
     buffer.snapshot().contents();
     long before = threads.getCurrentThreadAllocatedBytes();
     for (int round = 0; round < 100_000; round++) {
-      // The look-up of each key counts too. It writes the same bytes each time.
+      // The look-up of each key counts too.
       rows.reset();
       numbering.write(batch, 0, 5, defined, rows);
       buffer.append(aliases, part);

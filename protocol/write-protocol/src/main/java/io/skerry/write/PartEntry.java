@@ -7,25 +7,25 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.format.Since;
 import io.skerry.logclient.AppendRecords;
-import io.skerry.rows.DeltaRows;
+import io.skerry.rows.DeltaRowsWriter;
 import java.util.List;
 
 /**
  * A reusable view of a part as the log holds it.
  *
  * <pre>
- * entry = version:u8 slot:varint generation:varint cut:varint head:varint place definitions rows
+ * entry = version:u8 slot:varint generation:varint cut:varint length:varint? place definitions rows
  * place = numbering:u32 first:varint? table:u32? checksum:u32?
  * </pre>
  *
- * <p>The rows are {@link io.skerry.rows.NumberedRows}, and the definitions are texts that get the
- * next numbers, each after its length. In version 4 the numbers are those of the region's table.
- * The low two bits of {@code head} are its {@link Start}, the next says that the rows are coded as
- * {@link DeltaRows}, and the rest is the length of the definitions. With none, the version has the
- * bit {@link AppendRecords#ROUTINE}.
+ * <p>The rows are {@link io.skerry.rows.DeltaRows}, and the definitions are texts that get the next
+ * numbers of the region's table, each after its length. Bits 5 and 6 of {@code version} are the
+ * entry's {@link Start}. {@code length} is that of the definitions. With none it is left out, and
+ * the version has the bit {@link AppendRecords#ROUTINE}.
  *
- * <p>In version 3 the numbers are provisional, and one bit says that they start again from 0.
- * Version 2 has no {@link Place}. Version 1 has a batch after its third number.
+ * <p>In version 3 the rows are {@link io.skerry.rows.NumberedRows}, and their numbers provisional.
+ * {@code length} is always there, above a bit that says that they start again from 0. Version 2 has
+ * no {@link Place}. Version 1 has a batch after its third number.
  */
 public final class PartEntry {
   /**
@@ -65,17 +65,9 @@ public final class PartEntry {
   private static final int UNPLACED_VERSION = 2;
   private static final int BATCH_VERSION = 1;
 
-  private static final int CODED = 4;
-
-  /** Larger rows stay plain, so that applying them needs no second copy on the heap. */
-  private static final int MAX_CODED_BYTES = 4 << 20;
-
-  private static final int KEPT_BYTES = 512 << 10;
+  private static final int VERSION_BITS = 5;
 
   private final ByteReader in = new ByteReader(Slice.EMPTY);
-  private final DeltaRows decoder = new DeltaRows();
-  private ByteWriter decoded = new ByteWriter();
-  private boolean coded;
   private boolean numbered;
   private int slot;
   private long generation;
@@ -111,25 +103,28 @@ public final class PartEntry {
       WriteMessage.Frame frame,
       TablePlace place,
       ByteWriter definitions,
-      ByteWriter rows) {
-    int routine = definitions.size() == 0 ? AppendRecords.ROUTINE : 0;
-    writeSender(out, TABLE_VERSION | routine, frame.slot(), frame.generation(), frame.cut());
-    int head = out.size();
+      DeltaRowsWriter rows) {
+    writeSender(
+        out, versionOf(place, definitions.size()), frame.slot(), frame.generation(), frame.cut());
     writePlace(out, place, definitions.size());
     out.write(definitions.array(), 0, definitions.size());
-    if (rows.size() <= MAX_CODED_BYTES && DeltaRows.encode(rows.slice(), out)) {
-      out.array()[head] |= CODED;
-    } else {
-      out.write(rows.array(), 0, rows.size());
-    }
+    rows.finish(out);
   }
 
   /** An entry that is no part, and only starts the table again. */
   public static Slice startingTable(int numbering) {
     ByteWriter out = new ByteWriter();
-    writeSender(out, TABLE_VERSION, 0, 0, 0);
-    writePlace(out, new TablePlace(Start.AFRESH, numbering, 0, numbering, 0), 0);
+    var place = new TablePlace(Start.AFRESH, numbering, 0, numbering, 0);
+    // It is not routine, so it gives the length of its definitions though it has none.
+    writeSender(out, versionOf(place, 0) & ~AppendRecords.ROUTINE, 0, 0, 0);
+    out.writeVarInt(0);
+    writePlace(out, place, 0);
     return out.slice();
+  }
+
+  private static int versionOf(TablePlace place, int definitionsLength) {
+    int routine = definitionsLength == 0 ? AppendRecords.ROUTINE : 0;
+    return routine | STARTS.indexOf(place.start) << VERSION_BITS | TABLE_VERSION;
   }
 
   private static void writeSender(
@@ -142,7 +137,9 @@ public final class PartEntry {
 
   private static void writePlace(ByteWriter out, TablePlace place, int definitionsLength) {
     boolean fromTable = place.start == Start.FROM_TABLE;
-    out.writeVarInt(definitionsLength << 3 | STARTS.indexOf(place.start));
+    if (definitionsLength > 0) {
+      out.writeVarInt(definitionsLength);
+    }
     out.writeInt(place.numbering);
     if (definitionsLength > 0 || fromTable) {
       out.writeVarInt(place.first);
@@ -155,7 +152,8 @@ public final class PartEntry {
 
   public void reset(Slice entry) {
     in.reset(entry.array(), entry.offset(), entry.length());
-    int version = in.readByte() & (AppendRecords.ROUTINE - 1);
+    int first = in.readByte();
+    int version = first & ((1 << VERSION_BITS) - 1);
     usesTable = version == TABLE_VERSION;
     boolean placed = usesTable || version == VERSION;
     numbered = placed || version == UNPLACED_VERSION;
@@ -167,10 +165,9 @@ public final class PartEntry {
     slot = in.readVarInt();
     generation = in.readVarLong();
     cut = in.readVarLong();
-    int head = numbered ? in.readVarInt() : 0;
-    start = STARTS.get(head & (usesTable ? 3 : 1));
-    definitionsLength = head >>> (usesTable ? 3 : 1);
-    coded = usesTable && (head & CODED) != 0;
+    int length = numbered && (first & AppendRecords.ROUTINE) == 0 ? in.readVarInt() : 0;
+    start = STARTS.get(usesTable ? (first >>> VERSION_BITS) & 3 : length & 1);
+    definitionsLength = usesTable ? length : length >>> 1;
     boolean fromTable = start == Start.FROM_TABLE;
     numbering = placed ? Bytes.getInt(in.array(), in.skip(Integer.BYTES)) : 0;
     firstNumber = (placed && defines()) || fromTable ? in.readVarInt() : 0;
@@ -250,17 +247,9 @@ public final class PartEntry {
     return new Slice(in.array(), definitionsOffset, definitionsLength);
   }
 
-  /** Valid until the next call. */
+  /** As {@link io.skerry.rows.DeltaRows}, in any version that is {@link #numbered}. */
   public Slice rows() {
     Slice rows = new Slice(in.array(), in.position(), in.remaining());
-    if (coded) {
-      decoded.reset();
-      decoder.decode(rows, decoded);
-      rows = decoded.slice();
-      if (decoded.array().length > KEPT_BYTES) {
-        decoded = new ByteWriter();
-      }
-    }
-    return rows;
+    return numbered && !usesTable ? DeltaRowsWriter.of(rows) : rows;
   }
 }

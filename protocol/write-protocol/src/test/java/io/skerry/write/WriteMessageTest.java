@@ -10,9 +10,9 @@ import io.skerry.logclient.CommitPoint;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.BatchReader;
+import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
-import io.skerry.rows.NumberedRows;
 import io.skerry.rows.Numbering;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +63,7 @@ class WriteMessageTest {
     assertThat(List.of(entry.slot(), entry.generation(), entry.cut(), entry.restartsNumbers()))
         .isEqualTo(List.of(200, 1L << 40, 128L, true));
     assertThat(entry.definitions()).isEqualTo(definitions.slice());
-    assertThat(entry.rows()).isEqualTo(numbered.slice());
+    assertThat(entry.rows()).isEqualTo(DeltaRowsWriter.of(numbered.slice()));
   }
 
   @Test
@@ -78,14 +78,15 @@ class WriteMessageTest {
         new WriteMessage.Frame(1, 1, 1, new Deadline(0, 0), Slice.EMPTY, Slice.EMPTY, false, 1);
     var place = new PartEntry.TablePlace(PartEntry.Start.BUFFER, 7, 0, 7, 0);
     ByteWriter out = new ByteWriter();
-    PartEntry.write(out, frame, place, new ByteWriter(), rows);
+    DeltaRowsWriter deltas = new DeltaRowsWriter();
+    deltas.addAll(rows.slice());
+    PartEntry.write(out, frame, place, new ByteWriter(), deltas);
     assertThat(out.size()).isLessThan(rows.size() / 2);
 
     PartEntry entry = new PartEntry();
     entry.reset(Slice.of(out.toArray()));
     assertThat(entry.followsFlush()).isTrue();
-    assertThat(NumberedRows.filter(entry.rows(), _ -> true))
-        .isEqualTo(NumberedRows.filter(rows.slice(), _ -> true));
+    assertThat(entry.rows()).isEqualTo(DeltaRowsWriter.of(rows.slice()));
   }
 
   @Test

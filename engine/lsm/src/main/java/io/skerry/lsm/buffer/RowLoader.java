@@ -1,8 +1,9 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
-import io.skerry.rows.NumberedRows;
+import io.skerry.rows.DeltaRows;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -12,9 +13,11 @@ import java.util.function.IntUnaryOperator;
  */
 final class RowLoader {
   private static final int GROUP_ROWS = 64;
+  private static final int GROUP_BYTES = 16 << 10;
   private static final ThreadLocal<RowLoader> OF_THREAD = ThreadLocal.withInitial(RowLoader::new);
 
-  private final NumberedRows rows = new NumberedRows();
+  private final DeltaRows rows = new DeltaRows();
+  private ByteWriter values = new ByteWriter();
   private final int[] keys = new int[GROUP_ROWS];
   private final int[] schemas = new int[GROUP_ROWS];
   private final long[] nanos = new long[GROUP_ROWS];
@@ -31,7 +34,7 @@ final class RowLoader {
   static void loadPart(RowTable table, IntUnaryOperator numbers, Slice part) {
     RowLoader loader = OF_THREAD.get();
     loader.read(table, numbers, part.array(), part.offset(), part.length());
-    loader.finish(table, numbers, part.array());
+    loader.finish(table, numbers);
   }
 
   /** Loads parts that each follow their length as a varint. */
@@ -41,7 +44,7 @@ final class RowLoader {
       int length = in.readVarInt();
       loader.read(table, numbers, parts.array(), in.skip(length), length);
     }
-    loader.finish(table, numbers, parts.array());
+    loader.finish(table, numbers);
   }
 
   private void read(
@@ -50,20 +53,26 @@ final class RowLoader {
       keys[count] = rows.key();
       schemas[count] = rows.schema();
       nanos[count] = rows.nanos();
-      valueOffsets[count] = rows.valuesOffset();
-      valueLengths[count] = rows.valuesLength();
-      if (++count == GROUP_ROWS) {
-        addGroup(table, numbers, source);
+      valueOffsets[count] = values.size();
+      valueLengths[count] = rows.readValues(values);
+      if (++count == GROUP_ROWS || values.size() >= GROUP_BYTES) {
+        int last = count - 1;
+        addGroup(table, numbers);
+        // The next row may be a change to this one.
+        values.reset();
+        values.write(values.array(), valueOffsets[last], valueLengths[last]);
       }
     }
   }
 
-  private void finish(RowTable table, IntUnaryOperator numbers, byte[] source) {
-    addGroup(table, numbers, source);
+  private void finish(RowTable table, IntUnaryOperator numbers) {
+    addGroup(table, numbers);
     rows.reset(Slice.EMPTY.array(), 0, 0);
+    values = values.array().length > 4 * GROUP_BYTES ? new ByteWriter() : values;
+    values.reset();
   }
 
-  private void addGroup(RowTable table, IntUnaryOperator numbers, byte[] source) {
+  private void addGroup(RowTable table, IntUnaryOperator numbers) {
     int size = count;
     count = 0;
     StreamIndex index = table.streams();
@@ -86,7 +95,7 @@ final class RowLoader {
     guesses[GROUP_ROWS] = sum;
     for (int row = 0; row < size; row++) {
       int stream = index.stream(keys[row], schemas[row], guesses[row]);
-      table.add(stream, nanos[row], source, valueOffsets[row], valueLengths[row]);
+      table.add(stream, nanos[row], values.array(), valueOffsets[row], valueLengths[row]);
     }
   }
 }

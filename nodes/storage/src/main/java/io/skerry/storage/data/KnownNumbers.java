@@ -7,8 +7,8 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.rows.Aliases;
+import io.skerry.rows.DeltaRows;
 import io.skerry.rows.Digests;
-import io.skerry.rows.NumberedRows;
 import io.skerry.rows.NumberedTexts;
 import io.skerry.storage.manifest.StoredTable;
 import io.skerry.write.PartEntry;
@@ -158,7 +158,7 @@ final class KnownNumbers {
       addUnknown(part.firstNumber() - count());
       add(part.firstNumber(), part.definitions());
     }
-    adrift = doubtful && !NumberedRows.areBelow(part.rows(), count());
+    adrift = doubtful && !DeltaRows.areBelow(part.rows(), count());
   }
 
   private void begin(PartEntry part, long sequence) {
@@ -189,7 +189,7 @@ final class KnownNumbers {
   /** Those rows of the entry just learned whose numbers are known. */
   Slice readable(Slice rows) {
     return holes
-        ? NumberedRows.filter(
+        ? DeltaRows.filter(
             rows, number -> number < count() && texts().isKnown(tableNumbers().applyAsInt(number)))
         : rows;
   }

@@ -3,7 +3,7 @@ package io.skerry.storage.data;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
-import io.skerry.rows.NumberedRows;
+import io.skerry.rows.DeltaRows;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.ChangedTimes;
 import io.skerry.series.retention.Cutoffs;
@@ -60,11 +60,11 @@ public final class RegionChanges {
     }
   }
 
-  void onRows(Slice numberedRows) {
+  void onRows(Slice deltaRows) {
     log.record(
         times -> {
-          var rows = new NumberedRows();
-          rows.reset(numberedRows.array(), numberedRows.offset(), numberedRows.length());
+          var rows = new DeltaRows();
+          rows.reset(deltaRows.array(), deltaRows.offset(), deltaRows.length());
           // Nearly every part lies within a grain or two, and is then added as one range.
           long min = Long.MAX_VALUE;
           long max = Long.MIN_VALUE;

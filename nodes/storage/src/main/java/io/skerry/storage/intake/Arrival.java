@@ -3,6 +3,7 @@ package io.skerry.storage.intake;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.Recipient;
+import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.Digests;
 import io.skerry.write.FrameParts;
 import io.skerry.write.FrameReader;
@@ -17,6 +18,7 @@ public final class Arrival {
 
   private final FrameReader spelled;
   private final NumberedFrameReader numbered;
+  private final DeltaRowsWriter deltas = new DeltaRowsWriter();
   private FrameParts parts;
   private ByteWriter definitions = new ByteWriter();
   private ByteWriter rows = new ByteWriter();
@@ -68,6 +70,11 @@ public final class Arrival {
 
   public FrameParts parts() {
     return parts;
+  }
+
+  /** Empty between parts. */
+  DeltaRowsWriter deltas() {
+    return deltas;
   }
 
   Gateways.Session session() {

@@ -205,14 +205,14 @@ final class Numbers {
     tableStart = start == Start.AFRESH ? id : tableStart;
     int first = numbering.count();
     WriteMessage.Frame frame = arrival.frame();
-    boolean grew = writeRows(numbering, arrival.parts(), part, frame.slot(), definitions, rows);
+    boolean grew = writeRows(numbering, arrival, part, definitions, rows);
     if (ofTable) {
       PartEntry.write(
           entry,
           frame,
           new PartEntry.TablePlace(start, id, first, tableStart, checksum),
           definitions,
-          rows);
+          arrival.deltas());
     } else {
       PartEntry.write(entry, frame, begin(), new PartEntry.Place(id, first), definitions, rows);
     }
@@ -229,31 +229,37 @@ final class Numbers {
     }
   }
 
-  /** Returns whether a translation grew. */
+  /** Returns whether a translation's memory has changed. */
   private boolean writeRows(
-      Numbering numbering,
-      FrameParts frame,
-      int part,
-      int slot,
-      ByteWriter definitions,
-      ByteWriter rows) {
+      Numbering numbering, Arrival arrival, int part, ByteWriter definitions, ByteWriter rows) {
+    FrameParts frame = arrival.parts();
     int from = frame.firstRow(part);
     int to = frame.endRow(part);
     boolean grew = false;
     switch (frame) {
-      case FrameReader spelled -> numbering.write(spelled.rows(), from, to, definitions, rows);
+      case FrameReader spelled -> {
+        numbering.write(spelled.rows(), from, to, definitions, rows);
+        if (ofTable) {
+          arrival.deltas().addAll(rows.slice());
+        }
+      }
       case NumberedFrameReader numbered -> {
-        Translation translation = translationFor(numbered, part, slot);
-        grew = numbered.endText(part) > numbered.firstText(part);
-        if (grew) {
+        Translation translation = translationFor(numbered, part, arrival.frame().slot());
+        if (numbered.endText(part) > numbered.firstText(part)) {
+          long bytesBefore = numbered.knownTexts(part) == 0 ? 0 : translation.heapBytes();
           translation.define(
               numbered.rows(),
               numbered.firstText(part),
               numbered.endText(part),
               numbering,
               definitions);
+          grew = translation.heapBytes() != bytesBefore;
         }
-        translation.write(numbered.rows(), from, to, rows);
+        if (ofTable) {
+          translation.write(numbered.rows(), from, to, arrival.deltas());
+        } else {
+          translation.write(numbered.rows(), from, to, rows);
+        }
       }
     }
     return grew;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.DeltaRows;
 import io.skerry.rows.Digests;
-import io.skerry.rows.NumberedRows;
 import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
 import java.nio.charset.StandardCharsets;
@@ -77,7 +77,7 @@ class KnownNumbersTest {
 
     numbers.learn(part, 1);
     Slice readable = numbers.adrift() ? Slice.EMPTY : numbers.readable(part.rows());
-    NumberedRows row = new NumberedRows();
+    DeltaRows row = new DeltaRows();
     row.reset(readable.array(), readable.offset(), readable.length());
     List<String> found = new ArrayList<>();
     while (row.next()) {

@@ -6,6 +6,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.lsm.FileInfo;
+import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.ChangedTimes;
 import io.skerry.series.Matcher;
@@ -58,7 +59,8 @@ class RegionChangesTest {
     List.of(0, 0, Long.BYTES).forEach(row::writeVarInt);
     row.writeLong(Bytes.zigzag((900 * DAY + 12 * HOUR) * MILLI));
 
-    List<Long> changed = changedMillis(true, () -> changes.onRows(row.slice())).getFirst();
+    List<Long> changed =
+        changedMillis(true, () -> changes.onRows(DeltaRowsWriter.of(row.slice()))).getFirst();
 
     assertThat(changed.getFirst()).isBetween(899 * DAY, 900 * DAY);
     assertThat(changed.getLast()).isBetween(901 * DAY, 902 * DAY);

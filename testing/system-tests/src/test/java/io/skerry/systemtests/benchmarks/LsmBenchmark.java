@@ -24,6 +24,7 @@ import io.skerry.lsm.Months;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.lsm.Settling;
 import io.skerry.lsm.WriteBuffer;
+import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Numbering;
@@ -245,7 +246,9 @@ public final class LsmBenchmark implements Callable<Integer> {
       Region region = regions.get(id);
       ByteWriter defined = new ByteWriter();
       region.rows.reset();
-      region.numbering.write(hashed, 0, hashed.count(), defined, region.rows);
+      ByteWriter plain = new ByteWriter();
+      region.numbering.write(hashed, 0, hashed.count(), defined, plain);
+      region.rows.write(DeltaRowsWriter.of(plain.slice()));
       for (ByteReader in = new ByteReader(defined.slice()); in.hasRemaining(); ) {
         region.table.texts().intern(in.readSized());
       }
