@@ -170,6 +170,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A count that was stored by a clock ahead did not lapse](gateway_clock_freezes_stored_usage.md)
 - [A gateway that missed the end of an upgrade counted a pair twice](gateway_misses_finalize_counts_pair_twice.md)
 - [Gateways overshot the log's reserve](gateways_overshoot_log_reserve.md)
+- [Admitted writes ended in doubt though the log had room for them](full_leader_keeps_admitted_writes.md)
 - [Two gateways ended each other's rule for a renamed bucket](gateways_overtake_each_others_rule.md)
 - [Labels that a join copied ended the gateway](group_left_labels_fill_gateway.md)
 - [A gzip body of empty members held up other large writes](gzip_empty_members_hold_parser.md)

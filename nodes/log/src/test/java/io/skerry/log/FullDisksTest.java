@@ -476,6 +476,37 @@ class FullDisksTest {
     assertThat(roomy.host(restarted).disk().usedBytes()).isLessThan(50_000);
   }
 
+  @Test
+  void aLeaderWithNoRoomForAnAdmittedWriteHandsOverToAFollowerWithSome() {
+    Client.Lease lease = client.takeOver(0);
+    lease.flushesWhenAsked = false;
+    long reserve = LogSettings.tiny().diskReserveBytes();
+    cluster.followers(0).forEach(id -> leaveFree(id, reserve * 19 / 10));
+    cluster.await("the pressure", () -> client.log.congested(0));
+    leaveFree(cluster.leader(0), reserve * 3 / 4);
+    world.runFor(Duration.ofSeconds(1));
+    client.write(lease, 1, 2_000);
+    assertThat(lease.committed).isEqualTo(1);
+  }
+
+  @Test
+  void aSegmentThatWasClosedForRoomIsFreedOnceItsLastEntryCommits() {
+    LogCluster roomy = new LogCluster(1, 4, 1, LogSettings.tiny().withTopicBudgetBytes(2 << 20));
+    Client writer = new Client(roomy, new History(roomy.world), "s1");
+    Client.Lease lease = writer.takeOver(0);
+    lease.flushesWhenAsked = false;
+    writer.write(lease, 200, 500);
+    SimDisk disk = roomy.host(roomy.leader(0)).disk();
+    List<String> followers = roomy.followers(0);
+    followers.forEach(id -> roomy.host(id).pause());
+    writer.run(() -> lease.append(500));
+    disk.setCapacity(2 * disk.usedBytes() + 50_000);
+    roomy.await("the segment to be closed", () -> disk.fileNames().contains("index-2"));
+    followers.forEach(id -> roomy.host(id).resume());
+    writer.settle();
+    roomy.await("the segment to go", () -> !disk.fileNames().contains("journal-1"));
+  }
+
   private void leaveFree(String id, long bytes) {
     SimDisk disk = cluster.host(id).disk();
     disk.setCapacity(disk.usedBytes() + bytes);

@@ -277,7 +277,7 @@ public final class Leader implements Phase {
       transferLeadershipToAny();
     } else if (!store.room().plenty()) {
       followers.values().stream()
-          .filter(follower -> follower.room().plenty())
+          .filter(follower -> store.room().shouldPassLeadTo(follower.room()))
           .forEach(follower -> transferLeadership(follower.peer()));
     }
     yieldIfNobodyHasRoom();

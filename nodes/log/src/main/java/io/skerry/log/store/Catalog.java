@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,9 +138,12 @@ final class Catalog {
   }
 
   /**
-   * Whether a full segment is kept only for entries that the image lacks and are applied by now.
+   * Whether a segment of this size is kept only for entries that the image lacks and are applied by
+   * now.
+   *
+   * @param leaving the extents that do not count as keeping it
    */
-  boolean imageOutdated(long segmentBytes) {
+  boolean imageOutdated(long segmentBytes, Predicate<Extent> leaving) {
     Set<Long> awaited = awaitedByImage.lastEntry().getValue();
     return files.stream()
         .anyMatch(
@@ -147,7 +151,7 @@ final class Catalog {
                 file.kind == StoredFile.Kind.JOURNAL
                     && awaited.contains(file.generation)
                     && file.size >= segmentBytes
-                    && file.extents.isEmpty()
+                    && file.extents.stream().allMatch(leaving)
                     && topics.stream().noneMatch(log -> log.awaits(file)));
   }
 

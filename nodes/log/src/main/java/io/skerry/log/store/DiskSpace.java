@@ -165,6 +165,12 @@ public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes
     return plenty() ? follower.plenty() : follower.spareBytes() > 0;
   }
 
+  /** Whether a follower could log admitted writes for which this leader may lack the room. */
+  public boolean shouldPassLeadTo(DiskReport follower) {
+    return !plenty()
+        && (follower.plenty() || follower.spareBytes() > 2 * spareBytes() + reserveBytes / 16);
+  }
+
   /**
    * The size from which a segment is worth closing early while room is not plenty. Only a closed
    * one can be freed, and with writes refused the open one would never fill.

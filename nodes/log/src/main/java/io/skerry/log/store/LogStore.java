@@ -268,7 +268,7 @@ public final class LogStore {
     if (ticks++ % TICKS_PER_SPACE_CHECK == 0) {
       space.measure();
       aside.lookAgain();
-      if (catalog.imageOutdated(settings.segmentBytes()) || rollWouldFreeRoom()) {
+      if (catalog.imageOutdated(settings.segmentBytes(), _ -> false) || rollWouldFreeRoom()) {
         rollIfImageFits();
       }
     }
@@ -284,7 +284,8 @@ public final class LogStore {
     long worthBytes = room().earlyRollBytes();
     return !room().plenty()
         && !failing()
-        && (journal.segment().size >= worthBytes || catalog.imageOutdated(worthBytes));
+        && (journal.segment().size >= worthBytes
+            || catalog.imageOutdated(worthBytes, MemoryExtent.class::isInstance));
   }
 
   private void countUncommitted() {
