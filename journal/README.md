@@ -94,6 +94,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [What flushes cost with 12,000 regions](cost-of-flushes.md)
 - [A flood that light writers do not notice](floods.md)
 - [Floods, new leaders, and a link that carries one object at a time](floods-and-new-leaders.md)
+- [A simpler control of the write buffer lost](simpler-write-buffer.md)
+- [A quota in the log for a region that cannot flush lost](quota-in-the-log.md)
 - [What heavy work still cost its neighbours](neighbours-warm.md)
 
 ## Files and the object store

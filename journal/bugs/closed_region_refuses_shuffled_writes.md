@@ -2,7 +2,7 @@
 
 **Open.** Found by an independent test, on real processes. The fix below was taken out again (c671a854), since an independent test of it found four bugs that 0.5.0 does not have:
 [reads failed on a throttled store](throttled_store_fails_reads.md), [queries of all regions failed](stuck_region_fails_fleet_queries.md), [the log's disks filled for all](stuck_region_fills_log_for_all.md),
-and [a node ran out of heap](stuck_region_heals_out_of_heap.md). The old bug is a clean 503 that ends with its fault. The trial flush, and the room that a stuck region leaves its neighbours, have stayed.
+and [a node ran out of heap](stuck_region_heals_out_of_heap.md). The old bug is a clean 503 that ends with its fault. The trial flush, and the room that a stuck region leaves its neighbours, have stayed. [A bounded quota](../quota-in-the-log.md) lost too.
 
 **How it showed.** The store refused one region's files. The region filled its share and was closed, and every request with one row for it got 503, though the log and the other regions had room.
 
