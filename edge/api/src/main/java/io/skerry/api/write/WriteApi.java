@@ -286,8 +286,12 @@ public final class WriteApi {
 
     @Override
     public boolean isBackFill(Slice body) {
-      return format.isBackFill(
-          body, encodingOf(exchange).contains("gzip"), System.currentTimeMillis());
+      boolean gzip = encodingOf(exchange).contains("gzip");
+      boolean backFill = format.isBackFill(body, gzip, System.currentTimeMillis());
+      if (backFill) {
+        exchange.markBulk();
+      }
+      return backFill;
     }
 
     @Override

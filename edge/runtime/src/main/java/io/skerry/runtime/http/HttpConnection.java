@@ -108,7 +108,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     unread = new UnreadBytes(channel);
     channel.pipeline().addFirst(unread);
-    loops = new LoopChoice(channel.eventLoop(), server.batchingLoops());
+    loops = new LoopChoice(channel.eventLoop(), server.batchingLoops(), server.bulkLoops());
   }
 
   /** An encoder for this connection's answers, which leaves out the body of one to HEAD. */
@@ -454,7 +454,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       channel.eventLoop().execute(this::resume);
     } else if (!resuming) {
       idleSinceNanos = System.nanoTime();
-      moveTo(loops.next());
+      moveTo(current.exchange.isBulk() ? loops.bulk() : loops.next());
     }
   }
 

@@ -57,6 +57,7 @@ public final class HttpExchange {
   private final long idleSinceNanos;
   private long readNanos;
   private long heldNanos;
+  private boolean bulk;
   private String path = "";
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
@@ -99,6 +100,18 @@ public final class HttpExchange {
   /** Who sent it, as far as can be told: the same for one program on one host with one token. */
   public int sender() {
     return Objects.hash(connection.remoteHost(), header("authorization"), header("user-agent"));
+  }
+
+  /**
+   * Has this connection's next request read by threads that no prompt client waits for. Call it
+   * from the handler.
+   */
+  public void markBulk() {
+    bulk = true;
+  }
+
+  boolean isBulk() {
+    return bulk;
   }
 
   /** Whom the request's token stands for. */

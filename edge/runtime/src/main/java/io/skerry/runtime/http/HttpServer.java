@@ -59,6 +59,7 @@ public final class HttpServer implements AutoCloseable {
   private final BodyBudget bodyBudget;
   private final AnswerBudget answerBudget = new AnswerBudget(HttpLimits.UNSENT_BYTES);
   private final EventLoopGroup threads;
+  private final EventLoopGroup bulkLoops;
   private final BatchingLoops batchingLoops;
 
   /** A loop accepts one client a turn, so one that naps would keep a crowd of them waiting. */
@@ -77,6 +78,7 @@ public final class HttpServer implements AutoCloseable {
     this.router = new Router(routes);
     this.bodyBudget = new BodyBudget(options.limits());
     this.threads = Sockets.newPacedEventLoops("http", options.threads());
+    this.bulkLoops = Sockets.newEventLoops("http-bulk", options.threads());
     this.batchingLoops = new BatchingLoops(options.threads(), System.nanoTime());
     ServerBootstrap bootstrap =
         new ServerBootstrap()
@@ -133,7 +135,12 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    bulkLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     batchingLoops.close();
+  }
+
+  EventLoopGroup bulkLoops() {
+    return bulkLoops;
   }
 
   private void open(SocketChannel channel) {

@@ -1,13 +1,15 @@
 package io.skerry.runtime.http;
 
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses one connection's event loop. One that sends only requests for batches goes to a {@link
  * BatchingLoop}. Any other stays where it was accepted, so that it waits for no nap and behind no
- * stream of writes.
+ * stream of writes. One whose last request was bulk goes to loops of a third kind, which may fall
+ * behind without delaying the others.
  */
 final class LoopChoice {
   /** A client that sends one request and leaves is not worth a move. */
@@ -19,6 +21,7 @@ final class LoopChoice {
   private static final int NO_TICKET = -1;
 
   private final EventLoop home;
+  private final EventLoop bulk;
   private final BatchingLoops batching;
   private @Nullable LongSupplier nextBatchNanos;
   private int ticket = NO_TICKET;
@@ -26,7 +29,8 @@ final class LoopChoice {
   /** How many more requests for batches must come in a row before a move. */
   private int streakLeft = FIRST_STREAK;
 
-  LoopChoice(EventLoop home, BatchingLoops batching) {
+  LoopChoice(EventLoop home, BatchingLoops batching, EventLoopGroup bulkLoops) {
+    bulk = bulkLoops.next();
     this.home = home;
     this.batching = batching;
   }
@@ -38,6 +42,10 @@ final class LoopChoice {
     } else {
       streakLeft = ticket == NO_TICKET ? FIRST_STREAK : LATER_STREAK;
     }
+  }
+
+  EventLoop bulk() {
+    return bulk;
   }
 
   /** The loop for the next request. Called on the present one. */

@@ -33,6 +33,13 @@ class BatchingTest {
           List.of(
               Route.post("/write", Access.WRITE, BatchingTest::nameThread)
                   .withBatches(() -> System.nanoTime() + 3_600_000 * MILLI),
+              Route.post(
+                  "/bulk",
+                  Access.WRITE,
+                  exchange -> {
+                    exchange.markBulk();
+                    nameThread(exchange);
+                  }),
               Route.post("/read", Access.READ, BatchingTest::nameThread)));
 
   /** Answers with the body and the handler's thread: at once, or from another thread. */
@@ -85,6 +92,16 @@ class BatchingTest {
   @AfterEach
   void stop() {
     server.close();
+  }
+
+  @Test
+  void aConnectionIsReadApartWhileItsRequestsAreBulk() throws IOException {
+    try (Client client = new Client()) {
+      client.ask("/bulk");
+      assertThat(client.ask("/bulk")).contains("http-bulk");
+      assertThat(client.ask("/write")).contains("http-bulk");
+      assertThat(client.ask("/write")).contains(WRITER);
+    }
   }
 
   @Test
