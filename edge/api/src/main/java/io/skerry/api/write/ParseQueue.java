@@ -15,6 +15,8 @@ final class ParseQueue {
   /** Leaves half of the time for admission to a request that is parsed after its wait. */
   static final long MAX_WAIT_NANOS = 2_000_000_000;
 
+  private static final int BURST = 256;
+
   /** A request, and the size that its body says it has once decompressed. */
   record Entry(
       Parsers.Job job, Slice body, long expectedBytes, long arrivedNanos, boolean backFill) {
@@ -87,13 +89,17 @@ final class ParseQueue {
   }
 
   private synchronized boolean reserve(Entry entry) {
-    boolean fits = bytes < (entry.backFill ? maxBytes / 2 : maxBytes);
-    // Live bodies that fill the queue must leave back-fill its share.
-    if (fits || (entry.backFill && backFill.isEmpty() && bytes < maxBytes)) {
-      bytes = bytes + entry.body.length();
-      return true;
-    }
-    return false;
+    boolean fits = bytes < maxBytes && !(entry.backFill && hasEnoughBackFill());
+    bytes = bytes + (fits ? entry.body.length() : 0);
+    return fits;
+  }
+
+  /** A burst may wait its time out. A standing queue only makes work for the collector. */
+  private boolean hasEnoughBackFill() {
+    return !backFill.isEmpty()
+        && (bytes >= maxBytes / 2
+            || (backFill.size() >= BURST
+                && backFill.getFirst().nanosLeft() < MAX_WAIT_NANOS * 7 / 8));
   }
 
   private synchronized void add(Entry entry) {

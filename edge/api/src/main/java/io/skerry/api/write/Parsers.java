@@ -5,14 +5,10 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.control.SettingsLease;
 import io.skerry.ingest.WriteParser;
 import io.skerry.rows.Partitioner;
-import io.skerry.runtime.Sockets;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -25,12 +21,17 @@ import java.util.function.LongPredicate;
  * what a request stores, so the pool also waits for the lease on those.
  */
 final class Parsers {
-  /** One request. Exactly one of its two calls runs to the end, on any thread. */
+  /** One request. It is parsed to the end or refused, exactly once, on any thread. */
   interface Job {
     /** May be broken off, by an exception from the parser, and called again. */
     void parse(WriteParser parser, Slice body);
 
     void refuse(String cause);
+
+    /** Refuses so that the sender does not come back at once. */
+    default void refuseSlowly(String cause) {
+      refuse(cause);
+    }
 
     /** Judges by a quick look at the body. */
     boolean isBackFill(Slice body);
@@ -117,7 +118,7 @@ final class Parsers {
       if (queue.offer(entry)) {
         threads.execute(this::parseNext);
       } else if (entry.backFill()) {
-        refuseSlowly(entry.job());
+        entry.job().refuseSlowly(LIVE_FIRST);
       } else {
         entry.job().refuse(OVERLOADED);
       }
@@ -145,7 +146,6 @@ final class Parsers {
   private final Handover handover;
   private final LongPredicate awaitLease;
   private final Pool ordinary;
-  private final Semaphore slowRefusals = new Semaphore(Sockets.CONNECTIONS_MAX);
 
   /** By kind. A parser is up to a hundred times slower until it has been compiled. */
   private final Map<String, Double> nanosPerByte = new ConcurrentHashMap<>();
@@ -198,24 +198,6 @@ final class Parsers {
     } else {
       (expectedBytes > WriteParser.LARGE_BYTES ? large : ordinary).add(entry);
     }
-  }
-
-  /**
-   * A sender that is refused at once sends again at once, and reading such bodies would take the
-   * HTTP threads from live writes. The delays vary, so that senders do not return together.
-   */
-  private void refuseSlowly(Job job) {
-    if (!slowRefusals.tryAcquire()) {
-      job.refuse(LIVE_FIRST);
-      return;
-    }
-    double nanos = ParseQueue.MAX_WAIT_NANOS * ThreadLocalRandom.current().nextDouble(0.5, 1.5);
-    CompletableFuture.delayedExecutor((long) nanos, TimeUnit.NANOSECONDS, Runnable::run)
-        .execute(
-            () -> {
-              slowRefusals.release();
-              job.refuse(LIVE_FIRST);
-            });
   }
 
   private boolean hasProvedQuick(Job job, long expectedBytes) {

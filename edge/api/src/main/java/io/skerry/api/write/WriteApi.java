@@ -50,6 +50,8 @@ public final class WriteApi {
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteApi.class);
 
+  private static final String REMOTE_WRITE = "/api/v1/write";
+  private static final String OTLP = "/v1/metrics";
   private static final String IMPORT = "/api/v1/import";
   private static final int TYPICAL_SNAPPY_RATIO = 4;
 
@@ -120,10 +122,10 @@ public final class WriteApi {
     routes.add(route("/write", lines, _ -> Style.LINES));
     routes.add(route("/api/v2/write", lines, _ -> Style.LINES));
     routes.add(route("/api/v3/write_lp", lines(Precision.AUTO), _ -> Style.LINES));
-    routes.add(route("/api/v1/write", this::remoteWrite, WriteParameters::remoteWriteStyle));
+    routes.add(route(REMOTE_WRITE, this::remoteWrite, WriteParameters::remoteWriteStyle));
     routes.add(route(IMPORT, this::jsonLines, _ -> Style.PLAIN));
-    routes.add(route("/v1/metrics", this::otlp, WriteParameters::otlpStyle));
-    routes.add(route("/api/v1/otlp/v1/metrics", this::otlp, WriteParameters::otlpStyle));
+    routes.add(route(OTLP, this::otlp, WriteParameters::otlpStyle));
+    routes.add(route("/api/v1/otlp" + OTLP, this::otlp, WriteParameters::otlpStyle));
     return routes;
   }
 
@@ -133,6 +135,7 @@ public final class WriteApi {
         .withRefusal(
             (exchange, status, cause) ->
                 fail(exchange, style.apply(new WriteParameters(exchange)), status, cause))
+        .withBulk((exchange, start) -> startsAsBackFill(exchange, slice(start)))
         .withBatches(mailbox::nextTickNanos);
   }
 
@@ -159,8 +162,7 @@ public final class WriteApi {
                 parameters.precision(byDefault),
                 parameters.labels(),
                 ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()));
-    return exchange ->
-        write(InfluxHandshake.announce(exchange), BodyFormat.LINES, decoder, Style.LINES);
+    return exchange -> write(InfluxHandshake.announce(exchange), decoder, Style.LINES);
   }
 
   private void remoteWrite(HttpExchange exchange) {
@@ -175,11 +177,7 @@ public final class WriteApi {
             throw bad;
           }
         };
-    write(
-        exchange,
-        BodyFormat.REMOTE_WRITE,
-        decoder,
-        new WriteParameters(exchange).remoteWriteStyle());
+    write(exchange, decoder, new WriteParameters(exchange).remoteWriteStyle());
   }
 
   private void jsonLines(HttpExchange exchange) {
@@ -190,7 +188,7 @@ public final class WriteApi {
                 parameters.isGzip(),
                 parameters.precision(Precision.PRESUMED_MILLISECONDS),
                 parameters.labels());
-    write(exchange, BodyFormat.JSON_LINES, decoder, Style.PLAIN);
+    write(exchange, decoder, Style.PLAIN);
   }
 
   private void otlp(HttpExchange exchange) {
@@ -198,14 +196,29 @@ public final class WriteApi {
     Decoder decoder =
         (parser, parameters, body) ->
             parser.otlp(body, parameters.isGzip(), encoding, parameters.labels(), lookback);
-    BodyFormat format = encoding == OtlpEncoding.JSON ? BodyFormat.OTLP_JSON : BodyFormat.OTLP;
-    write(exchange, format, decoder, new Style.Otlp(encoding));
+    write(exchange, decoder, new Style.Otlp(encoding));
   }
 
-  private void write(HttpExchange exchange, BodyFormat format, Decoder decoder, Style style) {
-    Request request = new Request(exchange, format, decoder, style);
-    Slice body = body(exchange);
+  private void write(HttpExchange exchange, Decoder decoder, Style style) {
+    Request request = new Request(exchange, decoder, style);
+    Slice body = slice(exchange.body());
     parsers.submit(request, body, expectedBytes(exchange, body), request.arrivedNanos);
+  }
+
+  private static boolean startsAsBackFill(HttpExchange exchange, Slice body) {
+    boolean gzip = encodingOf(exchange).contains("gzip");
+    return formatOf(exchange).isBackFill(body, gzip, System.currentTimeMillis());
+  }
+
+  private static BodyFormat formatOf(HttpExchange exchange) {
+    if (exchange.path().contains(OTLP)) {
+      boolean json =
+          new WriteParameters(exchange).otlpStyle().equals(new Style.Otlp(OtlpEncoding.JSON));
+      return json ? BodyFormat.OTLP_JSON : BodyFormat.OTLP;
+    } else if (exchange.path().contains(REMOTE_WRITE)) {
+      return BodyFormat.REMOTE_WRITE;
+    }
+    return exchange.path().contains(IMPORT) ? BodyFormat.JSON_LINES : BodyFormat.LINES;
   }
 
   private static String encodingOf(HttpExchange exchange) {
@@ -227,14 +240,12 @@ public final class WriteApi {
   /** A write from when its body is whole until it is in the mailbox, or is answered. */
   private final class Request implements Parsers.Job {
     private final HttpExchange exchange;
-    private final BodyFormat format;
     private final Decoder decoder;
     private final Style style;
     private final long arrivedNanos;
 
-    Request(HttpExchange exchange, BodyFormat format, Decoder decoder, Style style) {
+    Request(HttpExchange exchange, Decoder decoder, Style style) {
       this.exchange = exchange;
-      this.format = format;
       this.decoder = decoder;
       this.style = style;
       arrivedNanos = GatewayNode.arrivalOf(exchange.readNanos(), exchange.held());
@@ -285,9 +296,14 @@ public final class WriteApi {
     }
 
     @Override
+    public void refuseSlowly(String cause) {
+      exchange.answerSlowly();
+      refuse(cause);
+    }
+
+    @Override
     public boolean isBackFill(Slice body) {
-      boolean gzip = encodingOf(exchange).contains("gzip");
-      boolean backFill = format.isBackFill(body, gzip, System.currentTimeMillis());
+      boolean backFill = startsAsBackFill(exchange, body);
       if (backFill) {
         exchange.markBulk();
       }
@@ -305,8 +321,7 @@ public final class WriteApi {
     }
   }
 
-  private static Slice body(HttpExchange exchange) {
-    HttpExchange.Body body = exchange.body();
+  private static Slice slice(HttpExchange.Body body) {
     return new Slice(body.array(), body.offset(), body.length());
   }
 }

@@ -11,7 +11,14 @@ final class BodyBudget {
   /** How much sooner a body counts as slow once seven eighths of the budget are in use. */
   private static final int URGENCY = 10;
 
+  /** A few large bodies are no crowd. */
+  private static final int CROWD = 128;
+
+  /** However long a crowd stays, a bulk body may begin this often. */
+  private static final long BULK_INTERVAL_NANOS = 5_000_000;
+
   private final HttpLimits limits;
+  private final AtomicLong lastBulkNanos = new AtomicLong(System.nanoTime() - BULK_INTERVAL_NANOS);
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong lastShedNanos = new AtomicLong(System.nanoTime() - SHED_INTERVAL_NANOS);
   private final Set<BodyBuffer> holders = ConcurrentHashMap.newKeySet();
@@ -66,6 +73,15 @@ final class BodyBudget {
     usedBytes.addAndGet(-bytes);
   }
 
+  /** Whether so many bodies are arriving that bulk ones must leave the rest of the room. */
+  boolean crowded() {
+    return usedBytes.get() > limits.bodyBudgetBytes() / 8 && holders.size() > CROWD;
+  }
+
+  boolean takeTurnForBulk() {
+    return takeTurn(lastBulkNanos, BULK_INTERVAL_NANOS);
+  }
+
   /** Whether bodies should take little more room than they need. */
   boolean tight() {
     return usedBytes.get() > limits.bodyBudgetBytes() / 2;
@@ -76,11 +92,15 @@ final class BodyBudget {
   }
 
   private void shedSlowBodies(int urgency) {
-    long now = System.nanoTime();
-    long last = lastShedNanos.get();
-    if (now - last >= SHED_INTERVAL_NANOS && lastShedNanos.compareAndSet(last, now)) {
-      long startedBefore = now - limits.slowBody().toNanos() / urgency;
+    if (takeTurn(lastShedNanos, SHED_INTERVAL_NANOS)) {
+      long startedBefore = System.nanoTime() - limits.slowBody().toNanos() / urgency;
       holders.forEach(holder -> holder.shedIfStartedBefore(startedBefore));
     }
+  }
+
+  private static boolean takeTurn(AtomicLong lastNanos, long intervalNanos) {
+    long now = System.nanoTime();
+    long last = lastNanos.get();
+    return now - last >= intervalNanos && lastNanos.compareAndSet(last, now);
   }
 }

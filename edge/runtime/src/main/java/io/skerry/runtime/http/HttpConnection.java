@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final Duration NO_DEADLINE = Duration.ofDays(365);
 
+  private static final int SCREENED_BYTES = 2 << 10;
+
+  /** Slow answers leave together in such steps, which saves waking the loop for each. */
+  private static final long SLOW_STEP_NANOS = 25_000_000;
+
   /** The request in hand. It is over once it is both received and its answer written. */
   private static final class Call {
     final HttpExchange exchange;
@@ -57,6 +63,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     final boolean mayBeFollowed;
 
     boolean keepAlive;
+    boolean screened;
     boolean received;
     boolean written;
 
@@ -90,6 +97,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final ArrayDeque<ParkedPart> pipelined = new ArrayDeque<>(0);
   private @Nullable Call call;
   private @Nullable Future<?> deadlineCheck;
+  private @Nullable Future<?> slowAnswer;
   private long deadlineNanos;
   private boolean resuming;
   private int pipelinedRequests;
@@ -209,6 +217,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     stopWatching();
     dropPipelined();
+    if (slowAnswer != null) {
+      slowAnswer.cancel(false);
+    }
     Call last = call;
     if (last != null) {
       call = null;
@@ -269,8 +280,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         current.body.append(content.content());
         if (current.received) {
           dispatch(current, requireNonNull(current.route), current.body.view());
+        } else if (!current.screened && current.body.view().length() >= SCREENED_BYTES) {
+          screen(current, current.body.view());
         }
       }
+    }
+  }
+
+  /** After an outage, thousands of senders begin their backlogs at one moment. */
+  private void screen(Call current, HttpExchange.Body start) {
+    current.screened = true;
+    if (server.bodyBudget().crowded()
+        && requireNonNull(current.route).bulk().test(current.exchange, start)
+        && !server.bodyBudget().takeTurnForBulk()) {
+      current.exchange.markBulk();
+      current.exchange.answerSlowly();
+      throw new HttpException(503, BodyBuffer.NO_ROOM);
     }
   }
 
@@ -358,6 +383,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else {
       onLoop(write);
     }
+  }
+
+  /** The same after 2 to 4 s. The delays vary, so that clients do not return together. */
+  void sendSlowly(HttpResponse response) {
+    onLoop(
+        () -> {
+          long nanos = ThreadLocalRandom.current().nextLong(2_000_000_000L, 4_000_000_000L);
+          nanos -= Math.floorMod(System.nanoTime() + nanos, SLOW_STEP_NANOS);
+          if (call != null) {
+            slowAnswer = channel.eventLoop().schedule(() -> send(response), nanos, NANOSECONDS);
+          }
+        });
   }
 
   /** Sends the head of a streamed answer. Called from any thread. */

@@ -58,6 +58,7 @@ public final class HttpExchange {
   private long readNanos;
   private long heldNanos;
   private boolean bulk;
+  private boolean slow;
   private String path = "";
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
@@ -108,6 +109,14 @@ public final class HttpExchange {
    */
   public void markBulk() {
     bulk = true;
+  }
+
+  /**
+   * Holds the answer back for some seconds. A client that is refused at once sends again at once,
+   * and reading its bodies takes time from the others. Call it from the thread that answers.
+   */
+  public void answerSlowly() {
+    slow = true;
   }
 
   boolean isBulk() {
@@ -269,13 +278,18 @@ public final class HttpExchange {
       responseHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
     }
     responseHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
-    connection.send(
+    var response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(status),
             Unpooled.wrappedBuffer(content),
             responseHeaders,
-            EmptyHttpHeaders.INSTANCE));
+            EmptyHttpHeaders.INSTANCE);
+    if (slow) {
+      connection.sendSlowly(response);
+    } else {
+      connection.send(response);
+    }
   }
 
   /** Says whether the answer is to be compressed, and sets its headers to match. */

@@ -2,6 +2,7 @@ package io.skerry.runtime.http;
 
 import io.skerry.runtime.security.Access;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     System#nanoTime}, the next is made. The server may put off reading requests until shortly
  *     before. A time that has passed means at once. Asked from any thread
  * @param refusal words what the server itself refuses once it has accepted the token
+ * @param bulk tells from the start of a body whether it gives way while many are arriving
  */
 public record Route(
     List<String> methods,
@@ -25,7 +27,8 @@ public record Route(
     boolean form,
     HttpHandler handler,
     @Nullable LongSupplier nextBatchNanos,
-    Refusal refusal) {
+    Refusal refusal,
+    BiPredicate<HttpExchange, HttpExchange.Body> bulk) {
   /** Answers with an error. */
   public interface Refusal {
     void send(HttpExchange exchange, int status, String cause);
@@ -66,22 +69,37 @@ public record Route(
   private static Route of(
       List<String> methods, String path, Access access, boolean form, HttpHandler handler) {
     return new Route(
-        methods, path, access, DEFAULT_MAX_BODY_BYTES, form, handler, null, HttpExchange::fail);
+        methods,
+        path,
+        access,
+        DEFAULT_MAX_BODY_BYTES,
+        form,
+        handler,
+        null,
+        HttpExchange::fail,
+        (_, _) -> false);
   }
 
   public Route withMaxBodyBytes(int limit) {
-    return new Route(methods, path, access, limit, form, handler, nextBatchNanos, refusal);
+    return new Route(methods, path, access, limit, form, handler, nextBatchNanos, refusal, bulk);
   }
 
   public Route withHandler(HttpHandler other) {
-    return new Route(methods, path, access, maxBodyBytes, form, other, nextBatchNanos, refusal);
+    return new Route(
+        methods, path, access, maxBodyBytes, form, other, nextBatchNanos, refusal, bulk);
   }
 
   public Route withBatches(LongSupplier nextNanos) {
-    return new Route(methods, path, access, maxBodyBytes, form, handler, nextNanos, refusal);
+    return new Route(methods, path, access, maxBodyBytes, form, handler, nextNanos, refusal, bulk);
   }
 
   public Route withRefusal(Refusal other) {
-    return new Route(methods, path, access, maxBodyBytes, form, handler, nextBatchNanos, other);
+    return new Route(
+        methods, path, access, maxBodyBytes, form, handler, nextBatchNanos, other, bulk);
+  }
+
+  public Route withBulk(BiPredicate<HttpExchange, HttpExchange.Body> test) {
+    return new Route(
+        methods, path, access, maxBodyBytes, form, handler, nextBatchNanos, refusal, test);
   }
 }

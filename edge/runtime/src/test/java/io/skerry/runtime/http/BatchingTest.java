@@ -100,7 +100,7 @@ class BatchingTest {
       client.ask("/bulk");
       assertThat(client.ask("/bulk")).contains("http-bulk");
       assertThat(client.ask("/write")).contains("http-bulk");
-      assertThat(client.ask("/write")).contains(WRITER);
+      assertThat(client.ask("/write")).doesNotContain("http-bulk");
     }
   }
 

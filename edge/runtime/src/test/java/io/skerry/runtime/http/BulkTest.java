@@ -1,0 +1,87 @@
+package io.skerry.runtime.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.runtime.security.Access;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class BulkTest {
+  private static final int HALF_BYTES = 4 << 10;
+  private static final int CROWD = 200;
+
+  private final Semaphore screened = new Semaphore(0);
+  private final List<Socket> sockets = new ArrayList<>();
+  private final HttpServer.Options local = HttpServer.Options.local();
+  private final HttpServer server =
+      new HttpServer(
+          new HttpServer.Options(
+              local.address(), 1, HttpLimits.withBodyBudget(8 << 20), local.credentials()),
+          List.of(
+              Route.post("/write", Access.WRITE, exchange -> exchange.respond(204))
+                  .withBulk((_, start) -> isBulk(start))));
+
+  private boolean isBulk(HttpExchange.Body start) {
+    boolean bulk = start.array()[start.offset()] == 'b';
+    screened.release(bulk ? 1 : 0);
+    return bulk;
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    server.close();
+  }
+
+  @Test
+  void inACrowdMostBulkBodiesAreRefusedSlowlyAndNoOthers() throws Exception {
+    List<Socket> prompt = begin("p");
+    while (server.bodyBytes() < 2L * HALF_BYTES * CROWD) {
+      Thread.sleep(1);
+    }
+    long startNanos = System.nanoTime();
+    List<Socket> bulk = begin("b");
+    screened.acquire(CROWD);
+    prompt.addAll(begin("p"));
+
+    assertThat(finish(prompt)).containsOnly("HTTP/1.1 204");
+    assertThat(finish(bulk)).containsOnly("HTTP/1.1 204", "HTTP/1.1 503");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  /** Opens connections, and then sends half a body on each. */
+  private List<Socket> begin(String letter) throws IOException {
+    List<Socket> opened = new ArrayList<>();
+    while (opened.size() < CROWD) {
+      opened.add(new Socket(InetAddress.getLoopbackAddress(), server.port()));
+    }
+    sockets.addAll(opened);
+    String head = "POST /write HTTP/1.1\r\nContent-Length: " + 2 * HALF_BYTES + "\r\n\r\n";
+    for (Socket socket : opened) {
+      socket.getOutputStream().write((head + letter.repeat(HALF_BYTES)).getBytes(UTF_8));
+    }
+    return opened;
+  }
+
+  private static List<String> finish(List<Socket> begun) throws IOException {
+    List<String> statuses = new ArrayList<>();
+    for (Socket socket : begun) {
+      socket.getOutputStream().write(new byte[HALF_BYTES]);
+      statuses.add(new String(socket.getInputStream().readNBytes("HTTP/1.1 204".length()), UTF_8));
+    }
+    return statuses;
+  }
+}
