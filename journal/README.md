@@ -57,6 +57,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Two spellings of one name](names-that-clash.md)
 - [The shapes that were slowest](ingest-shapes.md)
 - [Remote write with 15 labels a series](remote-write-labels.md)
+- [Not parsing the labels of a known series](known-labels.md)
 - [Import, OTLP, CSV and Parquet](import-and-export.md)
 - [Which series an OTLP point is in, and an export that copies exactly](otlp-identity-and-exact-copies.md)
 - [OTLP and Parquet without an object for each point](otlp-and-parquet-speed.md)

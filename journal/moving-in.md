@@ -10,7 +10,7 @@ vmctl sends 200,000 samples in 5 MB. A gateway repeats the labels in each row, w
 | Let rows share a key | The real cure, but a resend spells out every key, so it changes the write path. Not built |
 | Give imports and remote write the allowance that OTLP had | Chosen. It removes a difference between protocols |
 
-Such a batch now takes 125 to 234 ms on four cores, and 16 at once were all stored. One that falls in a single region still gets 413, which is a known issue.
+Such a batch now takes 125 to 234 ms on four cores, and 16 at once were all stored. One that fell in a single region still got 413, until [rows shared their keys](bugs/large_batch_for_one_region_refused.md).
 
 `skerry import` keeps bodies under 1 MiB, because a proxy may close the connection rather than answer. It also halves on 413, by points and not by bytes, so that it always ends.
 

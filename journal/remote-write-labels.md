@@ -1,5 +1,7 @@
 # Remote write with 15 labels a series
 
+The labels of a known series [are no longer parsed](known-labels.md).
+
 ## The problem
 
 Our figures for remote write came from series with six short labels. Prometheus sends about 15, and every sample brings

@@ -237,6 +237,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Many large requests at once ended the log nodes](large_writes_kill_log_nodes.md)
 - [Large writes ended log nodes with a small heap](large_writes_kill_small_log_heap.md)
 - [0.5.0 restored a backup that it cannot read](last_release_restores_pairs.md)
+- [vmctl's batch got 413 when it all went to one region](large_batch_for_one_region_refused.md)
 - [A region that killed its leaders late hid behind one that failed over with it](late_killer_hides_behind_neighbour.md)
 - [A region whose leaders died over 5 s after its replay was never held](late_killer_region_never_held.md)
 - [Superseded by \[what a restore asks\](../restore-asks.md).](late_restore_delete_takes_new_file.md)

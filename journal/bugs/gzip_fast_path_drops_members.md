@@ -1,5 +1,7 @@
 # A damaged gzip member was judged by a later one's trailer
 
+A body is now [inflated once](../known-labels.md#changes-beside-it), by a call that says where the member ends.
+
 Found by an independent test of [the earlier gzip fix](gzip_tail_silently_dropped.md), whose journal had seen it by reading. 0.5.0 has it too.
 
 **How it showed.** A body of a member with one wrong bit in its checksum, a second member, and the first again, sound, got 204. The second member was not stored.
