@@ -2,6 +2,7 @@ package io.skerry.cli.local;
 
 import io.skerry.base.cluster.Role;
 import io.skerry.cli.node.AotCache;
+import io.skerry.cli.node.JvmOptions;
 import io.skerry.cli.node.NodeProcess;
 import io.skerry.cli.node.RoleOptions;
 import io.skerry.cli.options.HostPort;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** One running node of a local cluster. {@code command} starts it again. */
 record LocalNode(
@@ -39,6 +41,7 @@ record LocalNode(
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(up.common.jvm.forNode(options, up.machine()));
+    command.addAll(up.touchesHeaps() ? List.of(JvmOptions.TOUCH_HEAP) : List.of());
     command.addAll(List.of("-jar", AotCache.ownJar().toString()));
     command.addAll(List.of(options.role().label(), "--id", id, "--dir", directory.toString()));
     command.addAll(List.of("--store", up.storeLocation(), "--listen", listen.toString()));
@@ -56,7 +59,10 @@ record LocalNode(
     launch.addAll(
         command.indexOf("-jar"),
         up.training && id.equals(id(options.role(), 1))
-            ? List.of("-XX:AOTMode=record", "-XX:AOTConfiguration=" + recording(directory))
+            ? Stream.concat(
+                    JvmOptions.TRAINING.stream(),
+                    Stream.of("-XX:AOTMode=record", "-XX:AOTConfiguration=" + recording(directory)))
+                .toList()
             : cache.options(options.role()));
     ProcessBuilder builder =
         new ProcessBuilder(launch)

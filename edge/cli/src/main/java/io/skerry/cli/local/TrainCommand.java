@@ -26,13 +26,14 @@ import picocli.CommandLine.Option;
 public final class TrainCommand implements Callable<Integer> {
   /** Many regions with a few small files each, as a node of a large cluster has them. */
   private static final String CLUSTER =
-      "--port 0 --controllers 1 --regions 240 --topics 6 --partition-by site --flush-age 4s";
+      "--port 0 --controllers 1 --gateways 2 --regions 240 --topics 6 --partition-by site"
+          + " --flush-age 4s";
 
   @Option(
       names = "--duration",
       paramLabel = "TIME",
       description = "How long to write and read (default: ${DEFAULT-VALUE}).")
-  TimeSpan duration = new TimeSpan(Duration.ofSeconds(15));
+  TimeSpan duration = new TimeSpan(Duration.ofSeconds(20));
 
   @Override
   public Integer call() throws IOException, InterruptedException {

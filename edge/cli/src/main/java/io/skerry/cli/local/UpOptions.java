@@ -7,6 +7,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.cli.node.CommonOptions;
 import io.skerry.cli.node.ControllerOptions;
 import io.skerry.cli.node.GatewayOptions;
+import io.skerry.cli.node.JvmOptions;
 import io.skerry.cli.node.JvmOptions.Machine;
 import io.skerry.cli.node.LogOptions;
 import io.skerry.cli.node.RoleOptions;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Option;
 
 /** The shape of a local cluster, and the settings to pass on to each role. */
 final class UpOptions {
+  private static final long LARGE_CLUSTER_BYTES = 4L << 30;
   private static final int MAX_NODES_OF_A_ROLE = 2000;
 
   @Option(
@@ -87,6 +89,15 @@ final class UpOptions {
     return count(Role.STORAGE) > Runtime.getRuntime().availableProcessors()
         ? Machine.CROWDED
         : Machine.SHARED;
+  }
+
+  /** A small cluster is mostly idle, and one that is too large for its machine must be. */
+  boolean touchesHeaps() {
+    long bytes =
+        roles().stream()
+            .mapToLong(role -> count(role.role()) * common.jvm.usualHeapBytes(role, machine()))
+            .sum();
+    return bytes > LARGE_CLUSTER_BYTES && bytes < JvmOptions.machineBytes() / 2;
   }
 
   String storeLocation() {

@@ -1,8 +1,11 @@
 package io.skerry.cli.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.ByteSize;
 import io.skerry.runtime.StartupException;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +32,9 @@ public final class JvmOptions {
 
   private static final long MIB = 1 << 20;
   private static final long OUTSIDE_HEAP_BYTES = 768 * MIB;
+  private static final String TOUCH_PROPERTY = "skerry.touchHeap";
+  public static final String TOUCH_HEAP = "-D" + TOUCH_PROPERTY + "=true";
+  private static final int TOUCHED_PIECES = 16;
   private static final String PRE_TOUCH = "-XX:+AlwaysPreTouch";
 
   private static final List<String> SMALL =
@@ -53,30 +59,59 @@ public final class JvmOptions {
 
   /**
    * Keeps the heap little larger than what lives in it, so that its pages are reused. That takes
-   * frequent marking, which need not pause to look for unused classes, since nodes have none. It
-   * can cost a node that runs flat out a third of its rate, so it is for crowded machines only.
+   * frequent marking, which need not pause to look for unused classes, since nodes have none.
    */
   private static final List<String> G1_LEAN =
       List.of(
-          "-XX:ParallelGCThreads=1",
           "-XX:MinHeapFreeRatio=10",
-          "-XX:MaxHeapFreeRatio=50",
           "-XX:-G1UseAdaptiveIHOP",
-          "-XX:InitiatingHeapOccupancyPercent=85",
+          "-XX:InitiatingHeapOccupancyPercent=70",
           "-XX:-ClassUnloadingWithConcurrentMark");
+
+  /**
+   * A method that ran in training is compiled after 16 calls and not 128 or 20,000. A node's chores
+   * run about once a second, and would otherwise be interpreted for minutes or hours.
+   */
+  private static final List<String> LESS_INTERPRETING =
+      List.of("-XX:Tier0InvokeNotifyFreqLog=4", "-XX:Tier0ProfileDelayFactor=0.5");
 
   /**
    * Every storage node compiles the same code for itself, which in its first minutes costs more
    * than running it. These spare it second copies of large methods, and of loops that soon end.
    */
   private static final List<String> LESS_COMPILING =
-      List.of("-XX:InlineSmallCode=1000", "-XX:Tier4BackEdgeThreshold=400000");
+      List.of(
+          "-XX:InlineSmallCode=1000",
+          "-XX:Tier4BackEdgeThreshold=400000",
+          "-XX:Tier2BackedgeNotifyFreqLog=20",
+          "-XX:Tier3BackedgeNotifyFreqLog=18",
+          "-XX:-UseProfiledLoopPredicate");
 
   /**
-   * Halves the optimizing compiler's work, for slightly slower code. Where the compilers outnumber
-   * the cores, that work decides how long a start lasts: see journal/fast-starts.md.
+   * Cuts the optimizing compiler's work to a quarter, for slightly slower code. Where the compilers
+   * outnumber the cores, that work decides how long a start lasts: see journal/fast-starts.md.
    */
-  private static final String LESS_INLINING = "-XX:FreqInlineSize=100";
+  private static final List<String> LESS_INLINING =
+      List.of("-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500");
+
+  /**
+   * For the node that a cache is made from. The JVM puts off for 50,000 calls what its training did
+   * not optimize, so these seconds must compile all that a node would in its first minutes.
+   */
+  public static final List<String> TRAINING =
+      List.of(
+          "-XX:Tier3InvocationThreshold=8",
+          "-XX:Tier3MinInvocationThreshold=4",
+          "-XX:Tier3InvokeNotifyFreqLog=7",
+          "-XX:Tier3BackedgeNotifyFreqLog=13",
+          "-XX:Tier4InvocationThreshold=600",
+          "-XX:Tier4MinInvocationThreshold=100",
+          "-XX:Tier4CompileThreshold=4000",
+          "-XX:Tier3LoadFeedback=1000",
+          "-XX:Tier4LoadFeedback=1000",
+          "-XX:Tier3DelayOn=1000",
+          "-XX:FreqInlineSize=50",
+          "-XX:InlineSmallCode=500");
 
   @Option(
       names = "--heap",
@@ -144,13 +179,15 @@ public final class JvmOptions {
     options.add("-Djava.library.path=" + jar.resolveSibling("lib"));
     options.add("-Xmx" + heapMib + "m");
     options.add("-XX:MaxDirectMemorySize=" + (queueBudgetBytes() / MIB + 256) + "m");
-    // Gateways are few, and stay busy however many storage nodes there are. A heap that is touched
-    // in advance must not grow, since each step would be touched within a pause.
-    boolean crowded = machine == Machine.CROWDED && role.role() != Role.GATEWAY;
-    boolean lean = crowded && !extra.contains(PRE_TOUCH);
+    // The other roles are few, and stay busy however many storage nodes there are.
+    boolean crowded = machine == Machine.CROWDED && role.role() == Role.STORAGE;
+    // A heap that the JVM touches in advance must not grow, since it would touch each step in a
+    // pause.
+    boolean lean = machine != Machine.OWN && !extra.contains(PRE_TOUCH);
     if (!isCollectorChosen()) {
       options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
       options.addAll(lean && !small ? G1_LEAN : List.of());
+      options.addAll(crowded && !small ? List.of("-XX:ParallelGCThreads=1") : List.of());
       if (role.role() == Role.STORAGE && !small) {
         // It changes few references, so a pause can look at them with no thread to prepare them.
         options.add("-XX:-G1UseConcRefinement");
@@ -159,19 +196,17 @@ public final class JvmOptions {
     if (small) {
       options.addAll(SMALL);
     } else {
-      options.add("-Xms" + (lean ? Math.min(heapMib, 64) : heapMib) + "m");
-      if (machine == Machine.OWN) {
-        // Touching fresh heap pages stalls collections, and so writes.
-        options.add(PRE_TOUCH);
-      }
-      // A range, so that on slow cores the collector can shrink it to meet its pause goal.
-      // In a gateway that would only make it copy the same requests and pages more often.
-      long youngMibMin = role.role() == Role.GATEWAY ? 128 : 16;
-      options.add("-XX:NewSize=" + Math.min(heapMib / 4, youngMibMin) + "m");
-      options.add("-XX:MaxNewSize=" + Math.min(heapMib / 4, 128) + "m");
+      options.add("-Xms" + (lean ? usualHeapBytes(role, machine) / MIB : heapMib) + "m");
+      options.addAll(lean ? List.of() : List.of(PRE_TOUCH));
+      // A storage node's collector may shrink it, to copy fewer rows in a pause. In the other roles
+      // it would only copy the same requests more often.
+      long youngMib = youngBytes(role, machine) / MIB;
+      options.add("-XX:NewSize=" + (role.role() == Role.STORAGE ? youngMib / 2 : youngMib) + "m");
+      options.add("-XX:MaxNewSize=" + youngMib + "m");
       options.add("-XX:CICompilerCount=2");
+      options.addAll(LESS_INTERPRETING);
       options.addAll(role.role() == Role.STORAGE ? LESS_COMPILING : List.of());
-      options.addAll(crowded ? List.of(LESS_INLINING) : List.of());
+      options.addAll(crowded ? LESS_INLINING : List.of());
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
         // The C library keeps the compiler's scratch memory unless it is asked to give it back.
@@ -180,6 +215,40 @@ public final class JvmOptions {
     }
     extra.stream().filter(option -> !option.isEmpty()).forEach(options::add);
     return options;
+  }
+
+  /** The heap that a busy node needs, with which it starts unless the machine is its own. */
+  public long usualHeapBytes(RoleOptions role, Machine machine) {
+    return small ? 0 : Math.min(heapBytes(role), youngBytes(role, machine) + role.usualLiveBytes());
+  }
+
+  private long youngBytes(RoleOptions role, Machine machine) {
+    long wanted =
+        switch (role.role()) {
+          case STORAGE ->
+              machine == Machine.CROWDED ? 32 * MIB : Math.max(128 * MIB, heapBytes(role) / 12);
+          case GATEWAY, LOG -> 128 * MIB;
+          case CONTROLLER -> 32 * MIB;
+        };
+    return Math.min(heapBytes(role) / 4, wanted);
+  }
+
+  /** That of the container, or else of the machine. */
+  public static long machineBytes() {
+    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+        .getTotalMemorySize();
+  }
+
+  /**
+   * With {@link #TOUCH_HEAP}, fills this process's first heap with garbage. The first use of a page
+   * would otherwise stall a collection.
+   */
+  @SuppressWarnings("ReachabilityFenceUsage")
+  static void touchHeap() {
+    if (Boolean.getBoolean(TOUCH_PROPERTY)) {
+      long pieceBytes = Runtime.getRuntime().freeMemory() / (TOUCHED_PIECES + 2);
+      Reference.reachabilityFence(new long[TOUCHED_PIECES][(int) (pieceBytes / Long.BYTES)]);
+    }
   }
 
   /** The most that may wait to be sent to other nodes, outside the heap. */

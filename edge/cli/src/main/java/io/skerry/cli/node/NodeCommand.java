@@ -1,6 +1,5 @@
 package io.skerry.cli.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.IdentityCheck;
 import io.skerry.base.cluster.Incarnation;
@@ -25,7 +24,6 @@ import io.skerry.runtime.http.HttpServer;
 import io.skerry.runtime.net.TcpNetwork;
 import io.skerry.runtime.store.MeteredStore;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -106,9 +104,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     TcpNetwork.shortenNameCache();
     checkId(id);
     roleOptions().validate();
-    long memoryBytes =
-        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
-    Optional<String> shortage = common.jvm.fitTo(memoryBytes, roleOptions());
+    Optional<String> shortage = common.jvm.fitTo(JvmOptions.machineBytes(), roleOptions());
     if (printJvmOptions) {
       printJvmOptions();
       return 0;
@@ -123,6 +119,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     common.security.checkMayListenOn(peers);
     NodeInfo self = new NodeInfo(roleOptions().role(), id, advertised(peers), zone);
     try (NodeFolder folder = new NodeFolder(directory)) {
+      JvmOptions.touchHeap();
       start(self, peers, folder).runUntilStopped();
     }
     return 0;

@@ -19,6 +19,11 @@ public interface RoleOptions {
   /** The heap that these settings call for. */
   long heapBytes(boolean small);
 
+  /** Room for what outlives collections in a busy node. */
+  default long usualLiveBytes() {
+    return heapBytes(false) / 8;
+  }
+
   /** Makes do with a share of its heap. Returns false if its memory has been set otherwise. */
   default boolean shrinkDefaults(double share) {
     return true;

@@ -91,6 +91,11 @@ public final class StorageOptions implements RoleOptions {
     return writeBuffer.bytes() * 2 + ((small ? 192L : 1024L) << 20) + givenBytes();
   }
 
+  @Override
+  public long usualLiveBytes() {
+    return writeBuffer.bytes() * 3 / 4;
+  }
+
   /** The memory for reads that options have set, which is not part of the spare heap. */
   private long givenBytes() {
     return (scanMemory == null ? 0 : scanMemory.bytes())

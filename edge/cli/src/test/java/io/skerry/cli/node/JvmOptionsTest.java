@@ -21,13 +21,24 @@ class JvmOptionsTest {
   }
 
   @Test
-  void onACrowdedMachineOnlyGatewaysStartWithTheirWholeHeap() throws Exception {
-    assertThat(flags(new StorageOptions(), Machine.CROWDED))
-        .contains("-XX:InitialHeapSize=" + (64 << 20), "-XX:MaxHeapSize=" + (128 << 20))
+  void aNodeOfALocalClusterStartsWithTheHeapThatItsBufferNeeds() throws Exception {
+    var storage = new StorageOptions();
+    storage.writeBuffer = new ByteSize(64 << 20);
+    assertThat(flags(storage, Machine.CROWDED))
+        .contains("-XX:InitialHeapSize=" + (80 << 20), "-XX:MaxHeapSize=" + (128 << 20))
         .contains("-XX:ParallelGCThreads=1")
         .doesNotContain("-XX:+AlwaysPreTouch");
+    assertThat(flags(storage, Machine.SHARED))
+        .contains("-XX:InitialHeapSize=" + (80 << 20), "-XX:ParallelGCThreads=2");
     assertThat(flags(new GatewayOptions(), Machine.CROWDED))
         .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:ParallelGCThreads=2");
+  }
+
+  @Test
+  void aStorageNodesYoungGenerationGrowsWithItsHeap() {
+    var storage = new StorageOptions();
+    storage.writeBuffer = new ByteSize(4L << 30);
+    assertThat(new JvmOptions().forNode(storage, Machine.OWN)).contains("-XX:MaxNewSize=768m");
   }
 
   @Test
