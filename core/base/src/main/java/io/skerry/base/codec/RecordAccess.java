@@ -4,6 +4,7 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import io.skerry.base.bytes.MalformedException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
@@ -26,6 +27,17 @@ public abstract class RecordAccess {
   public abstract Object[] components(Object record);
 
   public abstract Object construct(Object[] components);
+
+  /**
+   * Throws {@link MalformedException}, with this name, if the constructor refuses the components.
+   */
+  public final Object constructChecked(Object[] components, String name) {
+    try {
+      return construct(components);
+    } catch (RuntimeException e) {
+      throw new MalformedException("not a valid " + name, e);
+    }
+  }
 
   static RecordAccess of(Class<?> type) {
     ClassDesc record = describe(type);

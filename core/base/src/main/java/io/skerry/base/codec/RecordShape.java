@@ -58,14 +58,10 @@ public final class RecordShape {
 
   /** Throws {@link MalformedException} if the record's constructor refuses the components. */
   public Object construct(Object[] components) {
-    try {
-      return access().construct(components);
-    } catch (RuntimeException e) {
-      throw new MalformedException("not a valid " + type.getName(), e);
-    }
+    return access().constructChecked(components, type.getName());
   }
 
-  private RecordAccess access() {
+  public RecordAccess access() {
     RecordAccess known = access;
     if (known == null) {
       known = RecordAccess.of(type);

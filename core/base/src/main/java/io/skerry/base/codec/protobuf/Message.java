@@ -3,62 +3,86 @@ package io.skerry.base.codec.protobuf;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.codec.RecordAccess;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Fields numbered from 1. Those that a later release added are skipped. */
-final class Message implements Value {
-  // Most fields are one of these. Coding them in place saves three calls that may go anywhere.
-  private static final byte OTHER = 0;
-  private static final byte BOOLEAN = 1;
-  private static final byte INT = 2;
-  private static final byte LONG = 3;
+final class Message extends Value {
+  // The form of a component. The first three are the commonest, and are coded in place.
+  private static final byte BOOLEAN = 0;
+  private static final byte INT = 1;
+  private static final byte LONG = 2;
+
+  /** Any other plain component. Its zero is left out. */
+  static final byte PLAIN = 3;
+
+  static final byte OPTIONAL = 4;
+  static final byte LIST = 5;
+
+  /** In its own order. The value codes a {@link Map.Entry}. */
+  static final byte MAP = 6;
+
+  /** One component, as its form and the type of its values on the wire. */
+  record Field(byte form, Value value) {}
 
   private final String name;
-  private final Function<Object, Object[]> getter;
-  private final Function<Object[], Object> constructor;
-  private Field[] fields = {};
-  private byte[] kinds = {};
+  private final Supplier<RecordAccess> accessMaker;
+  private @Nullable RecordAccess access;
+  private byte[] forms = {};
+  private Value[] values = {};
 
-  Message(String name, Function<Object, Object[]> getter, Function<Object[], Object> constructor) {
+  Message(String name, Supplier<RecordAccess> accessMaker) {
+    super(WireFormat.WIRETYPE_START_GROUP, null);
     this.name = name;
-    this.getter = getter;
-    this.constructor = constructor;
+    this.accessMaker = accessMaker;
   }
 
   /** Apart from the constructor, since a field may hold this message again. */
-  Message withFields(List<Field> all) {
-    fields = all.toArray(Field[]::new);
-    kinds = new byte[fields.length];
-    for (int i = 0; i < fields.length; i++) {
-      kinds[i] =
-          switch (fields[i] instanceof Field.Single(Value value) ? value.zero() : null) {
+  Message withFields(List<Field> fields) {
+    values = fields.stream().map(Field::value).toArray(Value[]::new);
+    forms = new byte[values.length];
+    for (int i = 0; i < forms.length; i++) {
+      byte form = fields.get(i).form;
+      forms[i] =
+          switch (form == PLAIN ? values[i].zero : null) {
             case Boolean _ -> BOOLEAN;
             case Integer _ -> INT;
             case Long _ -> LONG;
-            case null, default -> OTHER;
+            case null, default -> form;
           };
     }
     return this;
   }
 
-  @Override
-  public int wireType() {
-    return WireFormat.WIRETYPE_START_GROUP;
+  private RecordAccess access() {
+    RecordAccess known = access;
+    if (known == null) {
+      known = accessMaker.get();
+      access = known;
+    }
+    return known;
   }
 
   @Override
-  public void write(int number, Object value, CodedOutputStream out) throws IOException {
+  void write(int number, Object value, CodedOutputStream out) throws IOException {
     out.writeTag(number, WireFormat.WIRETYPE_START_GROUP);
-    Object[] components = getter.apply(value);
-    for (int i = 0; i < kinds.length; i++) {
-      if (kinds[i] == OTHER) {
-        fields[i].write(i + 1, components[i], out);
+    Object[] components = access().components(value);
+    for (int i = 0; i < forms.length; i++) {
+      if (forms[i] >= PLAIN) {
+        writeValues(i, components[i], out);
         continue;
       }
       long plain =
-          switch (kinds[i]) {
+          switch (forms[i]) {
             case BOOLEAN -> (Boolean) components[i] ? 1 : 0;
             case INT -> Integer.toUnsignedLong((Integer) components[i]);
             default -> (Long) components[i];
@@ -70,46 +94,91 @@ final class Message implements Value {
     out.writeTag(number, WireFormat.WIRETYPE_END_GROUP);
   }
 
-  @Override
-  public Object read(int number, Input in) throws IOException {
-    Object[] components = new Object[fields.length];
-    for (int tag = in.stream().readTag(); !isEnd(tag, number); tag = in.stream().readTag()) {
-      int index = WireFormat.getTagFieldNumber(tag) - 1;
-      if (index >= fields.length) {
-        in.stream().skipField(tag);
-        continue;
+  private void writeValues(int index, Object component, CodedOutputStream out) throws IOException {
+    Value value = values[index];
+    if (forms[index] == PLAIN) {
+      if (value.zero == null || !value.zero.equals(component)) {
+        value.write(index + 1, component, out);
       }
-      if (kinds[index] != OTHER && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_VARINT) {
-        components[index] = box(kinds[index], in.stream().readRawVarint64());
-        continue;
+    } else if (component instanceof Optional<?> optional) {
+      if (optional.isPresent()) {
+        value.write(index + 1, optional.get(), out);
       }
-      Field field = fields[index];
-      Value value = field.value();
-      if (WireFormat.getTagWireType(tag) != value.wireType()) {
-        throw new MalformedException("field " + (index + 1) + " of " + name + " has another type");
+    } else {
+      Collection<?> items =
+          forms[index] == LIST ? (List<?>) component : ((Map<?, ?>) component).entrySet();
+      for (Object item : items) {
+        value.write(index + 1, item, out);
       }
-      components[index] = field.add(components[index], value.read(index + 1, in));
     }
-    for (int i = 0; i < components.length; i++) {
-      if (kinds[i] != OTHER) {
-        components[i] = components[i] == null ? box(kinds[i], 0) : components[i];
-        continue;
-      }
-      Object component = fields[i].finish(components[i]);
-      if (component == null) {
-        throw new MalformedException(name + " lacks field " + (i + 1));
-      }
-      components[i] = component;
-    }
-    return constructor.apply(components);
   }
 
-  private static Object box(byte kind, long plain) {
-    return switch (kind) {
+  @Override
+  Object read(int number, Input in) throws IOException {
+    Object[] components = new Object[forms.length];
+    for (int tag = in.stream().readTag(); !isEnd(tag, number); tag = in.stream().readTag()) {
+      int index = WireFormat.getTagFieldNumber(tag) - 1;
+      int type = WireFormat.getTagWireType(tag);
+      if (index >= forms.length) {
+        in.stream().skipField(tag);
+      } else if (forms[index] < PLAIN && type == WireFormat.WIRETYPE_VARINT) {
+        components[index] = box(forms[index], in.stream().readRawVarint64());
+      } else if (type == values[index].wireType) {
+        Object next = values[index].read(index + 1, in);
+        components[index] = forms[index] < LIST ? next : add(components[index], next);
+      } else {
+        throw new MalformedException("field " + (index + 1) + " of " + name + " has another type");
+      }
+    }
+    for (int i = 0; i < components.length; i++) {
+      if (components[i] == null) {
+        components[i] = absent(i);
+      } else if (forms[i] > PLAIN) {
+        components[i] = wrap(forms[i], components[i]);
+      }
+    }
+    return access().constructChecked(components, name);
+  }
+
+  private static Object box(byte form, long plain) {
+    return switch (form) {
       case BOOLEAN -> plain != 0;
       case INT -> (int) plain;
       default -> plain;
     };
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Object add(@Nullable Object soFar, Object next) {
+    ArrayList<Object> items = soFar == null ? new ArrayList<>() : (ArrayList<Object>) soFar;
+    items.add(next);
+    return items;
+  }
+
+  private Object absent(int index) {
+    Object component =
+        switch (forms[index]) {
+          case PLAIN -> values[index].zero;
+          case OPTIONAL -> Optional.empty();
+          case LIST -> List.of();
+          case MAP -> Map.of();
+          default -> box(forms[index], 0);
+        };
+    if (component == null) {
+      throw new MalformedException(name + " lacks field " + (index + 1));
+    }
+    return component;
+  }
+
+  private static Object wrap(byte form, Object read) {
+    if (form != MAP) {
+      return form == LIST ? Collections.unmodifiableList((ArrayList<?>) read) : Optional.of(read);
+    }
+    Map<Object, Object> map = new LinkedHashMap<>();
+    for (Object entry : (ArrayList<?>) read) {
+      map.put(((Map.Entry<?, ?>) entry).getKey(), ((Map.Entry<?, ?>) entry).getValue());
+    }
+    return Collections.unmodifiableMap(map);
   }
 
   /** Whether the tag ends the message in this field. Throws if the message ends any other way. */

@@ -5,46 +5,47 @@ import com.google.protobuf.WireFormat;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.codec.UnknownKindException;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A message with exactly one field, whose number tells which kind of record it holds. */
-final class OneOf implements Value {
-  private record Kind(int number, Value record) {}
-
+final class OneOf extends Value {
   private final Class<?> type;
-  private final Map<Class<?>, Kind> byClass = new HashMap<>();
-  private final Map<Integer, Value> byNumber = new HashMap<>();
+
+  // By number. There are few, so a search costs less than a hash table's pointers.
+  private @Nullable Class<?>[] kinds = {};
+  private @Nullable Value[] records = {};
 
   OneOf(Class<?> type) {
+    super(WireFormat.WIRETYPE_START_GROUP, null);
     this.type = type;
   }
 
   void add(int number, Class<?> kind, Value record) {
-    byClass.put(kind, new Kind(number, record));
-    byNumber.put(number, record);
+    kinds = Arrays.copyOf(kinds, Math.max(kinds.length, number + 1));
+    records = Arrays.copyOf(records, kinds.length);
+    kinds[number] = kind;
+    records[number] = record;
   }
 
   @Override
-  public int wireType() {
-    return WireFormat.WIRETYPE_START_GROUP;
-  }
-
-  @Override
-  public void write(int number, Object value, CodedOutputStream out) throws IOException {
+  void write(int number, Object value, CodedOutputStream out) throws IOException {
     out.writeTag(number, WireFormat.WIRETYPE_START_GROUP);
     writeField(value, out);
     out.writeTag(number, WireFormat.WIRETYPE_END_GROUP);
   }
 
   void writeField(Object value, CodedOutputStream out) throws IOException {
-    Kind kind = Objects.requireNonNull(byClass.get(value.getClass()));
-    kind.record.write(kind.number, value, out);
+    int number = 1;
+    while (kinds[number] != value.getClass()) {
+      number++;
+    }
+    Objects.requireNonNull(records[number]).write(number, value, out);
   }
 
   @Override
-  public Object read(int number, Input in) throws IOException {
+  Object read(int number, Input in) throws IOException {
     Object value = readField(in);
     if (!Message.isEnd(in.stream().readTag(), number)) {
       throw new MalformedException("a " + type.getSimpleName() + " is of two kinds");
@@ -58,7 +59,7 @@ final class OneOf implements Value {
       throw new MalformedException("a " + type.getSimpleName() + " is of no kind");
     }
     int number = WireFormat.getTagFieldNumber(tag);
-    Value record = byNumber.get(number);
+    Value record = number < records.length ? records[number] : null;
     if (record == null) {
       throw new UnknownKindException(type, number);
     }

@@ -61,8 +61,7 @@ public final class ProtobufCodec<T> implements Codec<T> {
 
   private Object readOnlyField(Input input) throws IOException {
     int tag = input.stream().readTag();
-    if (WireFormat.getTagFieldNumber(tag) != 1
-        || WireFormat.getTagWireType(tag) != root.wireType()) {
+    if (WireFormat.getTagFieldNumber(tag) != 1 || WireFormat.getTagWireType(tag) != root.wireType) {
       throw new MalformedException("not a " + type.getSimpleName());
     }
     return root.read(1, input);

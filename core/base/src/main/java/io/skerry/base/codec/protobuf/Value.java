@@ -4,17 +4,23 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** A type that takes one tag on the wire: a scalar, a packed array or a message. */
-interface Value {
-  int wireType();
-
-  void write(int number, Object value, CodedOutputStream out) throws IOException;
-
-  /** Reads what follows the tag of this field number. */
-  Object read(int number, Input in) throws IOException;
+/**
+ * A type that takes one tag on the wire: a scalar, a packed array or a message. Messages are mostly
+ * coded with cold caches, where each further object or call through an interface waits for memory.
+ */
+abstract sealed class Value permits Scalar, Message, OneOf {
+  final int wireType;
 
   /** What an absent field stands for, if the type has such a value. */
-  default @Nullable Object zero() {
-    return null;
+  final @Nullable Object zero;
+
+  Value(int wireType, @Nullable Object zero) {
+    this.wireType = wireType;
+    this.zero = zero;
   }
+
+  abstract void write(int number, Object value, CodedOutputStream out) throws IOException;
+
+  /** Reads what follows the tag of this field number. */
+  abstract Object read(int number, Input in) throws IOException;
 }

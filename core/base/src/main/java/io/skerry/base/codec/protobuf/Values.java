@@ -1,6 +1,8 @@
 package io.skerry.base.codec.protobuf;
 
+import io.skerry.base.codec.RecordAccess;
 import io.skerry.base.codec.RecordShape;
+import io.skerry.base.codec.protobuf.Message.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.List;
@@ -9,7 +11,7 @@ import java.util.Optional;
 
 /** Finds how each Java type goes on the wire. */
 final class Values {
-  private static final Map<Class<?>, Value> KNOWN = Scalars.byClass();
+  private static final Map<Class<?>, Value> KNOWN = Scalar.byClass();
 
   private Values() {}
 
@@ -19,7 +21,7 @@ final class Values {
       return known;
     }
     if (type.isEnum()) {
-      return Scalars.forEnum(type);
+      return Scalar.forEnum(type);
     }
     // Each is known before its parts are, since a part may hold the whole again.
     if (type.isSealed() && type.isInterface()) {
@@ -29,37 +31,59 @@ final class Values {
       return oneOf;
     }
     RecordShape shape = new RecordShape(type);
-    Message message = new Message(type.getSimpleName(), shape::components, shape::construct);
+    Message message = new Message(type.getSimpleName(), shape::access);
     KNOWN.put(type, message);
     return message.withFields(shape.componentTypes().stream().map(Values::field).toList());
   }
 
   private static Field field(Type type) {
     if (!(type instanceof ParameterizedType generic)) {
-      return new Field.Single(of((Class<?>) type));
+      return new Field(Message.PLAIN, of((Class<?>) type));
     }
     Type[] arguments = generic.getActualTypeArguments();
     if (generic.getRawType().equals(List.class)) {
-      return new Field.Repeated(element(arguments[0]));
+      return new Field(Message.LIST, element(arguments[0]));
     } else if (generic.getRawType().equals(Optional.class)) {
-      return new Field.Maybe(element(arguments[0]));
+      return new Field(Message.OPTIONAL, element(arguments[0]));
     } else if (generic.getRawType().equals(Map.class)) {
-      return new Field.Entries(
-          new Message("an entry", Values::keyAndValue, parts -> Map.entry(parts[0], parts[1]))
+      return new Field(
+          Message.MAP,
+          new Message("an entry", EntryAccess::new)
               .withFields(List.of(field(arguments[0]), field(arguments[1]))));
     }
     throw new IllegalArgumentException("no codec for " + type);
-  }
-
-  private static Object[] keyAndValue(Object entry) {
-    return new Object[] {((Map.Entry<?, ?>) entry).getKey(), ((Map.Entry<?, ?>) entry).getValue()};
   }
 
   /** The wire has no list of lists, so an inner collection is field 1 of a message of its own. */
   private static Value element(Type type) {
     return type instanceof Class<?> plain
         ? of(plain)
-        : new Message(type.getTypeName(), value -> new Object[] {value}, parts -> parts[0])
-            .withFields(List.of(field(type)));
+        : new Message(type.getTypeName(), WrapperAccess::new).withFields(List.of(field(type)));
+  }
+
+  private static final class EntryAccess extends RecordAccess {
+    @Override
+    public Object[] components(Object entry) {
+      return new Object[] {
+        ((Map.Entry<?, ?>) entry).getKey(), ((Map.Entry<?, ?>) entry).getValue()
+      };
+    }
+
+    @Override
+    public Object construct(Object[] components) {
+      return Map.entry(components[0], components[1]);
+    }
+  }
+
+  private static final class WrapperAccess extends RecordAccess {
+    @Override
+    public Object[] components(Object value) {
+      return new Object[] {value};
+    }
+
+    @Override
+    public Object construct(Object[] components) {
+      return components[0];
+    }
   }
 }

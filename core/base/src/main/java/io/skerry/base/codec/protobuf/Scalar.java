@@ -10,106 +10,111 @@ import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.UnknownKindException;
 import java.io.IOException;
+import java.lang.invoke.MethodType;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The values that hold no fields of their own. */
-final class Scalars {
-  private interface Writer<T> {
-    void write(T value, CodedOutputStream out) throws IOException;
+/** A value that holds no fields of its own. */
+final class Scalar extends Value {
+  private enum Kind {
+    BOOLEAN,
+    INT,
+    LONG,
+    DOUBLE,
+    STRING,
+    SLICE,
+    BYTES,
+    INTS,
+    LONGS,
+    DOUBLES,
+    ENUM
   }
 
-  private interface Reader<T> {
-    T read(Input in) throws IOException;
+  private final Kind kind;
+  private final Class<?> type;
+
+  private Scalar(Kind kind, Class<?> type, @Nullable Object zero) {
+    super(
+        switch (kind) {
+          case BOOLEAN, INT, LONG -> WIRETYPE_VARINT;
+          case DOUBLE -> WIRETYPE_FIXED64;
+          default -> WIRETYPE_LENGTH_DELIMITED;
+        },
+        zero);
+    this.kind = kind;
+    this.type = type;
   }
-
-  private record Scalar<T>(int wireType, @Nullable T zero, Writer<T> writer, Reader<T> reader)
-      implements Value {
-    @Override
-    @SuppressWarnings("unchecked")
-    public void write(int number, Object value, CodedOutputStream out) throws IOException {
-      out.writeTag(number, wireType);
-      writer.write((T) value, out);
-    }
-
-    @Override
-    public Object read(int number, Input in) throws IOException {
-      return reader.read(in);
-    }
-  }
-
-  private Scalars() {}
 
   static Map<Class<?>, Value> byClass() {
     Map<Class<?>, Value> all = new HashMap<>();
-    all.put(
-        boolean.class,
-        new Scalar<>(
-            WIRETYPE_VARINT,
-            false,
-            (v, out) -> out.writeBoolNoTag(v),
-            in -> in.stream().readBool()));
-    all.put(
-        int.class,
-        new Scalar<>(
-            WIRETYPE_VARINT,
-            0,
-            (v, out) -> out.writeUInt32NoTag(v),
-            in -> in.stream().readUInt32()));
-    all.put(
-        long.class,
-        new Scalar<>(
-            WIRETYPE_VARINT,
-            0L,
-            (v, out) -> out.writeUInt64NoTag(v),
-            in -> in.stream().readUInt64()));
-    all.put(
-        double.class,
-        new Scalar<>(
-            WIRETYPE_FIXED64,
-            0.0,
-            (v, out) -> out.writeDoubleNoTag(v),
-            in -> in.stream().readDouble()));
-    Map.of(
-            Boolean.class, boolean.class,
-            Integer.class, int.class,
-            Long.class, long.class,
-            Double.class, double.class)
-        .forEach((box, primitive) -> all.put(box, all.get(primitive)));
-    all.put(String.class, sized("", Scalars::writeString, in -> in.stream().readString()));
-    all.put(Slice.class, sized(Slice.EMPTY, Scalars::writeSlice, Input::readSlice));
-    all.put(
-        byte[].class,
-        sized(new byte[0], (v, out) -> out.writeByteArrayNoTag(v), in -> in.readSlice().toArray()));
-    all.put(int[].class, sized(new int[0], Scalars::writeInts, Scalars::readInts));
-    all.put(long[].class, sized(new long[0], Scalars::writeLongs, Scalars::readLongs));
-    all.put(double[].class, sized(new double[0], Scalars::writeDoubles, Scalars::readDoubles));
+    for (Scalar scalar :
+        List.of(
+            new Scalar(Kind.BOOLEAN, boolean.class, false),
+            new Scalar(Kind.INT, int.class, 0),
+            new Scalar(Kind.LONG, long.class, 0L),
+            new Scalar(Kind.DOUBLE, double.class, 0.0),
+            new Scalar(Kind.STRING, String.class, ""),
+            new Scalar(Kind.SLICE, Slice.class, Slice.EMPTY),
+            new Scalar(Kind.BYTES, byte[].class, new byte[0]),
+            new Scalar(Kind.INTS, int[].class, new int[0]),
+            new Scalar(Kind.LONGS, long[].class, new long[0]),
+            new Scalar(Kind.DOUBLES, double[].class, new double[0]))) {
+      all.put(scalar.type, scalar);
+      all.put(MethodType.methodType(scalar.type).wrap().returnType(), scalar);
+    }
     return all;
   }
 
   /** Constants go by name, so that their order is free. */
   static Value forEnum(Class<?> type) {
-    Map<String, Enum<?>> byName = new HashMap<>();
-    for (Object constant : type.getEnumConstants()) {
-      byName.put(((Enum<?>) constant).name(), (Enum<?>) constant);
-    }
-    return Scalars.<Enum<?>>sized(
-        null,
-        (value, out) -> writeString(value.name(), out),
-        in -> {
-          String name = in.stream().readString();
-          Enum<?> constant = byName.get(name);
-          if (constant == null) {
-            throw new UnknownKindException(type, name);
-          }
-          return constant;
-        });
+    return new Scalar(Kind.ENUM, type, null);
   }
 
-  private static <T> Value sized(@Nullable T zero, Writer<T> writer, Reader<T> reader) {
-    return new Scalar<>(WIRETYPE_LENGTH_DELIMITED, zero, writer, reader);
+  @Override
+  void write(int number, Object value, CodedOutputStream out) throws IOException {
+    out.writeTag(number, wireType);
+    switch (kind) {
+      case BOOLEAN -> out.writeBoolNoTag((Boolean) value);
+      case INT -> out.writeUInt32NoTag((Integer) value);
+      case LONG -> out.writeUInt64NoTag((Long) value);
+      case DOUBLE -> out.writeDoubleNoTag((Double) value);
+      case STRING -> writeString((String) value, out);
+      case SLICE -> writeSlice((Slice) value, out);
+      case BYTES -> out.writeByteArrayNoTag((byte[]) value);
+      case INTS -> writeInts((int[]) value, out);
+      case LONGS -> writeLongs((long[]) value, out);
+      case DOUBLES -> writeDoubles((double[]) value, out);
+      case ENUM -> writeString(((Enum<?>) value).name(), out);
+    }
+  }
+
+  @Override
+  Object read(int number, Input in) throws IOException {
+    return switch (kind) {
+      case BOOLEAN -> in.stream().readBool();
+      case INT -> in.stream().readUInt32();
+      case LONG -> in.stream().readUInt64();
+      case DOUBLE -> in.stream().readDouble();
+      case STRING -> in.stream().readString();
+      case SLICE -> in.readSlice();
+      case BYTES -> in.readSlice().toArray();
+      case INTS -> readInts(in);
+      case LONGS -> readLongs(in);
+      case DOUBLES -> readDoubles(in);
+      case ENUM -> constant(in.stream().readString());
+    };
+  }
+
+  private Object constant(String name) {
+    for (Object constant : type.getEnumConstants()) {
+      if (((Enum<?>) constant).name().equals(name)) {
+        return constant;
+      }
+    }
+    throw new UnknownKindException(type, name);
   }
 
   private static void writeString(String value, CodedOutputStream out) throws IOException {
