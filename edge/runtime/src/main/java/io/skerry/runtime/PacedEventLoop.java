@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PacedEventLoop extends SingleThreadIoEventLoop {
   private static final long NAP_NANOS = 1_000_000;
+  private static final long TASKS_NANOS_MAX = 1_000_000_000;
   private static final long WINDOW_NANOS = 50_000_000;
 
   /** Below this a nap saves no wake-up. */
@@ -46,6 +47,26 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
     if (napEndNanos - System.nanoTime() <= 0 || nanos - napEndNanos < 0) {
       napEndNanos = nanos;
     }
+  }
+
+  /** This method is entered once and so stays interpreted. The turns are compiled. */
+  @Override
+  protected void run() {
+    ioHandler().initialize();
+    while (turn()) {}
+  }
+
+  private boolean turn() {
+    runIo();
+    if (isShuttingDown()) {
+      ioHandler().prepareToDestroy();
+    }
+    runAllTasks(TASKS_NANOS_MAX);
+    if (confirmShutdown()) {
+      ioHandler().prepareToDestroy();
+      return false;
+    }
+    return true;
   }
 
   @Override

@@ -115,7 +115,8 @@ public final class PrometheusMetrics implements Metrics {
         .register(registry);
   }
 
-  private void total(String name, String help, DoubleSupplier value) {
+  /** A counter that another object keeps. Any thread may read it. */
+  public void total(String name, String help, DoubleSupplier value) {
     CounterWithCallback.builder()
         .name(name)
         .help(help)

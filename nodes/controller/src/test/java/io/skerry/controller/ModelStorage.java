@@ -14,6 +14,7 @@ import io.skerry.logclient.Log;
 import io.skerry.logclient.LogClient;
 import io.skerry.logclient.RegionState;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -195,15 +196,22 @@ final class ModelStorage implements StorageLink.Listener {
   public StorageLink.RegionUsage usage(int region) {
     cluster.regionsMeasured++;
     // A child has its share of all that its formatted region would have.
-    int[] lineage =
-        region < cluster.regions() ? new int[] {region} : layout().lineage(region).toArray();
-    int halvings = lineage.length - 1;
-    int formatted = lineage[halvings];
+    List<Integer> lineage = lineageOf(region);
+    int halvings = lineage.size() - 1;
+    int formatted = lineage.getLast();
     return new StorageLink.RegionUsage(
         cluster.written(formatted) >> halvings,
         cluster.buffers[formatted] >> halvings,
-        cluster.fileBytes.getOrDefault(formatted, 0L) >> halvings,
-        cluster.hotKeys.getOrDefault(formatted, ""));
+        cluster.fileBytes.getOrDefault(formatted, 0L) >> halvings);
+  }
+
+  @Override
+  public String hotKey(int region) {
+    return cluster.hotKeys.getOrDefault(lineageOf(region).getLast(), "");
+  }
+
+  private List<Integer> lineageOf(int region) {
+    return region < cluster.regions() ? List.of(region) : layout().lineage(region).boxed().toList();
   }
 
   @Override

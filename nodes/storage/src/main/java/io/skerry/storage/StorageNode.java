@@ -291,11 +291,16 @@ public final class StorageNode implements Node {
       Region region = regions.get(id);
       return region != null && region.role() instanceof Leader leader
           ? new StorageLink.RegionUsage(
-              leader.intake().writtenBytes(),
-              region.data().bytes(),
-              region.data().fileBytes(),
-              leader.intake().hotKey())
+              leader.intake().writtenBytes(), region.data().bytes(), region.data().fileBytes())
           : new StorageLink.RegionUsage(0, 0);
+    }
+
+    @Override
+    public String hotKey(int id) {
+      Region region = regions.get(id);
+      return region != null && region.role() instanceof Leader leader
+          ? leader.intake().hotKey()
+          : "";
     }
 
     @Override

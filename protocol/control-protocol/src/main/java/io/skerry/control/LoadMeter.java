@@ -116,7 +116,7 @@ final class LoadMeter {
     return rates.containsKey(largestRegion) ? usage.apply(largestRegion).bufferBytes() : 0;
   }
 
-  List<RegionLoad> loads() {
+  List<RegionLoad> loads(IntFunction<String> hotKey) {
     List<RegionLoad> loads = new ArrayList<>();
     rates.forEach(
         (region, load) -> {
@@ -127,7 +127,7 @@ final class LoadMeter {
                   load.rate.perSecond(),
                   now.bufferBytes(),
                   now.fileBytes(),
-                  now.hotKey(),
+                  hotKey.apply(region),
                   load.memoryBytes(),
                   load.rate.steadyPerSecond()));
         });

@@ -52,6 +52,11 @@ public final class StorageLink extends ControlLink {
     /** Asked of regions that the node leads, or did a moment ago. */
     RegionUsage usage(int region);
 
+    /** The selector of the partition that has most of a led region's writes; empty if none has. */
+    default String hotKey(int region) {
+      return "";
+    }
+
     /** Whether a flush, or a region that is being opened, is waiting for the object store. */
     boolean waitsForStore();
 
@@ -79,9 +84,9 @@ public final class StorageLink extends ControlLink {
    *
    * @param writtenBytes a running count of the bytes of writes taken as leader, from any origin
    */
-  public record RegionUsage(long writtenBytes, long bufferBytes, long fileBytes, String hotKey) {
+  public record RegionUsage(long writtenBytes, long bufferBytes, long fileBytes) {
     public RegionUsage(long writtenBytes, long bufferBytes) {
-      this(writtenBytes, bufferBytes, 0, "");
+      this(writtenBytes, bufferBytes, 0);
     }
   }
 
@@ -167,7 +172,7 @@ public final class StorageLink extends ControlLink {
   protected void handle(Address from, ControlMessage message) {
     switch (message) {
       case ControlMessage.Survey survey when survey.session().equals(session()) ->
-          send(from, new ControlMessage.Loads(context.self().id(), meter.loads()));
+          send(from, new ControlMessage.Loads(context.self().id(), meter.loads(listener::hotKey)));
       case ControlMessage.Seal seal when seal.session().equals(session()) ->
           listener.onSealWanted(seal.region());
       case ControlMessage.ProbeStore(long round) -> store.probe(round, done -> send(from, done));

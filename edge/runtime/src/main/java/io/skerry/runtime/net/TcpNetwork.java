@@ -21,6 +21,7 @@ import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.base.env.Protocol;
 import io.skerry.runtime.NettyLoop;
+import io.skerry.runtime.PrometheusMetrics;
 import io.skerry.runtime.Sockets;
 import io.skerry.runtime.security.ClusterSecret;
 import io.skerry.runtime.security.Credentials;
@@ -28,8 +29,9 @@ import io.skerry.runtime.security.Tls;
 import java.net.InetSocketAddress;
 import java.security.Security;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -65,16 +67,22 @@ public final class TcpNetwork implements Network {
   private final NettyLoop loop;
   private final Identity identity;
   private final long queueBudgetBytes;
-  private final Map<Integer, Endpoint<?>> endpoints = new LinkedHashMap<>();
+
+  /** By the protocol's number. */
+  private final @Nullable Endpoint<?>[] endpoints = new Endpoint<?>[1 << Byte.SIZE];
+
+  private final List<Receiver<?>> receivers = new ArrayList<>();
   private final Map<Address, Peer> peers = new HashMap<>();
   private final SocketBuffers buffers = new SocketBuffers();
-  private final Metrics.Counter sentMessages;
-  private final Metrics.Counter sentBytes;
-  private final Metrics.Counter receivedBytes;
   private final Metrics.Counter dropped;
   private final Metrics.Counter refused;
   private final io.netty.channel.Channel listener;
   private volatile @Nullable IdentityCheck check;
+  // Only the loop writes these.
+  private volatile long sentMessages;
+  private volatile long sentBytes;
+  private volatile long receivedBytes;
+
   private ByteWriter scratch = new ByteWriter();
   private long queuedBytes;
   private long nextWarningNanos = System.nanoTime();
@@ -93,13 +101,18 @@ public final class TcpNetwork implements Network {
       InetSocketAddress listen,
       Identity identity,
       long queueBudgetBytes,
-      Metrics metrics) {
+      PrometheusMetrics metrics) {
     this.loop = loop;
     this.identity = identity;
     this.queueBudgetBytes = queueBudgetBytes;
-    sentMessages = metrics.counter("skerry_network_sent_messages_total", "Messages sent to nodes");
-    sentBytes = metrics.counter("skerry_network_sent_bytes_total", "Bytes sent to nodes");
-    receivedBytes = metrics.counter("skerry_network_received_bytes_total", "Bytes from nodes");
+    metrics.total(
+        "skerry_network_sent_messages_total",
+        "Messages sent to nodes",
+        () -> (double) sentMessages);
+    metrics.total(
+        "skerry_network_sent_bytes_total", "Bytes sent to nodes", () -> (double) sentBytes);
+    metrics.total(
+        "skerry_network_received_bytes_total", "Bytes from nodes", () -> (double) receivedBytes);
     dropped =
         metrics.counter("skerry_network_dropped_messages_total", "Messages that met a full queue");
     refused =
@@ -135,8 +148,9 @@ public final class TcpNetwork implements Network {
   public <M> Channel<M> open(Protocol<M> protocol, Receiver<M> receiver) {
     var endpoint =
         new Endpoint<>(protocol, receiver, new Intake(receiver.intakeBytes(), System::nanoTime));
-    Invariant.check(
-        endpoints.put(protocol.id(), endpoint) == null, "a process opens each protocol once");
+    Invariant.check(endpoints[protocol.id()] == null, "a process opens each protocol once");
+    endpoints[protocol.id()] = endpoint;
+    receivers.add(receiver);
     return new Channel<>() {
       @Override
       public void send(Address to, M message) {
@@ -212,16 +226,21 @@ public final class TcpNetwork implements Network {
     Invariant.check(length - 1 <= MAX_MESSAGE_BYTES, "a message is over the size limit");
     Bytes.putInt(scratch.array(), 0, Integer.reverseBytes(length));
     peer.enqueue(scratch.slice());
-    sentMessages.increment();
-    sentBytes.add(scratch.size());
+    countSent(scratch.size());
     if (scratch.size() > MAX_KEPT_SCRATCH_BYTES) {
       scratch = new ByteWriter();
     }
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  private void countSent(int bytes) {
+    sentMessages++;
+    sentBytes += bytes;
+  }
+
   /** Finds the memory for a frame, whose first byte is its protocol's number. */
   Frame beginLargeFrame(int protocol, int length) {
-    Endpoint<?> endpoint = endpoints.get(protocol);
+    Endpoint<?> endpoint = endpoints[protocol & 0xFF];
     return endpoint == null ? Frame.skipped(length) : endpoint.intake().begin(length);
   }
 
@@ -230,6 +249,7 @@ public final class TcpNetwork implements Network {
   }
 
   /** Hands over a frame: a protocol's number, then its message. */
+  @SuppressWarnings("NonAtomicVolatileUpdate")
   void deliver(Address from, byte[] frame) {
     if (frame.length == 0) {
       throw new MalformedException("an empty frame");
@@ -238,8 +258,8 @@ public final class TcpNetwork implements Network {
       peer(from).onBusy();
       return;
     }
-    receivedBytes.add(Integer.BYTES + frame.length);
-    Endpoint<?> endpoint = endpoints.get((int) frame[0]);
+    receivedBytes += Integer.BYTES + frame.length;
+    Endpoint<?> endpoint = endpoints[frame[0] & 0xFF];
     if (endpoint != null) {
       deliver(endpoint, from, new Slice(frame, 1, frame.length - 1));
     }
@@ -260,8 +280,8 @@ public final class TcpNetwork implements Network {
   }
 
   void hintDisconnect(Address peer) {
-    for (Endpoint<?> endpoint : endpoints.values()) {
-      loop.run(() -> endpoint.receiver().onDisconnect(peer));
+    for (Receiver<?> receiver : receivers) {
+      loop.run(() -> receiver.onDisconnect(peer));
     }
   }
 
