@@ -52,7 +52,6 @@ public final class JvmOptions {
   private static final List<String> G1 =
       List.of(
           "-XX:+UseG1GC",
-          "-XX:ParallelGCThreads=2",
           "-XX:ConcGCThreads=1",
           "-XX:MaxGCPauseMillis=10",
           "-XX:MaxTenuringThreshold=1");
@@ -187,7 +186,9 @@ public final class JvmOptions {
     if (!isCollectorChosen()) {
       options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
       options.addAll(lean && !small ? G1_LEAN : List.of());
-      options.addAll(crowded && !small ? List.of("-XX:ParallelGCThreads=1") : List.of());
+      // A gateway copies all the requests that are in flight.
+      int threads = crowded ? 1 : role.role() == Role.GATEWAY ? 4 : 2;
+      options.addAll(small ? List.of() : List.of("-XX:ParallelGCThreads=" + threads));
       if (role.role() == Role.STORAGE && !small) {
         // It changes few references, so a pause can look at them with no thread to prepare them.
         options.add("-XX:-G1UseConcRefinement");
@@ -227,7 +228,8 @@ public final class JvmOptions {
         switch (role.role()) {
           case STORAGE ->
               machine == Machine.CROWDED ? 32 * MIB : Math.max(128 * MIB, heapBytes(role) / 12);
-          case GATEWAY, LOG -> 128 * MIB;
+          case GATEWAY -> 256 * MIB;
+          case LOG -> 128 * MIB;
           case CONTROLLER -> 32 * MIB;
         };
     return Math.min(heapBytes(role) / 4, wanted);

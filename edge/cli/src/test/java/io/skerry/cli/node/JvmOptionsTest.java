@@ -31,7 +31,7 @@ class JvmOptionsTest {
     assertThat(flags(storage, Machine.SHARED))
         .contains("-XX:InitialHeapSize=" + (80 << 20), "-XX:ParallelGCThreads=2");
     assertThat(flags(new GatewayOptions(), Machine.CROWDED))
-        .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:ParallelGCThreads=2");
+        .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:ParallelGCThreads=4");
   }
 
   @Test
