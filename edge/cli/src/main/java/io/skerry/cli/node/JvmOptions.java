@@ -199,10 +199,9 @@ public final class JvmOptions {
     } else {
       options.add("-Xms" + (lean ? usualHeapBytes(role, machine) / MIB : heapMib) + "m");
       options.addAll(lean ? List.of() : List.of(PRE_TOUCH));
-      // A storage node's collector may shrink it, to copy fewer rows in a pause. In the other roles
-      // it would only copy the same requests more often.
+      // A collector that may shrink it does so whenever a pause has had to wait for a core.
       long youngMib = youngBytes(role, machine) / MIB;
-      options.add("-XX:NewSize=" + (role.role() == Role.STORAGE ? youngMib / 2 : youngMib) + "m");
+      options.add("-XX:NewSize=" + youngMib + "m");
       options.add("-XX:MaxNewSize=" + youngMib + "m");
       options.add("-XX:CICompilerCount=2");
       options.addAll(LESS_INTERPRETING);
@@ -227,7 +226,7 @@ public final class JvmOptions {
     long wanted =
         switch (role.role()) {
           case STORAGE ->
-              machine == Machine.CROWDED ? 32 * MIB : Math.max(128 * MIB, heapBytes(role) / 12);
+              machine == Machine.CROWDED ? 48 * MIB : Math.max(128 * MIB, heapBytes(role) / 12);
           case GATEWAY -> 256 * MIB;
           case LOG -> 128 * MIB;
           case CONTROLLER -> 32 * MIB;

@@ -93,7 +93,7 @@ public final class StorageOptions implements RoleOptions {
 
   @Override
   public long usualLiveBytes() {
-    return writeBuffer.bytes() * 3 / 4;
+    return writeBuffer.bytes() * 11 / 16;
   }
 
   /** The memory for reads that options have set, which is not part of the spare heap. */

@@ -25,11 +25,11 @@ class JvmOptionsTest {
     var storage = new StorageOptions();
     storage.writeBuffer = new ByteSize(64 << 20);
     assertThat(flags(storage, Machine.CROWDED))
-        .contains("-XX:InitialHeapSize=" + (80 << 20), "-XX:MaxHeapSize=" + (128 << 20))
+        .contains("-XX:InitialHeapSize=" + (76 << 20), "-XX:MaxHeapSize=" + (128 << 20))
         .contains("-XX:ParallelGCThreads=1")
         .doesNotContain("-XX:+AlwaysPreTouch");
     assertThat(flags(storage, Machine.SHARED))
-        .contains("-XX:InitialHeapSize=" + (80 << 20), "-XX:ParallelGCThreads=2");
+        .contains("-XX:InitialHeapSize=" + (76 << 20), "-XX:ParallelGCThreads=2");
     assertThat(flags(new GatewayOptions(), Machine.CROWDED))
         .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:ParallelGCThreads=4");
   }
