@@ -1,10 +1,14 @@
 package io.skerry.runtime;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -20,18 +24,37 @@ public final class LowPriority {
    */
   static final int NICE = 10;
 
-  private static final int PRIO_PROCESS = 0;
+  /**
+   * Just over the usual time slice. From Linux 6.12, a thread that wakes takes the core at once
+   * from one with a longer slice, and otherwise waits for that slice to end.
+   */
+  private static final long SLICE_NANOS = 3_100_000;
+
+  /** The number of {@code sched_setattr}, for which most C libraries have no function; else 0. */
+  private static final long SET_ATTRIBUTES =
+      switch (System.getProperty("os.name") + " " + System.getProperty("os.arch")) {
+        case "Linux amd64" -> 314;
+        case "Linux aarch64", "Linux riscv64" -> 274;
+        default -> 0;
+      };
+
+  // Its struct sched_attr.
+  private static final int ATTRIBUTES_BYTES = 48;
+  private static final int NICE_AT = 16;
+  private static final int SLICE_AT = 24;
+
   private static final int CALLER = 0;
   private static final Path THREADS = Path.of("/proc/self/task");
 
   /** Linked by the first such thread, and so not by the loop. */
   private static final class Native {
     @SuppressWarnings("restricted")
-    static final MethodHandle SET_PRIORITY =
+    static final MethodHandle SYSCALL =
         Linker.nativeLinker()
             .downcallHandle(
-                Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
-                FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+                Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+                FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+                Linker.Option.firstVariadicArg(1));
   }
 
   private LowPriority() {}
@@ -70,8 +93,15 @@ public final class LowPriority {
   }
 
   private static void lower(int thread) {
-    try {
-      Native.SET_PRIORITY.invokeExact(PRIO_PROCESS, thread, NICE);
+    if (SET_ATTRIBUTES == 0) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
+      attributes.set(JAVA_INT, NICE_AT, NICE);
+      attributes.set(JAVA_LONG, SLICE_AT, SLICE_NANOS);
+      Native.SYSCALL.invokeExact(SET_ATTRIBUTES, (long) thread, attributes, 0L);
     } catch (Throwable impossible) {
       throw new AssertionError(impossible);
     }
