@@ -46,6 +46,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [How old a request is when a gateway reads it](age-of-a-request.md)
 - [Reading writes just before the tick](http-batching.md)
 - [One row format for the parser and the write buffer](row-format.md)
+- [Bytes between zones](bytes-between-zones.md)
 - [The transport: one loop, and fewer wake-ups](transport.md)
 - [A node checks whom it has reached](whom-a-node-has-reached.md)
 - [The codec: records stay, and the bytes become Protocol Buffers](message-codec.md)
@@ -79,6 +80,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A forced recovery asks instead of guessing](forced-recovery-asks.md)
 - [Writers as witnesses of a rollback](rollback-witnesses.md)
 - [Closing the door before the log's disks are full](full-log-disks.md)
+- [A log that is short of bandwidth](starved-log.md)
 - [Pruning a topic's members](pruning-members.md)
 
 ## Regions
