@@ -9,7 +9,7 @@ import io.skerry.rows.Numbering;
 
 /** Numbers batches for a write buffer as a leader does, starting the numbers again now and then. */
 final class BufferFeed {
-  private static final int BATCHES_PER_NUMBERING = 23;
+  private final int batchesPerNumbering;
 
   private final WriteBuffer buffer;
   private Numbering numbering;
@@ -17,11 +17,16 @@ final class BufferFeed {
   private int batches;
 
   BufferFeed(WriteBuffer buffer) {
+    this(buffer, 23);
+  }
+
+  BufferFeed(WriteBuffer buffer, int batchesPerNumbering) {
+    this.batchesPerNumbering = batchesPerNumbering;
     this.buffer = buffer;
   }
 
   void append(Slice batch) {
-    if (batches++ % BATCHES_PER_NUMBERING == 0) {
+    if (batches++ % batchesPerNumbering == 0) {
       numbering = new Numbering();
       aliases = new Aliases();
     }

@@ -8,6 +8,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Aliases;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.DeltaRowsWriter;
+import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Numbering;
@@ -15,17 +16,21 @@ import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
 import io.skerry.testkit.Heap;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 final class WriteBufferTest {
   private static final Schema TEN_FIELDS =
@@ -74,6 +79,38 @@ final class WriteBufferTest {
         check.get();
       }
     }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void theWriterDoesNotWaitForAReaderThatIsLoadingRows() throws Exception {
+    var loading = new CompletableFuture<Void>();
+    var written = new CompletableFuture<Void>();
+    WriteBuffer buffer =
+        new WriteBuffer(
+            new SeriesTable(SeriesTable.UNSTORED, new Digests(0)),
+            0,
+            schema -> {
+              loading.complete(null);
+              written.join();
+              return schema;
+            });
+    BufferFeed feed = new BufferFeed(buffer, Integer.MAX_VALUE);
+    feed.append(new BatchBuilder().point("m", Map.of("k", "a"), 0, 0).build());
+    BufferSnapshot first = buffer.snapshot();
+    var reader = new FutureTask<>(first::textCount);
+    Thread.ofPlatform().daemon().start(reader);
+    loading.get();
+
+    for (int nanos = 1; nanos < 10_000; nanos++) {
+      feed.append(new BatchBuilder().point("m", Map.of("k", "a"), nanos, nanos).build());
+    }
+    written.complete(null);
+
+    assertThat(reader.get()).isEqualTo(2);
+    SeriesCursor series = buffer.freeze().scan(Selection.of());
+    assertThat(series.next()).isTrue();
+    assertThat(series.pointCount()).isEqualTo(10_000);
   }
 
   private void checkBatches(BufferSnapshot snapshot, long count) {

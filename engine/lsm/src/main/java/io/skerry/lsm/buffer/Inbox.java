@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +17,16 @@ import org.jspecify.annotations.Nullable;
  * parts here, and they are loaded thousands of rows at a time: by the writer when the inbox is
  * full, or by a reader that needs them.
  *
- * <p>The lock guards the table and the array's identity. The writer adds to the array without it,
- * beyond every {@link Mark}.
+ * <p>The lock guards the table. The writer adds to the array without it, beyond every {@link Mark}.
+ * A reader may lose its core for long while it has the lock, so the writer then lets the array grow
+ * rather than wait.
  */
 public final class Inbox {
   /** Loading this much takes about a millisecond, which is the longest the writer can wait. */
   private static final int BYTES_MAX = 128 << 10;
+
+  /** What it may grow to while a reader has the lock. */
+  private static final int OVERFLOW_BYTES_MAX = 2 << 20;
 
   private static final int BYTES_MIN = 4 << 10;
 
@@ -32,7 +37,8 @@ public final class Inbox {
 
   private final RowTable table;
   private final Queue<Mark> marks = new ConcurrentLinkedQueue<>();
-  private byte[] array = Slice.EMPTY.array();
+  private final ReentrantLock lock = new ReentrantLock();
+  private volatile byte[] array = Slice.EMPTY.array();
   private IntUnaryOperator numbers = IntUnaryOperator.identity();
   private int size;
   private int loaded;
@@ -54,7 +60,12 @@ public final class Inbox {
     /** For any thread. */
     public BufferContents contents() {
       if (contents == null) {
-        reach(this);
+        lock.lock();
+        try {
+          reach(this);
+        } finally {
+          lock.unlock();
+        }
       }
       return Objects.requireNonNull(contents);
     }
@@ -66,13 +77,37 @@ public final class Inbox {
       renumber(tableNumbers);
     }
     int needed = LENGTH_BYTES_MAX + rows.length();
-    if (array.length - size >= needed || makeRoom(needed)) {
-      int start = Bytes.putVarLong(array, size, rows.length());
-      System.arraycopy(rows.array(), rows.offset(), array, start, rows.length());
-      size = start + rows.length();
-    } else {
-      loadDirectly(rows);
+    if (array.length - size >= needed) {
+      copyIn(rows);
+      return;
     }
+    if (!lock.tryLock()) {
+      if (needed <= OVERFLOW_BYTES_MAX - size) {
+        array = Arrays.copyOf(array, Math.min(grownFor(needed), OVERFLOW_BYTES_MAX));
+        copyIn(rows);
+        return;
+      }
+      lock.lock();
+    }
+    try {
+      if (makeRoom(needed)) {
+        copyIn(rows);
+      } else {
+        loadDirectly(rows);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void copyIn(Slice rows) {
+    int start = Bytes.putVarLong(array, size, rows.length());
+    System.arraycopy(rows.array(), rows.offset(), array, start, rows.length());
+    size = start + rows.length();
+  }
+
+  private int grownFor(int needed) {
+    return Math.max(2 * array.length, size + needed);
   }
 
   public Mark mark() {
@@ -90,42 +125,49 @@ public final class Inbox {
   }
 
   /** Loads what is left and frees the array. */
-  public synchronized void close() {
+  public void close() {
     renumber(IntUnaryOperator.identity());
     array = Slice.EMPTY.array();
   }
 
-  private synchronized void renumber(IntUnaryOperator tableNumbers) {
-    empty();
-    numbers = tableNumbers;
+  private void renumber(IntUnaryOperator tableNumbers) {
+    lock.lock();
+    try {
+      empty();
+      numbers = tableNumbers;
+    } finally {
+      lock.unlock();
+    }
   }
 
-  private synchronized void measure() {
+  private void measure() {
     tableBytes = table.heapBytes();
     spareBytes = table.spareBytes();
   }
 
   /** Grows or empties the array, and says whether the bytes now fit. */
-  private synchronized boolean makeRoom(int needed) {
+  private boolean makeRoom(int needed) {
     int limit = Math.clamp(tableBytes / SHARE_DIVISOR, BYTES_MIN, BYTES_MAX);
-    int grown = Math.max(2 * array.length, size + needed);
+    int grown = grownFor(needed);
     if (loaded == 0 && grown <= limit) {
       array = Arrays.copyOf(array, grown);
     } else {
       empty();
-      if (needed > array.length && needed <= limit) {
+      if (array.length > limit) {
+        array = new byte[limit];
+      } else if (needed > array.length && needed <= limit) {
         array = new byte[needed];
       }
     }
     return array.length - size >= needed;
   }
 
-  private synchronized void loadDirectly(Slice rows) {
+  private void loadDirectly(Slice rows) {
     RowLoader.loadPart(table, numbers, rows);
     measure();
   }
 
-  private synchronized void empty() {
+  private void empty() {
     while (!marks.isEmpty()) {
       reach(marks.element());
     }
@@ -134,7 +176,7 @@ public final class Inbox {
     loaded = 0;
   }
 
-  private synchronized void reach(Mark wanted) {
+  private void reach(Mark wanted) {
     while (wanted.contents == null) {
       Mark next = marks.element();
       loadUpTo(next.position);
@@ -143,7 +185,7 @@ public final class Inbox {
     }
   }
 
-  private synchronized void loadUpTo(int position) {
+  private void loadUpTo(int position) {
     if (position > loaded) {
       RowLoader.loadParts(table, numbers, new Slice(array, loaded, position - loaded));
       loaded = position;
