@@ -59,7 +59,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
           case FETCH -> 64;
           // The scans' scheduler decides how many of these run at once. A pool of fixed size would
           // have the loop start a thread for each job until it had them all, though some were idle.
-          case QUERY, LONG_QUERY -> 0;
+          case URGENT_QUERY, QUERY, LONG_QUERY -> 0;
         };
     ThreadFactory named = new DefaultThreadFactory(pool.name().toLowerCase(Locale.ROOT), true);
     boolean givesWay =
@@ -153,6 +153,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public <T> void offload(
       Pool pool, Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure) {
     pools.get(pool.ordinal()).execute(() -> work(job, onDone, onFailure));
+  }
+
+  @Override
+  @SuppressWarnings("ThreadPriorityCheck")
+  public void yieldCore() {
+    Thread.yield();
   }
 
   /** Runs a callback now. Netty would log what it throws and carry on with broken state. */

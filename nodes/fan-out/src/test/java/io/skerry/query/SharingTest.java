@@ -1,5 +1,6 @@
 package io.skerry.query;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.promql.Query;
@@ -8,6 +9,7 @@ import io.skerry.promql.model.QueryMemory;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
@@ -31,9 +33,14 @@ class SharingTest {
 
   private record Asked(Query query, QueryBudget budget, ReadWorld.Outcome outcome) {
     static Asked of(ReadWorld test, String text) {
+      return of(test, text, ReadClient.UNKNOWN);
+    }
+
+    static Asked of(ReadWorld test, String text, ReadClient client) {
       QueryBudget budget = new QueryMemory(64 << 20).newBudget();
       Query query = Query.plan(text, QueryTimes.instant(50_000), 300_000, budget);
-      return new Asked(query, budget, test.read(ReadTask.Evaluate.of(query.fragments())));
+      return new Asked(
+          query, budget, test.read(ReadTask.Evaluate.of(query.fragments()), client, 0));
     }
 
     double await(ReadWorld test) {
@@ -74,6 +81,22 @@ class SharingTest {
     assertThat(storm).anyMatch(asked -> asked.outcome.wasQueued);
     test.world.runFor(Duration.ofSeconds(1));
     assertThat(test.openSnapshots()).isZero();
+  }
+
+  @Test
+  void aLongScanOfOneSiteDoesNotQueueBehindItsSendersScansOfTheFleet() {
+    var test = new ReadWorld(1);
+    test.onOpen = (_, guard) -> guard.admitKeys(100);
+    List<Asked> storm = storm(test, 300);
+    test.world.await(
+        "all are queued",
+        Duration.ofSeconds(10),
+        () -> storm.stream().allMatch(asked -> asked.outcome.wasQueued || asked.outcome.over()));
+    long before = finished(storm);
+    assertThat(before).isLessThan(200);
+
+    assertThat(Asked.of(test, ONE).await(test)).isEqualTo(40);
+    assertThat(finished(storm) - before).isLessThan(30);
   }
 
   @Test

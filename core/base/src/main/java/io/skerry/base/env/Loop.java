@@ -67,6 +67,12 @@ public interface Loop {
    */
   <T> void offload(Pool pool, Callable<T> job, Consumer<T> onDone, Consumer<Exception> onFailure);
 
+  /**
+   * Lets other threads have a job's core for a while. For the job's own thread, while it holds no
+   * lock: one that loses its core at any other place holds up the collector, and so the loop.
+   */
+  default void yieldCore() {}
+
   /** Runs a task again and again, once in each {@code period}, as a chore. */
   default Timer every(Duration period, Runnable task) {
     return new RepeatingTimer(this, period, task);
@@ -95,7 +101,9 @@ public interface Loop {
     BACKGROUND,
     /** Reads of a log node's entries. They give way to the threads that take appends. */
     REPLAY,
-    /** Short scans for queries. They give way to the threads that take writes. */
+    /** Short scans of a region or two for rules. */
+    URGENT_QUERY,
+    /** Other short scans. They give way to the threads that take writes. */
     QUERY,
     /** Long scans. They give way to other threads. */
     LONG_QUERY,

@@ -43,7 +43,7 @@ public final class Read {
   /** One for the consumer to work on, and one to follow it. */
   private static final int OUTSTANDING_PAGES_MIN = 2;
 
-  private static final int FEW_REGIONS = 8;
+  static final int FEW_REGIONS = 8;
   private static final long REST_MILLIS_MAX = 200;
   private static final int REST_DOUBLINGS = 4;
 

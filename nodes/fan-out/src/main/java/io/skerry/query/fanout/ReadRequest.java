@@ -78,7 +78,7 @@ public record ReadRequest(
         streaming,
         splitsSeries,
         fromFollowers,
-        who,
+        partitions.length > 0 && regions.length <= Read.FEW_REGIONS ? who.forFewRegions() : who,
         readsMax,
         cached);
   }

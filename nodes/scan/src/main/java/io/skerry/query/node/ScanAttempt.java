@@ -36,9 +36,13 @@ final class ScanAttempt {
    */
   private static final int THREAD_WAIT_DIVISOR = 8;
 
+  /** A site is in one region, and a zone seldom in more on one node. */
+  private static final int URGENT_REGIONS_MAX = 2;
+
   final ScanJob job;
   private final ScanServices services;
   private final Listener listener;
+  private final boolean urgent;
   private final Map<Integer, SeriesSnapshot> snapshots = new LinkedHashMap<>();
   private final List<ScanWorker> workers = new ArrayList<>();
 
@@ -57,6 +61,7 @@ final class ScanAttempt {
     this.services = services;
     this.job = job;
     this.listener = listener;
+    urgent = job.client.rank().isUrgent() && regions.size() <= URGENT_REGIONS_MAX;
     regions.forEach(pinned -> snapshots.put(pinned.region(), pinned.snapshot()));
     job.unscanned.addAll(regions);
   }
@@ -64,7 +69,12 @@ final class ScanAttempt {
   void start() {
     services
         .scheduler()
-        .submit(job.client, slice(newWorker(), SliceScheduler.FIRST_SLICE_NANOS), size(), false);
+        .submit(
+            job.client,
+            slice(newWorker(), SliceScheduler.FIRST_SLICE_NANOS),
+            size(),
+            urgent,
+            false);
   }
 
   /** How long its slices have taken. */
@@ -132,7 +142,7 @@ final class ScanAttempt {
   }
 
   private ScanWorker newWorker() {
-    var worker = new ScanWorker(job, services.loop()::nowNanos);
+    var worker = new ScanWorker(job, services.loop());
     workers.add(worker);
     return worker;
   }
@@ -148,7 +158,7 @@ final class ScanAttempt {
     if (listener.isFull()) {
       paused.add(worker);
     } else {
-      services.scheduler().submit(job.client, slice, size(), true);
+      services.scheduler().submit(job.client, slice, size(), urgent, true);
     }
   }
 
@@ -174,7 +184,7 @@ final class ScanAttempt {
             afterSlice(place, startNanos, outcome);
           };
       loop.offload(
-          heavy ? Loop.Pool.LONG_QUERY : Loop.Pool.QUERY,
+          place.pool(),
           () -> {
             beganAndEnded[0] = loop.nowNanos();
             try {

@@ -2,6 +2,7 @@ package io.skerry.query.node;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Loop;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +41,9 @@ final class ScanWorker implements ScanGuard {
   private static final int REGEX_STEPS_PER_POINT = 8;
 
   private static final int WORK_BETWEEN_CLOCK_READS = 16_384;
+
+  /** Well within the time for which the kernel leaves a thread on a contested core. */
+  private static final long NANOS_BETWEEN_YIELDS = 500_000;
 
   /** The store's columns and the reader's, for each point of the series at hand. */
   private static final int BYTES_PER_POINT = 40;
@@ -66,7 +69,7 @@ final class ScanWorker implements ScanGuard {
   private final Queue<Pinned> regions;
   private final QueryBudget budget;
   private final ReadSettings settings;
-  private final LongSupplier clock;
+  private final Loop loop;
   private final IntConsumer onRegexSteps = this::admitRegexSteps;
 
   private List<Selection> selections = List.of();
@@ -104,7 +107,10 @@ final class ScanWorker implements ScanGuard {
   private @Nullable Runnable onHeavy;
 
   /** Whether the running slice is to end as soon as it can. */
-  private boolean yielding;
+  private boolean endsEarly;
+
+  private long resumedNanos;
+  private long sliceNanosLeft;
 
   private long admittedPoints = 1024;
   private int partPoints = Integer.MAX_VALUE;
@@ -116,9 +122,9 @@ final class ScanWorker implements ScanGuard {
   private final ByteWriter out = new ByteWriter();
   private final List<Integer> finishedInChunk = new ArrayList<>();
 
-  ScanWorker(ScanJob job, LongSupplier clock) {
+  ScanWorker(ScanJob job, Loop loop) {
     this.job = job;
-    this.clock = clock;
+    this.loop = loop;
     regions = job.unscanned;
     budget = job.budget;
     settings = job.settings;
@@ -133,10 +139,11 @@ final class ScanWorker implements ScanGuard {
   Step step(long sliceNanos, Runnable onWait, Runnable onOutgrown) {
     onFetch = onWait;
     onHeavy = job.heavy ? null : onOutgrown;
-    yielding = false;
+    endsEarly = false;
     fetched = false;
     Collector into = collector();
-    long deadline = clock.getAsLong() + sliceNanos;
+    resumedNanos = loop.nowNanos();
+    sliceNanosLeft = sliceNanos;
     List<Integer> released = new ArrayList<>();
     long work = 0;
     do {
@@ -165,9 +172,22 @@ final class ScanWorker implements ScanGuard {
       if (chunkIsComplete(into)) {
         return endChunk(released, false);
       }
-    } while ((work < settings.sliceWork() && !yielding && clock.getAsLong() < deadline)
-        || (region == null && regions.isEmpty()));
+    } while ((region == null && regions.isEmpty())
+        || (work < settings.sliceWork() && !endsEarly && hasTime()));
     return new Step(released, null, Progress.NONE, false, false);
+  }
+
+  /** Whether the slice may go on. Only its time on a core counts. */
+  private boolean hasTime() {
+    long ranNanos = loop.nowNanos() - resumedNanos;
+    if (ranNanos >= sliceNanosLeft) {
+      return false;
+    } else if (ranNanos >= NANOS_BETWEEN_YIELDS) {
+      sliceNanosLeft -= ranNanos;
+      loop.yieldCore();
+      resumedNanos = loop.nowNanos();
+    }
+    return true;
   }
 
   /** Begins a region if one is left, and otherwise joins one that others are at. */
@@ -230,7 +250,7 @@ final class ScanWorker implements ScanGuard {
     if (onHeavy != null && job.heavy) {
       onHeavy.run();
       onHeavy = null;
-      yielding = true;
+      endsEarly = true;
     }
   }
 
@@ -284,10 +304,10 @@ final class ScanWorker implements ScanGuard {
     if (!job.prefetched && !job.admitted && !job.sent && !job.streamsPoints()) {
       throw new ScanPutOff(null);
     }
-    fetchBeganNanos = clock.getAsLong();
+    fetchBeganNanos = loop.nowNanos();
     if (!fetched) {
       fetched = true;
-      yielding = true;
+      endsEarly = true;
       onFetch.run();
     }
   }
@@ -310,7 +330,7 @@ final class ScanWorker implements ScanGuard {
   /** How long it has waited for one fetch from the store. */
   long fetchNanos() {
     Long began = fetchBeganNanos;
-    return began == null ? 0 : clock.getAsLong() - began;
+    return began == null ? 0 : loop.nowNanos() - began;
   }
 
   void endFetch() {
@@ -354,7 +374,7 @@ final class ScanWorker implements ScanGuard {
       work += seriesWork;
       readWork += seriesWork;
       into.accept(filter, series);
-      if (work + into.work() >= workMax || yielding || chunkIsComplete(into)) {
+      if (work + into.work() >= workMax || endsEarly || chunkIsComplete(into)) {
         return work + into.work();
       }
     }

@@ -1,6 +1,7 @@
 package io.skerry.query.node;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.env.Loop;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.FairQueue;
 import io.skerry.query.protocol.ReadClient;
@@ -10,6 +11,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Shares the query threads. Long scans take turns in one lane. The other is for short scans, of
  * which each is finished before others begin, and for glances, which go ahead of those. So a scan
  * waits for a larger one for one slice at most, and both lanes together leave cores for writes.
+ *
+ * <p>The threads of those two lanes give way to writes, and on busy cores wait long for their
+ * turns. So an <em>urgent</em> scan, such as a site's rule, has a third lane until it proves long.
  *
  * <p>In each lane the clients take turns by their ranks.
  *
@@ -73,6 +77,10 @@ final class SliceScheduler {
       }
     }
 
+    Loop.Pool pool() {
+      return lane.pool;
+    }
+
     void onOutgrown() {
       if (!givenUp && outgrownSlices < OUTGROWN_SLICES_MAX) {
         outgrown = true;
@@ -103,13 +111,15 @@ final class SliceScheduler {
   }
 
   private final class Lane {
-    private final FairQueue<Job> urgent = new FairQueue<>();
+    private final FairQueue<Job> glances = new FairQueue<>();
     private final FairQueue<Job> waiting = new FairQueue<>();
-    private int urgentInARow;
+    private int glancesInARow;
+    private final Loop.Pool pool;
     private int free;
     private boolean starting;
 
-    Lane(int width) {
+    Lane(int width, Loop.Pool pool) {
+      this.pool = pool;
       free = width;
     }
 
@@ -118,36 +128,51 @@ final class SliceScheduler {
       startWaiting();
     }
 
+    /** Mostly nothing waits, and the queues cost as much as the rest of a small scan's start. */
+    boolean tryStart(Job job) {
+      if (free == 0 || !glances.isEmpty() || !waiting.isEmpty()) {
+        return false;
+      }
+      free--;
+      job.start(new Place(this));
+      return true;
+    }
+
     void startWaiting() {
       if (starting) {
         return;
       }
       starting = true;
-      while (free > 0 && !(urgent.isEmpty() && waiting.isEmpty())) {
+      while (free > 0 && !(glances.isEmpty() && waiting.isEmpty())) {
         free--;
         boolean glance =
-            !urgent.isEmpty() && (waiting.isEmpty() || urgentInARow < GLANCES_IN_A_ROW);
-        urgentInARow = glance && !waiting.isEmpty() ? urgentInARow + 1 : 0;
-        (glance ? urgent : waiting).removeNext().start(new Place(this));
+            !glances.isEmpty() && (waiting.isEmpty() || glancesInARow < GLANCES_IN_A_ROW);
+        glancesInARow = glance && !waiting.isEmpty() ? glancesInARow + 1 : 0;
+        (glance ? glances : waiting).removeNext().start(new Place(this));
       }
       starting = false;
     }
   }
 
+  private final Lane urgentLane;
   private final Lane shortLane;
   private final Lane longLane;
   private final AtomicInteger fetchingSlices = new AtomicInteger();
   private int outgrownSlices;
 
   SliceScheduler(int parallelism) {
-    shortLane = new Lane(Math.max(SHORT_LANE_WIDTH_MIN, parallelism));
-    longLane = new Lane(parallelism);
+    urgentLane = new Lane(parallelism, Loop.Pool.URGENT_QUERY);
+    shortLane = new Lane(Math.max(SHORT_LANE_WIDTH_MIN, parallelism), Loop.Pool.QUERY);
+    longLane = new Lane(parallelism, Loop.Pool.LONG_QUERY);
   }
 
   /** In the short lane a scan that has begun goes first, so that few hold memory at once. */
-  void submit(ReadClient client, Job job, Size size, boolean begun) {
-    Lane lane = size == Size.LONG ? longLane : shortLane;
-    FairQueue<Job> queue = size == Size.GLANCE ? lane.urgent : lane.waiting;
+  void submit(ReadClient client, Job job, Size size, boolean urgent, boolean begun) {
+    Lane lane = size == Size.LONG ? longLane : urgent ? urgentLane : shortLane;
+    if (lane.tryStart(job)) {
+      return;
+    }
+    FairQueue<Job> queue = size == Size.GLANCE ? lane.glances : lane.waiting;
     if (begun && size != Size.LONG) {
       queue.addFirst(client, job);
     } else {

@@ -10,6 +10,11 @@ public record ReadClient(Rank rank, String token, int sender) {
   /** Stands for every client of a gateway that does not name them. */
   public static final ReadClient UNKNOWN = new ReadClient(Rank.DASHBOARD, "", 0);
 
+  /** A sender's reads of a few regions take turns with its others, and do not queue behind them. */
+  public ReadClient forFewRegions() {
+    return new ReadClient(rank, token, ~sender);
+  }
+
   /** The most urgent first. */
   public enum Rank {
     HIGH,

@@ -1,0 +1,41 @@
+package io.skerry.query.node;
+
+import static io.skerry.base.env.Loop.Pool.LONG_QUERY;
+import static io.skerry.base.env.Loop.Pool.QUERY;
+import static io.skerry.base.env.Loop.Pool.URGENT_QUERY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.query.node.SliceScheduler.Place;
+import io.skerry.query.node.SliceScheduler.Size;
+import io.skerry.query.protocol.ReadClient;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SliceSchedulerTest {
+  private static final ReadClient RULES = new ReadClient(ReadClient.Rank.RULE, "", 0);
+
+  private final SliceScheduler scheduler = new SliceScheduler(1);
+  private final List<Place> started = new ArrayList<>();
+
+  @Test
+  void anUrgentScanStartsThoughOtherSlicesHoldEveryPlace() {
+    for (Size size : List.of(Size.LONG, Size.SHORT, Size.GLANCE, Size.GLANCE)) {
+      scheduler.submit(RULES, started::add, size, false, false);
+    }
+    scheduler.submit(RULES, started::add, Size.GLANCE, true, false);
+
+    assertThat(started).map(Place::pool).containsExactly(LONG_QUERY, QUERY, QUERY, URGENT_QUERY);
+  }
+
+  @Test
+  void urgentScansTakeOneThreadAndLeaveItOnceTheyAreLong() {
+    for (Size size : List.of(Size.GLANCE, Size.SHORT, Size.LONG)) {
+      scheduler.submit(RULES, started::add, size, true, false);
+    }
+    assertThat(started).map(Place::pool).containsExactly(URGENT_QUERY, LONG_QUERY);
+
+    started.getFirst().end();
+    assertThat(started).map(Place::pool).containsExactly(URGENT_QUERY, LONG_QUERY, URGENT_QUERY);
+  }
+}
