@@ -3,7 +3,6 @@ package io.skerry.series;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -103,20 +102,20 @@ public record Selection(
   }
 
   public boolean matchesAnyMetric() {
-    return !has(Matcher::onMetricName);
+    return keyMatcherCount() == matchers.size();
   }
 
-  public boolean matchesAnyKey() {
-    return !has(matcher -> !matcher.onMetricName());
+  public int keyMatcherCount() {
+    int count = 0;
+    for (int i = 0; i < matchers.size(); i++) {
+      count += matchers.get(i).onMetricName() ? 0 : 1;
+    }
+    return count;
   }
 
   public boolean namesReplica() {
-    return has(Matcher::onReplica);
-  }
-
-  private boolean has(Predicate<Matcher> test) {
     for (int i = 0; i < matchers.size(); i++) {
-      if (test.test(matchers.get(i))) {
+      if (matchers.get(i).onReplica()) {
         return true;
       }
     }

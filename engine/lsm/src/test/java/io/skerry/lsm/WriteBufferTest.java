@@ -1,5 +1,6 @@
 package io.skerry.lsm;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -14,6 +15,7 @@ import io.skerry.rows.Keys;
 import io.skerry.rows.Numbering;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
+import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -21,6 +23,7 @@ import io.skerry.testkit.Heap;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -111,6 +114,28 @@ final class WriteBufferTest {
     SeriesCursor series = buffer.freeze().scan(Selection.of());
     assertThat(series.next()).isTrue();
     assertThat(series.pointCount()).isEqualTo(10_000);
+  }
+
+  @Test
+  void aLookUpTellsApartValuesWithOneHash() {
+    Map<Integer, String> byHash = new HashMap<>();
+    String one = "";
+    String other = null;
+    for (int number = 0; other == null; number++) {
+      one = "s" + number;
+      other = byHash.put(ByteKeyTable.hash(one.getBytes(UTF_8), 0, one.length()), one);
+    }
+    WriteBuffer buffer = new WriteBuffer();
+    for (String site : List.of("elsewhere", other, one)) {
+      var batch = new BatchBuilder();
+      for (int device = 0; device < 20; device++) {
+        batch.point("m", Map.of("site", site, "device", "d" + device), 0, 0);
+      }
+      buffer.append(batch.build());
+      var view = store.view(List.of(), List.of(buffer.snapshot()), Long.MIN_VALUE, () -> {});
+      assertThat(Model.read(view, Selection.of(Matcher.equal("site", one))))
+          .hasSize(site.equals(one) ? 20 : 0);
+    }
   }
 
   private void checkBatches(BufferSnapshot snapshot, long count) {

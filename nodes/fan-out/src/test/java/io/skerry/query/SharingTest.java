@@ -1,6 +1,5 @@
 package io.skerry.query;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.promql.Query;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
+import io.skerry.rows.NumberedTexts;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.Matcher;
@@ -32,6 +33,9 @@ final class LabelIndex {
 
   private static final int KEYS_PER_REPORT = 256;
 
+  /** Keys that one matcher may accept. If they are {@code exact}, it accepts all of them. */
+  private record Candidates(IntList keys, boolean exact) {}
+
   private final List<Postings> indexed = new ArrayList<>();
   private volatile long heapBytes;
 
@@ -44,12 +48,13 @@ final class LabelIndex {
    */
   int[] select(
       BufferContents contents, Selection selection, SelectedStreams streams, ScanGuard guard) {
-    IntList candidates =
+    Candidates candidates =
         contents.keyCount <= UNINDEXED_KEYS_MAX || !guard.indexesLabels()
             ? null
             : candidates(contents, selection, guard);
-    int count = candidates == null ? contents.keyLimit : candidates.size();
-    boolean anyKey = selection.matchesAnyKey();
+    int count = candidates == null ? contents.keyLimit : candidates.keys.size();
+    boolean anyKey =
+        selection.keyMatcherCount() == (candidates != null && candidates.exact ? 1 : 0);
     streams.prepareFor(count, guard);
     ByteWriter scratch = new ByteWriter();
     int tested = 0;
@@ -58,7 +63,7 @@ final class LabelIndex {
     guard.reserve(listBytes);
     int[] selected = new int[Math.min(count, contents.keyCount)];
     for (int index = 0; index < count; index++) {
-      int key = candidates == null ? index : candidates.get(index);
+      int key = candidates == null ? index : candidates.keys.get(index);
       if (contents.firstStream(key) < 0) {
         continue;
       }
@@ -81,9 +86,10 @@ final class LabelIndex {
   }
 
   /** A superset from the narrowest matcher that lists its values, or null if there is none. */
-  private synchronized @Nullable IntList candidates(
+  private synchronized @Nullable Candidates candidates(
       BufferContents contents, Selection selection, ScanGuard guard) {
     Postings narrowest = null;
+    Matcher narrowestMatcher = null;
     int[] narrowestHashes = new int[0];
     long fewest = contents.keyLimit;
     for (Matcher matcher : selection.matchers()) {
@@ -94,16 +100,19 @@ final class LabelIndex {
         long count = postings.estimate(hashes);
         if (count < fewest) {
           narrowest = postings;
+          narrowestMatcher = matcher;
           narrowestHashes = hashes;
           fewest = count;
         }
       }
     }
-    if (narrowest == null) {
+    if (narrowest == null || narrowestMatcher == null) {
       return null;
     }
-    guard.reserve(IntList.heapBytesToHold(fewest));
-    return narrowest.keys(narrowestHashes, contents.keyLimit);
+    guard.reserve(Integer.BYTES * fewest);
+    return new Candidates(
+        narrowest.keys(narrowestHashes, contents.keyLimit),
+        narrowest.allMatch(narrowestHashes, narrowestMatcher, contents.texts));
   }
 
   private static int[] hashes(List<String> values) {
@@ -150,6 +159,9 @@ final class LabelIndex {
 
     private int hashCount;
 
+    /** Whether some chain has keys with different values. */
+    private boolean collides;
+
     Postings(byte[] name) {
       this.name = name;
     }
@@ -160,16 +172,18 @@ final class LabelIndex {
 
     void catchUp(BufferContents contents) {
       ByteWriter scratch = new ByteWriter();
+      ByteWriter other = new ByteWriter();
       for (int key = earlierKey.size(); key < contents.keyLimit; key++) {
         if (!contents.texts.mayBeKey(key)) {
           earlierKey.add(-1);
           continue;
         }
-        byte[] bytes = contents.texts.text(key, scratch).array();
-        long span = LabelKeys.find(bytes, 0, scratch.size(), name);
-        int hash = ByteKeyTable.hash(bytes, LabelKeys.start(span), LabelKeys.end(span));
+        Slice value = valueOf(key, contents.texts, scratch);
+        int hash = ByteKeyTable.hash(value.array(), value.offset(), value.end());
         int at = find(table, hash);
         boolean first = table[at + 1]++ == 0;
+        collides =
+            collides || (!first && !value.equals(valueOf(table[at + 2], contents.texts, other)));
         earlierKey.add(first ? -1 : table[at + 2]);
         table[at] = hash;
         table[at + 2] = key;
@@ -177,6 +191,27 @@ final class LabelIndex {
           grow();
         }
       }
+    }
+
+    private Slice valueOf(int key, NumberedTexts texts, ByteWriter scratch) {
+      byte[] bytes = texts.text(key, scratch).array();
+      long span = LabelKeys.find(bytes, 0, scratch.size(), name);
+      return new Slice(bytes, LabelKeys.start(span), LabelKeys.end(span) - LabelKeys.start(span));
+    }
+
+    /** Whether a matcher is known to accept every key of some chains. */
+    boolean allMatch(int[] hashes, Matcher matcher, NumberedTexts texts) {
+      ByteWriter scratch = new ByteWriter();
+      for (int index = 0; index < hashes.length && !collides; index++) {
+        int at = find(table, hashes[index]);
+        if (table[at + 1] > 0) {
+          Slice value = valueOf(table[at + 2], texts, scratch);
+          if (!matcher.matches(value.array(), value.offset(), value.length())) {
+            return false;
+          }
+        }
+      }
+      return !collides;
     }
 
     long estimate(int[] hashes) {
@@ -190,6 +225,7 @@ final class LabelIndex {
     /** The keys under {@code keyCount} in the chains of sorted hashes, each once. */
     IntList keys(int[] hashes, int keyCount) {
       IntList keys = new IntList();
+      keys.clearFor((int) estimate(hashes));
       for (int index = 0; index < hashes.length; index++) {
         int at = find(table, hashes[index]);
         if (table[at + 1] > 0 && (index == 0 || hashes[index] != hashes[index - 1])) {

@@ -32,6 +32,7 @@ final class StreamWalks {
   /** For each lane, the next row of each chain. They are sorted so that chains take turns. */
   private final int[] heads = new int[LANES * CHAINS];
 
+  private final int[] streams = new int[LANES];
   private final int[] fields = new int[LANES];
   private final int[] counts = new int[LANES];
   private final int[] lastPlaces = new int[LANES];
@@ -73,7 +74,8 @@ final class StreamWalks {
   }
 
   void add(int stream, int field) {
-    findHeads(stream, lanes * CHAINS);
+    streams[lanes] = stream;
+    touched += Streams.touch(contents.records, stream);
     fields[lanes] = field;
     counts[lanes] = 0;
     unfinished[lanes] = lanes;
@@ -82,6 +84,9 @@ final class StreamWalks {
 
   /** Returns how many lanes it has walked. A lane may stop once it has over {@code rowsMax}. */
   int walk(int rowsMax) {
+    for (int lane = 0; lane < lanes; lane++) {
+      findHeads(streams[lane], lane * CHAINS);
+    }
     int rowsEach = instantNanos == toNanos ? 1 : CHAINS;
     for (int step = 0, left = lanes; left > 0; step += rowsEach) {
       if (lanes > 1 && size / ROW_STRIDE > rowsAheadMax) {

@@ -33,13 +33,13 @@ final class Pieces {
     for (int index = 0; index < series.size(); index++) {
       newestOfSeries[series.get(index)] = NONE;
     }
-    series.clear();
     count = 0;
     if (seriesCount > newestOfSeries.length) {
       seriesMemory.growTo(
           (long) Integer.BYTES * seriesCount + IntList.heapBytesToHold(seriesCount));
       newestOfSeries = new int[seriesCount];
     }
+    series.clearFor(seriesCount);
     if ((seriesCount + 1L) * STRIDE > records.length) {
       recordMemory.growTo((seriesCount + 1L) * STRIDE * Long.BYTES);
       records = new long[(seriesCount + 1) * STRIDE];

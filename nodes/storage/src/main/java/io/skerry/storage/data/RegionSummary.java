@@ -1,5 +1,6 @@
 package io.skerry.storage.data;
 
+import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.query.protocol.ReadIndex;
@@ -37,17 +38,26 @@ public final class RegionSummary {
 
   /** False only if no applied entry has a series that is sought. */
   public boolean mayHave(List<Sought> sought) {
-    return sought.isEmpty() || lacksKeys() || sought.stream().anyMatch(this::mayHave);
+    for (int i = 0; i < sought.size(); i++) {
+      if (mayHave(sought.get(i))) {
+        return true;
+      }
+    }
+    return sought.isEmpty() || lacksKeys();
   }
 
   private boolean mayHave(Sought sought) {
-    return sought.labels().mayBeIn(labelsOfTable())
-        || data.manifest().files().stream()
-            .anyMatch(
-                file ->
-                    file.overlaps(sought.minNanos(), sought.maxNanos())
-                        && !data.describes(file)
-                        && files.mayHold(file, data.volumes(), sought.labels()));
+    if (sought.labels().mayBeIn(labelsOfTable())) {
+      return true;
+    }
+    for (FileInfo file : data.manifest().files()) {
+      if (file.overlaps(sought.minNanos(), sought.maxNanos())
+          && !data.describes(file)
+          && files.mayHold(file, data.volumes(), sought.labels())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** For the leader of an open region, once it has applied every key that it has logged. */
@@ -55,12 +65,13 @@ public final class RegionSummary {
     if (epoch != leaderEpoch && !lacksKeys()) {
       epoch = leaderEpoch;
       labels = labelsOfTable();
-      describedAfterNanos =
-          data.manifest().files().stream()
-              .filter(file -> !data.describes(file))
-              .mapToLong(file -> Math.max(file.maxNanos(), Sought.ALL_DESCRIBED + 1))
-              .max()
-              .orElse(Sought.ALL_DESCRIBED);
+      describedAfterNanos = Sought.ALL_DESCRIBED;
+      for (FileInfo file : data.manifest().files()) {
+        if (!data.describes(file)) {
+          long lastNanos = Math.max(file.maxNanos(), Sought.ALL_DESCRIBED + 1);
+          describedAfterNanos = Math.max(describedAfterNanos, lastNanos);
+        }
+      }
     }
   }
 
@@ -118,7 +129,11 @@ public final class RegionSummary {
   }
 
   private boolean lacksKeys() {
-    return data.lacksTable()
-        || data.buffers().stream().anyMatch(buffer -> !buffer.table().equals(data.table()));
+    for (Buffer buffer : data.buffers()) {
+      if (!buffer.table().equals(data.table())) {
+        return true;
+      }
+    }
+    return data.lacksTable();
   }
 }
