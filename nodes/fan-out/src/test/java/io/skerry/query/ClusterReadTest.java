@@ -267,6 +267,19 @@ class ClusterReadTest {
   }
 
   @Test
+  void anExportAsksAgainForARegionWhoseFollowerListsADeletedFile() {
+    for (int region = 0; region < ReadWorld.REGIONS; region++) {
+      var test = new ReadWorld(region);
+      test.outdated.add(region);
+      ReadWorld.Outcome export = test.read(EXPORT_ALL);
+      test.await(export);
+      assertExported(test, export);
+      test.world.runFor(Duration.ofSeconds(1));
+      assertThat(test.openSnapshots()).isZero();
+    }
+  }
+
+  @Test
   void aSlowClientPausesTheExportAndLosesNothing() {
     var test = new ReadWorld(1);
     ReadWorld.Outcome export = test.read(EXPORT_ALL);

@@ -91,6 +91,9 @@ final class ReadWorld {
   final Map<Labels, Points> series = new TreeMap<>();
   final Set<Integer> unreadable = new TreeSet<>();
 
+  /** Regions whose next snapshot is a follower's, with a file that has been deleted. */
+  final Set<Integer> outdated = new TreeSet<>();
+
   /** Regions whose scans need the object store. */
   final Set<Integer> uncached = new TreeSet<>();
 
@@ -271,6 +274,7 @@ final class ReadWorld {
         continue;
       }
       open[0]++;
+      boolean ofFollower = outdated.remove(region);
       SeriesSnapshot data = regions.get(region);
       ChangeLog.Version version = changes.get(region).now(0);
       answers.add(
@@ -282,6 +286,9 @@ final class ReadWorld {
                 @Override
                 public SeriesCursor open(Selection selection, ScanGuard guard) {
                   assertThat(closed).isFalse();
+                  if (ofFollower) {
+                    throw new UncheckedIOException(new IOException("a file is gone"));
+                  }
                   if (unreadable.contains(region)) {
                     throw new UncheckedIOException(new IOException("a file is corrupt"));
                   }
@@ -316,7 +323,8 @@ final class ReadWorld {
                   version.release();
                   open[0]--;
                 }
-              }));
+              },
+              ofFollower));
     }
     return answers;
   }

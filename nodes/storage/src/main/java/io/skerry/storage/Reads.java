@@ -210,7 +210,7 @@ final class Reads implements RegionSource {
       } else if (data.applied() < sequence) {
         awaitEntries();
       } else {
-        answer(Optional.of(new Pinned(region.id(), snapshots.take(data))));
+        answer(Optional.of(new Pinned(region.id(), snapshots.take(data), leader == null)));
       }
     }
 

@@ -57,7 +57,10 @@ public interface RegionSource {
   /** What a node says of one region. */
   sealed interface Answer {}
 
-  record Pinned(int region, SeriesSnapshot snapshot) implements Answer {}
+  /**
+   * With {@code ofFollower}, the snapshot may be so old that some of its files have been deleted.
+   */
+  record Pinned(int region, SeriesSnapshot snapshot, boolean ofFollower) implements Answer {}
 
   /**
    * The node cannot answer for the region now. It names the likely leader if it knows one, or the

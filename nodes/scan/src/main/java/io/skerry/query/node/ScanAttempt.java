@@ -22,6 +22,8 @@ final class ScanAttempt {
   interface Listener {
     void onChunk(Slice chunk, ReadMessage.Progress progress, boolean last);
 
+    void onRefused(List<Integer> regions);
+
     /** Whether the workers should pause until {@link #resume}. */
     boolean isFull();
 
@@ -235,6 +237,9 @@ final class ScanAttempt {
   private void onStep(ScanWorker worker, ScanWorker.Step step) {
     worker.endFetch();
     release(step.released());
+    if (!step.refused().isEmpty()) {
+      listener.onRefused(step.refused());
+    }
     if (job.admitted || step.chunk() != null) {
       job.leaveEarlyPlace();
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -178,10 +179,15 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     List<Integer> unbegun =
         isHalfSent() ? Objects.requireNonNull(attempt).dropUnbegun() : List.of();
     if (!unbegun.isEmpty()) {
-      pages.refuse(
-          unbegun.stream().map(id -> new ReadMessage.Refusal(id, Optional.empty())).toList(),
-          false);
+      onRefused(unbegun);
     }
+  }
+
+  @Override
+  public void onRefused(List<Integer> regions) {
+    wanted = wanted.without(Set.copyOf(regions));
+    pages.refuse(
+        regions.stream().map(id -> new ReadMessage.Refusal(id, Optional.empty())).toList(), false);
   }
 
   void onPull(int received, int limit, boolean resend) {

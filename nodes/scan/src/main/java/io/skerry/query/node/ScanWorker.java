@@ -15,6 +15,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,11 +56,13 @@ final class ScanWorker implements ScanGuard {
    * The outcome of one slice.
    *
    * @param released regions whose snapshots are no longer needed
+   * @param refused those of them that are left to another node
    * @param chunk null if the slice completed none
    * @param insideSeries whether the chunk stops inside a series
    */
   record Step(
       List<Integer> released,
+      List<Integer> refused,
       @Nullable Slice chunk,
       Progress progress,
       boolean insideSeries,
@@ -80,6 +83,7 @@ final class ScanWorker implements ScanGuard {
   private @Nullable Predicate<SeriesKey> share;
 
   private int filter;
+  private boolean regionHasOutput;
 
   /** The work so far, without the collector's arithmetic. */
   private long readWork;
@@ -145,6 +149,7 @@ final class ScanWorker implements ScanGuard {
     resumedNanos = loop.nowNanos();
     sliceNanosLeft = sliceNanos;
     List<Integer> released = new ArrayList<>();
+    List<Integer> refused = new ArrayList<>();
     long work = 0;
     do {
       check();
@@ -153,9 +158,21 @@ final class ScanWorker implements ScanGuard {
       }
       if (region == null) {
         into.finish();
-        return endChunk(released, true);
+        return endChunk(released, refused, true);
       }
-      work += selections.isEmpty() ? 0 : advance(into, region.pinned.snapshot());
+      try {
+        work += selections.isEmpty() ? 0 : advance(into, region.pinned.snapshot());
+      } catch (UncheckedIOException unreadable) {
+        // A failure would cut short the stream's other regions, which cannot be asked for again.
+        if (!job.streamed || !region.pinned.ofFollower() || regionHasOutput) {
+          throw unreadable;
+        }
+        close();
+        released.add(region.pinned.region());
+        refused.add(region.pinned.region());
+        region = null;
+        continue;
+      }
       into.limitMemory();
       if (filter == selections.size()) {
         into.leaveRegion();
@@ -170,11 +187,11 @@ final class ScanWorker implements ScanGuard {
         region = null;
       }
       if (chunkIsComplete(into)) {
-        return endChunk(released, false);
+        return endChunk(released, refused, false);
       }
     } while ((region == null && regions.isEmpty())
         || (work < settings.sliceWork() && !endsEarly && hasTime()));
-    return new Step(released, null, Progress.NONE, false, false);
+    return new Step(released, refused, null, Progress.NONE, false, false);
   }
 
   /** Whether the slice may go on. Only its time on a core counts. */
@@ -195,6 +212,7 @@ final class ScanWorker implements ScanGuard {
     Pinned next = regions.poll();
     regionsBegun++;
     filter = 0;
+    regionHasOutput = false;
     share = null;
     region = next != null ? begin(next, into) : join();
     if (region != null) {
@@ -373,6 +391,7 @@ final class ScanWorker implements ScanGuard {
           SERIES_WORK + series.pointCount() + (long) BUCKET_WORK * series.buckets().size();
       work += seriesWork;
       readWork += seriesWork;
+      regionHasOutput = true;
       into.accept(filter, series);
       if (work + into.work() >= workMax || endsEarly || chunkIsComplete(into)) {
         return work + into.work();
@@ -397,7 +416,7 @@ final class ScanWorker implements ScanGuard {
     check();
   }
 
-  private Step endChunk(List<Integer> released, boolean done) {
+  private Step endChunk(List<Integer> released, List<Integer> refused, boolean done) {
     collector().endChunk();
     chunkBeganInsideSeries = collector().insideSeries();
     budget.reserve(out.size());
@@ -408,6 +427,6 @@ final class ScanWorker implements ScanGuard {
             List.copyOf(finishedInChunk),
             Optional.ofNullable(region).map(begun -> begun.pinned.region()));
     finishedInChunk.clear();
-    return new Step(released, chunk, progress, chunkBeganInsideSeries, done);
+    return new Step(released, refused, chunk, progress, chunkBeganInsideSeries, done);
   }
 }

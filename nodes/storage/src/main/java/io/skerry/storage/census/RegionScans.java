@@ -67,7 +67,7 @@ final class RegionScans {
 
   private <T> void scan(
       RegionSource.Answer answer, Function<SeriesSnapshot, T> job, Consumer<Optional<T>> finish) {
-    if (!(answer instanceof RegionSource.Pinned(int region, SeriesSnapshot snapshot))) {
+    if (!(answer instanceof RegionSource.Pinned(int region, SeriesSnapshot snapshot, _))) {
       finish.accept(Optional.empty());
       return;
     }

@@ -179,7 +179,7 @@ class SeriesCensusTest {
                     onDone.accept(
                         List.of(
                             readable
-                                ? new RegionSource.Pinned(request.regions()[0], new Empty())
+                                ? new RegionSource.Pinned(request.regions()[0], new Empty(), false)
                                 : new RegionSource.NotHere(
                                     request.regions()[0],
                                     Optional.empty(),
