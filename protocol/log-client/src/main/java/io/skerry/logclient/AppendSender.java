@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses when a process's new entries leave, all together, and watches over its batches. */
 final class AppendSender {
   /** Entries leave at most this often; after a lull, at once. */
-  private static final long PACE_NANOS = 2_000_000;
+  private static final long PACE_NANOS = 1_000_000;
 
   /** Gateways that tick together are mostly heard within this time. */
   private static final Duration LINGER = Duration.ofMillis(6);

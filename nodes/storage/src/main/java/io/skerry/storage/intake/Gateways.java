@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** The gateways that write to this node, and its replies to them. */
 public final class Gateways {
   private static final long REPLY_NANOS = WriteMessage.REPLY_INTERVAL.toNanos();
-  private static final long TICK_SPREAD_NANOS = 9_000_000;
+
+  /** Frames this close are of one tick. It is for each base period between ticks, and one more. */
+  private static final long TICK_SPREAD_NANOS = 4_500_000;
+
   private static final long DISTRUST_NANOS = 3_000_000_000L;
   private static final long ACTIVE_NANOS = 2_000_000_000L;
   private static final long FORGET_NANOS = 600_000_000_000L;
@@ -204,7 +207,7 @@ public final class Gateways {
     long now = context.loop().nowNanos();
     int heard = 0;
     for (Session session : bySlot.values()) {
-      heard += now - session.heardNanos < TICK_SPREAD_NANOS ? 1 : 0;
+      heard += now - session.heardNanos < TICK_SPREAD_NANOS * (periods + 1) ? 1 : 0;
     }
     return heard < active;
   }
