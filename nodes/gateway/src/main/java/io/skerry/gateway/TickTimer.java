@@ -2,6 +2,7 @@ package io.skerry.gateway;
 
 import io.skerry.base.env.Loop;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * Chooses when the next tick runs. Whatever it carries, a tick costs the cluster a chain of
@@ -28,26 +29,28 @@ final class TickTimer {
   /** For this many periods after two writes overlapped, more are expected to. */
   private static final int BUSY_PERIODS = 10;
 
-  /** The period is two and three base periods past these counts of nodes. */
+  /** The period grows by a base period past each of these counts of nodes. */
+  private static final int[] NODE_STEPS = {8, 24};
+
+  /** Or past each of these counts of parts, since a longer tick has few more. */
+  private static final int[] PART_STEPS = {200, 600, 2_000};
+
+  private static final int MAX_PERIODS = 1 + PART_STEPS.length;
+
+  /** Past either of these even a lone sender waits for ticks. Past the first they are waves. */
   private static final int MANY_NODES = 24;
 
-  private static final int VERY_MANY_NODES = 72;
-
-  /**
-   * Likewise past these counts of parts, since a longer tick has few more. Past both it is four.
-   */
   private static final int MANY_PARTS = 1_500;
 
-  private static final int VERY_MANY_PARTS = 6_000;
-  private static final int MAX_PERIODS = 4;
-
   /**
-   * A tick with this many rows for a few nodes has long paid for itself, and only holds up senders
-   * that wait for their answers. The period is then halved, at most twice.
+   * A tick with this many rows, and as many as its nodes and parts call for, has long paid for
+   * itself. It only holds up senders that wait for their answers, so the period is then halved.
    */
   private static final int MANY_ROWS = 12_000;
 
-  private static final int MAX_HALVINGS = 2;
+  private static final long ROWS_PER_NODE = 1_000;
+  private static final long ROWS_PER_PART = 40;
+  private static final int MAX_HALVINGS = 3;
 
   /** The counts of parts and rows are smoothed over about this many ticks. */
   private static final int SMOOTHING_TICKS = 16;
@@ -150,24 +153,27 @@ final class TickTimer {
     }
     parts += (partsSent - parts) / SMOOTHING_TICKS;
     manyNodes = nodesReached > MANY_NODES;
-    int forNodes = nodesReached > VERY_MANY_NODES ? 3 : manyNodes ? 2 : 1;
-    int forParts = parts > VERY_MANY_PARTS ? 3 : parts > MANY_PARTS ? 2 : 1;
-    wantedPeriods = forNodes == 3 && forParts == 3 ? MAX_PERIODS : Math.max(forNodes, forParts);
+    wantedPeriods = 1 + Math.max(passed(NODE_STEPS, nodesReached), passed(PART_STEPS, parts));
     int periods = wantedPeriods == 1 ? 1 : Math.max(wantedPeriods, sharedPeriods);
-    periodNanos = periods > 1 ? basePeriodNanos * periods : basePeriodNanos >> halvings(rowsSent);
+    long manyRows = Math.max(MANY_ROWS, ROWS_PER_NODE * nodesReached + ROWS_PER_PART * parts);
+    periodNanos = (basePeriodNanos * periods) >> halvings(rowsSent, manyRows);
     leadNanos = manyNodes ? Math.clamp(leadNanos, 0, periodNanos / 3) : 0;
 
-    if (openWrites > 1 || periods > 1) {
+    if (openWrites > 1 || manyNodes || parts > MANY_PARTS) {
       busyUntilNanos = nowNanos + BUSY_PERIODS * basePeriodNanos * periods;
     }
   }
 
-  private int halvings(int rowsSent) {
+  private static int passed(int[] steps, int count) {
+    return (int) Arrays.stream(steps).filter(step -> count > step).count();
+  }
+
+  private int halvings(int rowsSent, long manyRows) {
     rows += (rowsSent - rows) / SMOOTHING_TICKS;
-    if (rows > MANY_ROWS && halvings < MAX_HALVINGS) {
+    if (rows > manyRows && halvings < MAX_HALVINGS) {
       halvings++;
       rows /= 2;
-    } else if (rows < MANY_ROWS / 3 && halvings > 0) {
+    } else if (rows < manyRows / 3 && halvings > 0) {
       halvings--;
       rows *= 2;
     }

@@ -24,9 +24,11 @@ class TickTimerTest {
   @CsvSource({
     "1, 3, 1, 1000",
     "5, 3, 24, 200",
-    "1, 40, 40, 100",
+    "1, 12, 960, 1000",
+    "5, 12, 24, 100",
+    "1, 40, 40, 67",
     "5, 150, 500, 67",
-    "5, 3, 1000000, 67",
+    "5, 3, 1000000, 51",
     "5, 150, 1000000, 51"
   })
   void ticksThinOutWithOverlapAndFanOut(int openWrites, int nodes, int parts, int expectedTicks) {
@@ -53,7 +55,7 @@ class TickTimerTest {
       }
       ticksInASecond.add(ticks);
     }
-    assertThat(ticksInASecond.get(1)).isBetween(398, 402);
+    assertThat(ticksInASecond.get(1)).isBetween(798, 802);
     assertThat(ticksInASecond.get(3)).isBetween(98, 102);
   }
 
