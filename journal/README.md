@@ -32,6 +32,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The write path at 12,000 regions](write-path.md)
 - [A tick's cost: flat parts against bundles](flat-ticks.md)
 - [Gateways number keys too](gateway-numbers.md)
+- [Packing rows on the parsing threads](packing-on-parsers.md)
+- [Where a write waits](where-a-write-waits.md)
 - [A slow node's backlog in a gateway](gateway-backlog.md)
 - [The road of the write path's speed](ingest-speed.md)
 - [What a part costs a storage node](cost-of-a-part.md)

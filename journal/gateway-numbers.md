@@ -1,6 +1,6 @@
 # Gateways number keys too
 
-From format level 4 only a new table ends the numbers, and a flush does not: see [the table of series](table-of-series.md).
+From format level 4 only a new table ends the numbers, and a flush does not: see [the table of series](table-of-series.md). Every part is now numbered, [by the parsing threads](packing-on-parsers.md).
 
 ## Problem
 
