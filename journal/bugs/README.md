@@ -6,8 +6,6 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 ## With a script that still shows the bug
 
 - [A region that could not flush refused every shuffled write](closed_region_refuses_shuffled_writes.md)
-- [A controller that is cut from its standby and the store stays active](cut_controller_without_store_stays_active.md)
-- [A damaged manifest keeps the gateways unready for five minutes](damaged_manifest_unreadies_gateways.md)
 - [A delete waits for the other regions of a split](delete_waits_for_split_sibling.md)
 - [Open: a founder's drain returns after a split's put that failed but landed](drain_returns_beside_unanswered_split.md)
 - [An export fails through a link into a folder that is not writable](export_fails_through_link_into_closed_folder.md)
@@ -27,7 +25,6 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_skew_lowers_raw_counter.md)
 - [Founders that die between the placing and the opening of a split's children stop flushes](placed_children_stop_flushes.md)
 - [Open: the wait for a place uses up a read's minute, and old rows pass the limit](queued_read_frees_old_rows.md)
-- [A gateway gets ready without a route that the others have](ready_gateway_lacks_followers.md)
 - [Open: `refused_manifests_stop_shuffled_writes`](refused_manifests_stop_shuffled_writes.md)
 - [A delete by replica uncovers an overwritten point](replica_delete_uncovers_overwritten.md)
 - [Open: old rows pass the limit on new series after a read that failed slowly](slow_failure_frees_old_rows.md)
@@ -258,6 +255,9 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [No critical alert fired when all replicas of a topic were down](lost_topic_raises_no_alert.md)
 - [Low log disks stopped the failover that would have freed them](low_disks_stop_the_controller.md)
 - [Nine shortenings in one grace made retention forget what it had dropped](many_rules_then_longer_retention_shows_gaps.md)
+- [A controller that was cut from its standby and the store stayed active](cut_controller_without_store_stays_active.md)
+- [A gateway got ready without a route that the others had](ready_gateway_lacks_followers.md)
+- [A damaged manifest kept the gateways unready for five minutes](damaged_manifest_unreadies_gateways.md)
 - [The fivefold wait for a mass silence ended at 6 s, or at one failure timeout](mass_silence_ends_at_one_timeout.md)
 - [The wait in a mass silence ended once a third of the nodes were back](mass_silence_ends_with_first_back.md)
 - [Superseded in part by \[what a restore asks\](../restore-asks.md).](match_restore_applies_older_erasure.md)

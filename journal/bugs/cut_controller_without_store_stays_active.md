@@ -1,13 +1,13 @@
-# A controller that is cut from its standby and the store stays active
+# A controller that was cut from its standby and the store stayed active
 
-Open. **Found by** reading [ebc77534](cut_controllers_take_turns.md), which caused it. An independent test showed it on real processes.
+**Found by** reading [ebc77534](cut_controllers_take_turns.md), which caused it. An independent test showed it on real processes.
 
 **How it shows.** Two controllers are cut from each other, and settle. Then the store fails the active one alone. All 55 deletes in a minute got 503. Before, the two took turns, so one got through in 4 to 6 s.
 
 **Cause.** The active controller makes way only over the cut link. The standby holds back, since every node hears the active one.
 
-**Why the fix stays.** This takes two faults, and the turns took one.
+**Fix.** An active controller whose probe of the store fails, and that misses a standby, says so in its answers. The nodes then stop vouching for it, and the standby takes over.
 
-**Not tried.** The active controller could tell the nodes that the store fails it, and they would stop vouching for it. That needs one more field.
+**Cost.** If the store fails both while they are cut, they take turns again until either fault ends.
 
-**Test.** The script of this name.
+**Test.** `StoreAccessTest.soDoesAStandbyThatIsCutFromIt`, which failed without the fix. The script held with it.

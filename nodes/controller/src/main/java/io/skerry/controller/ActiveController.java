@@ -320,7 +320,12 @@ final class ActiveController implements ControllerNode.Duty {
                 released,
                 controllers,
                 process.identity,
-                settings.witnesses()));
+                settings.witnesses(),
+                around.storeAccess().fails() && missesAStandby()));
+  }
+
+  private boolean missesAStandby() {
+    return roster.withRole(Role.CONTROLLER).stream().anyMatch(Member::down);
   }
 
   private void onReports(ControlMessage.Reports reports) {

@@ -36,6 +36,26 @@ class StoreAccessTest {
   }
 
   @Test
+  void soDoesAStandbyThatIsCutFromIt() {
+    List<String> others =
+        cluster.controllers.keySet().stream().filter(id -> !id.equals(active)).toList();
+    String second = others.getFirst();
+    cluster.world.host(others.getLast()).kill();
+    cluster.world.network().cut(active, second);
+    cluster.world.network().cut(second, active);
+    cluster.run(30_000);
+    assertThat(cluster.activeController().id()).isEqualTo(second);
+    long epoch = epoch();
+
+    store.cutOff(second, true);
+    restartGateway();
+    cluster.await("an identity", 30_000, this::identified);
+    cluster.run(60_000);
+    assertThat(cluster.activeController().id()).isEqualTo(active);
+    assertThat(epoch()).isEqualTo(epoch + 1);
+  }
+
+  @Test
   void noneTakesOverWhileItFailsThemAll() {
     long epoch = epoch();
     cluster.controllers.keySet().forEach(id -> store.cutOff(id, true));

@@ -13,7 +13,7 @@ final class MissingRoutes {
   /** A region that cannot be opened looks like one that opens slowly. */
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
-  private static final Duration PATIENCE_WHILE_LOG_IS_BLOCKED = Duration.ofSeconds(30);
+  private static final Duration PATIENCE_IN_OUTAGE = Duration.ofSeconds(30);
 
   private final GatewayLink link;
   private boolean anyRouted;
@@ -41,7 +41,6 @@ final class MissingRoutes {
     boolean waiting = areAwaited() && anyRouted && link.connected();
     waitedNanos = waiting ? waitedNanos + round.toNanos() : 0;
     blockedNanos = waiting && link.knowsOfOutage() ? blockedNanos + round.toNanos() : 0;
-    givenUp |=
-        waitedNanos > PATIENCE.toNanos() || blockedNanos > PATIENCE_WHILE_LOG_IS_BLOCKED.toNanos();
+    givenUp |= waitedNanos > PATIENCE.toNanos() || blockedNanos > PATIENCE_IN_OUTAGE.toNanos();
   }
 }

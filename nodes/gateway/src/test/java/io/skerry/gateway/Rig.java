@@ -177,7 +177,8 @@ final class Rig {
             () -> {
               channel.send(to, new ControlMessage.Offer(context.incarnation(), session));
               channel.send(
-                  to, new ControlMessage.Ack(session, 0, false, List.of(), identity, List.of()));
+                  to,
+                  new ControlMessage.Ack(session, 0, false, List.of(), identity, List.of(), false));
             });
   }
 }

@@ -66,6 +66,7 @@ public abstract class ControlLink {
   private long received;
   private long beats;
   private int silentBeats;
+  private boolean controllerWantsRelief;
   private boolean searching;
   private boolean ready;
   private boolean leaving;
@@ -266,6 +267,7 @@ public abstract class ControlLink {
     session = offer.session();
     active = from;
     controllers.add(from);
+    controllerWantsRelief = false;
     received = 0;
     silentBeats = 0;
     heartbeatNow();
@@ -277,6 +279,7 @@ public abstract class ControlLink {
 
   private void onAck(Ack ack) {
     silentBeats = 0;
+    controllerWantsRelief = ack.wantsRelief();
     controllers.retainAll(ack.controllers());
     ack.controllers().forEach(this::addController);
     if (needsLease()) {
@@ -332,7 +335,7 @@ public abstract class ControlLink {
         true,
         context.certificateExpiryMillis().getAsLong(),
         context.network().refusedCertificate(),
-        connected(),
+        connected() && !controllerWantsRelief,
         starvation.starved());
   }
 

@@ -88,7 +88,7 @@ public final class GatewayLink extends ControlLink {
         : known.explanation() + " This request met: " + symptom;
   }
 
-  /** Whether the controller says that a log topic is blocked, or has long been silent. */
+  /** Whether the controller says that a topic or region is blocked, or has long been silent. */
   public boolean knowsOfOutage() {
     return outage != null;
   }

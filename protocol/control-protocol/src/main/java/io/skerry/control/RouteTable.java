@@ -151,6 +151,9 @@ public final class RouteTable {
         int region = route.region();
         makeRoom(region);
         followers.set(region, route.followers().stream().map(this::address).toList());
+        if (route.epoch() == Fact.Route.UNLED) {
+          continue;
+        }
         namedByController[region] = address(route.leader());
         if (route.epoch() >= epochs[region]) {
           confirmedEpochs[region] = route.epoch();

@@ -107,6 +107,14 @@ public final class Problems {
             .formatted(names(down)));
   }
 
+  static Problem ofLostManifest(int region, String cause) {
+    return new Problem(
+        true,
+        "Writes and reads of region " + region + " are blocked.",
+        "Its manifest is missing or damaged: " + cause + ".",
+        "Put the object back, or follow \"Force a recovery\" in the runbook.");
+  }
+
   static Problem ofNameKeptApart(String name) {
     return new Problem(
         false,

@@ -14,6 +14,7 @@ import io.skerry.control.admin.AdminReply.TopicView;
 import io.skerry.control.admin.Problem;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.NodeStatus;
+import io.skerry.control.wire.RegionReport;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Region;
 import io.skerry.controller.cluster.RegionMap;
@@ -30,7 +31,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The cluster as operators see it, in answers and in metrics. */
 public final class Views {
@@ -165,18 +168,23 @@ public final class Views {
         .map(Problems::ofNameKeptApart)
         .ifPresent(problems::add);
     around.storeAccess().problem().ifPresent(problems::add);
+    firstDamage().ifPresent(problems::add);
     around.certificates().problem().ifPresent(problems::add);
     problems.sort(Comparator.comparing(problem -> !problem.blocking()));
     return new AdminReply.Problems(problems);
   }
 
-  /** Tells the gateways of blocked topics, so that their errors name the true cause. */
+  /** Tells the gateways of blocked topics and regions, so that their errors name the true cause. */
   public void announceOutage(Topics topics) {
     topics.ids().forEach(topic -> blockedTopics.set(topic, topics.blocked(topic)));
+    List<Problem> problems = new ArrayList<>();
     if (topics.anyBlocked()) {
       List<NodeView> logNodes =
           roster.withRole(Role.LOG).stream().map(node -> view(node, topics, 0, false)).toList();
-      List<Problem> problems = new Problems(logNodes, topicViews(topics)).ofBlockedTopics();
+      problems.addAll(new Problems(logNodes, topicViews(topics)).ofBlockedTopics());
+    }
+    firstDamage().ifPresent(problems::add);
+    if (!problems.isEmpty()) {
       var outage =
           new ControlMessage.Outage(
               problems.stream().limit(OUTAGES_TOLD).map(Problem::text).collect(joining(" ")),
@@ -185,6 +193,16 @@ public final class Views {
           .filter(Member::up)
           .forEach(gateway -> around.link().send(gateway.address(), outage));
     }
+  }
+
+  private Optional<Problem> firstDamage() {
+    return unserved.stream()
+        .filter(region -> !region.placement.leader().isEmpty())
+        .flatMap(
+            region -> Stream.ofNullable(roster.get(region.placement.leader()).report(region.id)))
+        .filter(RegionReport::showsDamage)
+        .min(Comparator.comparingInt(RegionReport::region))
+        .map(report -> Problems.ofLostManifest(report.region(), report.cause()));
   }
 
   private List<NodeView> nodeViews(Topics topics) {

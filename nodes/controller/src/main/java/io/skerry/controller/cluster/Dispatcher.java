@@ -65,7 +65,13 @@ public final class Dispatcher {
     }
     if (region.holder != null) {
       routes.put(new Fact.Route(region.id, region.epoch, peer(region.holder), caughtUp));
+    } else if (!caughtUp.isEmpty() && !hasBeenLed(region)) {
+      routes.put(new Fact.Route(region.id, Fact.Route.UNLED, peer(leader), caughtUp));
     }
+  }
+
+  private boolean hasBeenLed(Region region) {
+    return routes.get(region.id) instanceof Fact.Route route && route.epoch() != Fact.Route.UNLED;
   }
 
   void order(Member member, RegionOrder order) {

@@ -94,8 +94,13 @@ public final class StoreAccess {
     }
   }
 
+  /** Whether this controller's last probe failed. */
+  public boolean fails() {
+    return !fault.isEmpty();
+  }
+
   public Optional<Problem> problem() {
-    if (fault.isEmpty()) {
+    if (!fails()) {
       return Optional.empty();
     }
     return Optional.of(

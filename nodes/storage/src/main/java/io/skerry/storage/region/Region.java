@@ -261,6 +261,12 @@ public final class Region {
     }
   }
 
+  void onManifestLost(Exception cause) {
+    if (role instanceof Role.Loading loading && loading.step() != Step.OUTDATED) {
+      reporter.damaged(cause.toString());
+    }
+  }
+
   public void allowReplay(boolean allowed) {
     mayReplay = allowed;
   }

@@ -137,8 +137,15 @@ final class Replayer {
                     "region {}: cannot load its manifest: {}", region.id(), failure.toString());
               }
               region.onLoadFailed();
+              if (isLoss(failure)) {
+                region.onManifestLost(failure);
+              }
               pause(backoff.next(), this::describe);
             });
+  }
+
+  private static boolean isLoss(Exception failure) {
+    return failure instanceof NoSuchFileException || failure instanceof MalformedException;
   }
 
   /** The region takes writes meanwhile, and reads wait only if there are entries to apply. */
@@ -169,7 +176,7 @@ final class Replayer {
                     region.id(),
                     failure.toString());
               }
-              if (failure instanceof NoSuchFileException || failure instanceof MalformedException) {
+              if (isLoss(failure)) {
                 onTableLost();
               }
               stepEnded();

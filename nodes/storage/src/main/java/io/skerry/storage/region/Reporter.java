@@ -24,6 +24,10 @@ final class Reporter {
     send(RegionReport.declined(region, epoch, cause));
   }
 
+  void damaged(String cause) {
+    send(RegionReport.damaged(region, cause));
+  }
+
   void leading(Leader leader, boolean held) {
     send(
         leader.open()

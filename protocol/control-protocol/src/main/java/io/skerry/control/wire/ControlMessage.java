@@ -32,7 +32,7 @@ public sealed interface ControlMessage {
    * @param knowsLeases always true, which controllers of 0.6.0 need
    * @param certificateExpiryMillis when its TLS certificate expires; 0 without one
    * @param refusedCertificate as {@link io.skerry.base.env.Network#refusedCertificate}
-   * @param connected whether it has lately heard its session's controller
+   * @param connected whether it has lately heard its session's controller, and that wants no relief
    * @param starved whether its loop has lately waited long for a core
    */
   @Tag(1)
@@ -145,6 +145,8 @@ public sealed interface ControlMessage {
    * @param received the version of the node's feed that the controller has
    * @param released whether a leaving node has handed over all that it can
    * @param witnesses whom to {@link AskWitness ask} for the settings; empty if that is not known
+   * @param wantsRelief whether the store fails this controller, and a standby that it cannot reach
+   *     should take over
    */
   @Tag(12)
   record Ack(
@@ -153,7 +155,8 @@ public sealed interface ControlMessage {
       boolean released,
       List<Address> controllers,
       Optional<GatewayIdentity> identity,
-      List<Address> witnesses)
+      List<Address> witnesses,
+      boolean wantsRelief)
       implements ToNode {}
 
   /** Changes in a storage node's orders or a gateway's routes. */

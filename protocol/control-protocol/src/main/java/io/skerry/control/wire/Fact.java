@@ -20,6 +20,9 @@ public sealed interface Fact permits RegionOrder, RegionReport, Fact.Route, Fact
   /** To gateways: who serves a region, as {@link Peer} numbers. */
   @Tag(20)
   record Route(int region, long epoch, int leader, List<Integer> followers) implements Fact {
+    /** The epoch of a route whose leader has yet to claim the region. Only its followers serve. */
+    public static final long UNLED = 0;
+
     @Override
     public int key() {
       return region;

@@ -7,7 +7,7 @@ import io.skerry.base.codec.Tag;
  *
  * @param epoch as each {@link Phase} says; otherwise 0
  * @param pauseMicros when leading after a move, the time from the claim until taking writes
- * @param cause why an order was declined
+ * @param cause why an order was declined, or what damage keeps the region from opening
  * @param replaying whether a leader has yet to apply the entries of earlier epochs
  * @param held whether a leader has been told not to
  */
@@ -51,6 +51,14 @@ public record RegionReport(
 
   public static RegionReport declined(int region, long epoch, String cause) {
     return new RegionReport(region, Phase.DECLINED, epoch, 0, cause, false, false);
+  }
+
+  public static RegionReport damaged(int region, String cause) {
+    return new RegionReport(region, Phase.CATCHING_UP, 0, 0, cause, false, false);
+  }
+
+  public boolean showsDamage() {
+    return phase == Phase.CATCHING_UP && !cause.isEmpty();
   }
 
   /** Whether the node believes that {@code epoch} is its own. */

@@ -54,6 +54,15 @@ final class UnopenedRegionsTest {
   }
 
   @Test
+  void soDoesALostManifest() {
+    world.store().list("manifests/1/3/").forEach(world.store()::delete);
+    world.hosts().forEach(cluster::start);
+    assertUnreadyFor(ofSeconds(30));
+    world.await("g1 to be ready", PATIENCE, gateway()::ready);
+    assertThat(gateway().controlLink().explain("")).contains("region 3", "manifests/1/3/");
+  }
+
+  @Test
   void anyOtherRegionIsAwaitedUntilNoneHasOpenedForFiveMinutes() {
     world.store().failGets(key -> key.startsWith("manifests/1/"));
     world.hosts().forEach(cluster::start);
