@@ -20,3 +20,55 @@ One generator checks an answer against what it has itself sent. With several, no
 | **Each has a `grid` label of its own, and reads of the fleet match all and group by it** | Chosen. The store does the whole work, and each generator checks its own groups |
 
 The cluster's CPU time and memory come from `tools/bench/machine-meter` on each machine, which also times echoes between them. Scraping `/metrics` would have cost the nodes CPU, and lost them during a partition.
+
+## A slice
+
+A twelfth of the day ran on one storage node with 160 regions and a write buffer of 2 GiB, on six quiet cores (2b7183d9, seconds 120 to 180, one run).
+The node took 2.2 cores, the gateway 0.4 and the log 0.4, in 5.2 GiB. So the whole needs about 26 cores of storage nodes and 10 for the rest, and memory is no limit.
+Two zones must hold that, so we took nine storage machines of 8 cores. The slice already showed the bottleneck: 1.95 of the node's 2.4 profiled cores were long scans.
+
+## The first run
+
+b0a46c85 ran for 16 minutes on 31 virtual machines with 139 cores: nine storage nodes with `--write-buffer 4GiB`, nine log nodes, six gateways, three of MinIO with no parity, and four generators.
+It had 2,400 regions and 12 topics. Every region flushed about seven times, which is too few for a merge. The machines' hosts took 8.5 cores, and an echo between machines took 2.4 ms, or 16 at the p99.
+
+| Seconds 180 to 300 | Aim | Measured |
+| --- | --- | --- |
+| Points per CPU-second | 0.5M | 0.20M, at 10.0M points/s |
+| Cores | 20 | 49.7: scans 35.2, storage loops 4.3, gateways 5.4, the log 2.6 |
+| Resident | 160 GB | 110 GiB, most of it heaps that are taken at the start |
+| A write's p99, the median of 5 s periods | 100 ms | 144 to 178 ms |
+| A site's rule; another rule | 0.1; 1 s | 0.10; 3.7 s |
+| A board of the fleet | 2 s | None of 312 was answered whole in the whole measured time |
+
+All of 838,000 answers, and a sample of 238M points, were right.
+
+**The bottleneck is reads of the whole fleet.** Four times the readers of five times the series is 21 times Tidewire's work: about 18M series a second, at 1.3 to 2 µs each.
+Every place for a long scan was taken, with 260 queued on a node, and a busy site's panel waited 35 s behind them. Scans allocated 1.8 GB/s on a node, which collected 16 times a second.
+Without scans the cluster took 14.5 cores, which is 0.69M points per CPU-second. To fit the aim, a series must cost under 0.3 µs.
+
+The faults came 30 to 55 s apart, one try each. A write's wait includes its resends. No write was refused. Reads were overloaded before the first fault, so only a site's rules say anything.
+
+| Fault | Longest write: killed, silent, no power | A site's rule, the worst p99 of 5 s |
+| --- | --- | --- |
+| A storage machine | 0.7, 1.5, 0.9 s | 4.7, 5.1, 3.1 s |
+| A log leader's machine | 0.5, 1.0, 1.0 s | 1.5¹, 0.5, 0.2 s |
+| A gateway's and controller's machine² | 0.6, 1.5, 0.9 s | 0.1, 0.8, 0.1 s |
+| A zone, for 70 s | 2.8 s for lines, 3.0 for gzip, **11.4 for remote write** | **20 s**, and 44 were refused |
+
+¹ It was 2.1 s just before the fault.
+
+² The silent one and the one without power had the active controller.
+
+**After the zone's loss, some regions could not be read for over 45 s.** All were claimed within 2 s. Each heir then had 133 regions of about 22,000 entries to replay, some 4 s of work.
+But the slowest heir's loop stayed 80% busy for a minute. Writes waited 0.3 s on it, which is as long as the connections of remote write allow, so that sender did not catch up until the zone was back.
+
+The generator had two faults of its own, which spoil the minute after the zone's return. A call to a lost gateway held the mover's lock, and 500 moves then went at once. A read that had timed out was sent to every other gateway.
+
+## Each write woke every waiting read
+
+A read waits at its region until the replay reaches it. Every commit ran all the region's waiters, though a commit behind a replay applies nothing. A read by zone or device waits at every region that is replaying, for 3 s at a time.
+By arithmetic, 133 regions with 250 commits a second and 300 waiting reads make 10M checks a second, on the thread that replays. Now only an entry that is applied wakes them.
+
+**Wrong guesses.** That pages of 8 MiB stalled the loop: a storage node asks for 256 KiB. That the gateway's loop would be the first limit: it was a third busy.
+That a silent log leader costs 2.8 s: it cost 1.0. The old figure came just after another log node's restart.

@@ -13,6 +13,7 @@ import io.skerry.write.Room;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +70,30 @@ class ReplayTest {
         });
     rig.assertWhole(0);
     rig.assertWhole(1);
+  }
+
+  @Test
+  void writesThatQueueBehindAReplayWakeNoWaitingRead() {
+    Rig rig = new Rig(1, 1);
+    rig.write(0, 5, 0);
+    var heldUp = new AtomicBoolean(true);
+    rig.world
+        .network()
+        .addFilter(
+            (_, _, message) ->
+                !(heldUp.get() && message instanceof LogMessage.Read read && read.replay()));
+    rig.host("s1").kill();
+    rig.lead("s2", 0);
+    var woken = new AtomicBoolean();
+    rig.node("s2").regions().get(0).data().await(() -> woken.set(true));
+
+    rig.write(0, 5, 0);
+    rig.runMillis(2_000);
+    assertThat(woken).isFalse();
+
+    heldUp.set(false);
+    rig.await("the replay", woken::get);
+    rig.assertWhole(0);
   }
 
   @Test

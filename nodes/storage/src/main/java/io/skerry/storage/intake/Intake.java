@@ -467,6 +467,7 @@ public final class Intake {
       if (part.defines()) {
         followTable();
       }
+      data.wakeWaiters();
     } else if (sequence > data.applied()) {
       if (backlog == null) {
         backlog = new Backlog(memory);
@@ -474,7 +475,6 @@ public final class Intake {
       backlog.add(sequence, entry, data.awaitsLog());
       metrics.entriesDeferred.increment();
     }
-    data.wakeWaiters();
   }
 
   /** Applies the deferred entries that replay has reached. */
