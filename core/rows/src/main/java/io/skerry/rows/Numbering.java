@@ -66,25 +66,6 @@ public final class Numbering {
     return (long) Long.BYTES * slots.length;
   }
 
-  /** Pulls the start of the slots into the processor's cache. See {@link #warm}. */
-  public int touch() {
-    return slots.length;
-  }
-
-  /**
-   * Pulls into the processor's cache what writing some rows will look up.
-   *
-   * @return a sum of what was read, which the caller must keep so that the reads are not dropped
-   */
-  public long warm(HashedRows rows, int from, int to) {
-    long sum = 0;
-    for (int text = rows.schemaCount + from; text < rows.schemaCount + to; text++) {
-      sum += NumberSlots.touch(slots, rows.digests[Digests.WORDS * text]);
-      sum += NumberSlots.touch(slots, rows.digests[Digests.WORDS * rows.schemaOf(text)]);
-    }
-    return sum;
-  }
-
   /** Writes some rows to {@code out}, and the texts that get a number to {@code definitions}. */
   public void write(HashedRows rows, int from, int to, ByteWriter definitions, ByteWriter out) {
 

@@ -46,7 +46,11 @@ public final class Translation {
     return numbers.length;
   }
 
-  /** As {@link Numbering#warm}. */
+  /**
+   * Pulls into the processor's cache what writing some rows will look up.
+   *
+   * @return a sum of what was read, which the caller must keep so that the reads are not dropped
+   */
   public int warm(ForeignRows rows, int from, int to) {
     int sum = 0;
     int last = numbers.length - 1;

@@ -189,21 +189,23 @@ public final class Intake {
    */
   public static long warm(@Nullable Intake[] byPart, FrameParts frame, int slot) {
     long sum = 0;
-    for (int part = 0; part < frame.parts(); part++) {
-      Intake intake = byPart[part];
-      sum += intake == null ? 0 : intake.logged + intake.bytesUntilSample + intake.streams.length;
+    @Nullable Numbers[] numbers = new Numbers[byPart.length];
+    for (Intake intake : byPart) {
+      sum += intake == null ? 0 : intake.logged + intake.bytesUntilSample;
     }
-    for (int step = 0; step < Numbers.WARMING_STEPS; step++) {
-      for (int part = 0; part < frame.parts(); part++) {
-        Intake intake = byPart[part];
-        if (intake != null) {
-          sum +=
-              intake.numbers.warm(step, frame, part, slot)
-                  + (step == 0 ? intake.writer.epoch() : intake.writer.touch());
-        }
+    int stream = slot * LONGS_PER_SLOT;
+    for (int part = 0; part < byPart.length; part++) {
+      Intake intake = byPart[part];
+      if (intake != null) {
+        numbers[part] = intake.numbers;
+        long[] streams = intake.streams;
+        sum += stream < streams.length ? streams[stream] + streams[stream + CHECKED] : 0;
+        sum += intake.writer.touch();
       }
     }
-    return sum;
+    return frame instanceof NumberedFrameReader numbered
+        ? sum + Numbers.warm(numbers, numbered, slot)
+        : sum;
   }
 
   /** Logs a part of the frame in hand, unless it is a repeat or must be sent again. */

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * 4 they always are, and end at each flush, so that a checkpoint needs none.
  */
 final class Numbers {
-  /** How many pointers lie between this object and the memory that a row needs. */
-  static final int WARMING_STEPS = 4;
-
   private static final Translation[] NONE = {};
 
   private final Services services;
@@ -157,21 +154,34 @@ final class Numbers {
     return PartEntry.startingTable(id);
   }
 
-  /** Reads what a part will need, one pointer further at each step. See {@link Intake#warm}. */
-  long warm(int step, FrameParts frame, int part, int slot) {
-    if (step == 0 || own == null) {
-      return translations.length;
+  /**
+   * See {@link Intake#warm}. The loops are short, so that many parts' misses fit in the processor's
+   * window.
+   */
+  static long warm(@Nullable Numbers[] byPart, NumberedFrameReader frame, int slot) {
+    long sum = 0;
+    for (Numbers numbers : byPart) {
+      sum += numbers == null ? 0 : numbers.heapBytes + numbers.translations.length;
     }
-    int from = frame.firstRow(part);
-    int to = frame.endRow(part);
-    if (frame instanceof FrameReader spelled) {
-      return step == 1 ? own.touch() : step == 2 ? own.warm(spelled.rows(), from, to) : 0;
+    @Nullable Translation[] known = new Translation[byPart.length];
+    for (int part = 0; part < known.length; part++) {
+      Numbers numbers = byPart[part];
+      if (numbers != null && numbers.own != null) {
+        sum += numbers.own.count();
+        known[part] = numbers.translationOf(slot);
+      }
     }
-    Translation known = translationOf(slot);
-    if (known == null || step == 1) {
-      return known == null ? 0 : known.count();
+    for (Translation translation : known) {
+      sum += translation == null ? 0 : translation.touch();
     }
-    return step == 2 ? known.touch() : known.warm(((NumberedFrameReader) frame).rows(), from, to);
+    for (int part = 0; part < known.length; part++) {
+      Translation translation = known[part];
+      sum +=
+          translation == null
+              ? 0
+              : translation.warm(frame.rows(), frame.firstRow(part), frame.endRow(part));
+    }
+    return sum;
   }
 
   /** Whether a part spells out its keys, stands alone, or builds on numbers that are known here. */
