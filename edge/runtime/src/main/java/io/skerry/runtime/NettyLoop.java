@@ -15,8 +15,6 @@ import java.util.SplittableRandom;
 import java.util.Timer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
@@ -57,9 +55,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
           case FLUSH -> Math.clamp(cores, 4, 8);
           case BACKGROUND -> Math.clamp(cores / 2, 2, 4);
           case FETCH -> 64;
-          // The scans' scheduler decides how many of these run at once. A pool of fixed size would
-          // have the loop start a thread for each job until it had them all, though some were idle.
-          case URGENT_QUERY, QUERY, LONG_QUERY -> 0;
+          // The scans' scheduler decides how many of these run at once.
+          case URGENT_QUERY, QUERY, LONG_QUERY -> Integer.MAX_VALUE;
         };
     ThreadFactory named = new DefaultThreadFactory(pool.name().toLowerCase(Locale.ROOT), true);
     boolean givesWay =
@@ -68,17 +65,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             || pool == Pool.QUERY
             || pool == Pool.LONG_QUERY;
     // Callers bound their own jobs, as the Loop contract says.
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            threads,
-            threads == 0 ? Integer.MAX_VALUE : threads,
-            30,
-            SECONDS,
-            threads == 0 ? new SynchronousQueue<>() : new LinkedBlockingQueue<>(),
-            givesWay ? task -> named.newThread(LowPriority.of(task)) : named,
-            new ThreadPoolExecutor.DiscardPolicy());
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
+    return WorkerPool.of(threads, givesWay ? task -> named.newThread(LowPriority.of(task)) : named);
   }
 
   /** The Netty side of this loop, for registering sockets. */

@@ -6,8 +6,11 @@ import io.skerry.base.env.Loop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -50,6 +53,25 @@ class NettyLoopTest {
     Thread.ofPlatform().name("C2 CompilerThread9").start(compiler);
     assertThat(compiler.get()).isEqualTo(Math.max(own, LowPriority.NICE));
     assertThat(nice()).isEqualTo(own);
+  }
+
+  @Test
+  void aPoolReusesAnIdleThreadAndQueuesJobsPastItsSize() throws Exception {
+    var pool = WorkerPool.of(2, Thread::new);
+    Thread first = pool.submit(Thread::currentThread).get();
+    while (first.getState() != Thread.State.WAITING) {
+      Thread.onSpinWait();
+    }
+    assertThat(pool.submit(Thread::currentThread).get()).isSameAs(first);
+
+    var gate = new CompletableFuture<Boolean>();
+    List<Future<Boolean>> jobs = Stream.generate(() -> pool.submit(gate::join)).limit(5).toList();
+    assertThat(pool.getPoolSize()).isEqualTo(2);
+    gate.complete(true);
+    for (Future<Boolean> job : jobs) {
+      assertThat(job.get()).isTrue();
+    }
+    pool.close();
   }
 
   private static int nice() throws IOException {
