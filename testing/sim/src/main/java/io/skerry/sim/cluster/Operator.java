@@ -15,9 +15,11 @@ import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -160,21 +162,25 @@ public final class Operator {
     return splits.parents().size() - splits.unfinished().size();
   }
 
-  /** Waits until the store holds nothing of the split regions but settled files that are in use. */
+  /**
+   * Waits until the store holds nothing of the split regions but settled files that are in use. The
+   * limit is for each file, since merges go on putting more out of use.
+   */
   public void awaitSharedFilesGone(Duration limit) {
     List<String> folders =
         layout().splits().parents().stream().map(region -> "regions/" + region + "/").toList();
-    for (long endNanos = world.nowNanos() + limit.toNanos();
-        ;
-        world.runFor(Duration.ofSeconds(1))) {
+    Map<String, Long> dueNanos = new HashMap<>();
+    for (; ; world.runFor(Duration.ofSeconds(1))) {
       List<String> left =
           folders.stream()
               .flatMap(folder -> world.store().list(folder).stream())
               .filter(Predicate.not(settledFiles()::contains))
               .toList();
+      left.forEach(key -> dueNanos.putIfAbsent(key, world.nowNanos() + limit.toNanos()));
       if (left.isEmpty()) {
         return;
-      } else if (world.nowNanos() > endNanos) {
+      } else if (dueNanos.entrySet().stream()
+          .anyMatch(due -> world.nowNanos() > due.getValue() && left.contains(due.getKey()))) {
         throw world.failure("NoProgress: split regions still store " + left);
       }
     }
