@@ -57,6 +57,8 @@ final class Parsers {
 
   private static final long WINDOW_NANOS = 50_000_000;
   private static final long PARSING_NANOS_PER_WINDOW = 35_000_000;
+  private static final long LATELY_NANOS = 2_000_000_000;
+  private static final long SPOT_CHECK_NANOS = 10_000_000;
   private static final int IDLE_THREAD_SECONDS = 5;
 
   /** Breaks off a request that proves to be large, on a thread that does not take those. */
@@ -78,6 +80,7 @@ final class Parsers {
     final WriteParser parser;
     long windowStartNanos = System.nanoTime();
     long spentNanos;
+    long outOfTimeNanos = windowStartNanos - 2 * LATELY_NANOS;
 
     Worker(WriteParser parser) {
       this.parser = parser;
@@ -88,7 +91,9 @@ final class Parsers {
         windowStartNanos = nowNanos;
         spentNanos = 0;
       }
-      return spentNanos < PARSING_NANOS_PER_WINDOW;
+      boolean hasTime = spentNanos < PARSING_NANOS_PER_WINDOW;
+      outOfTimeNanos = hasTime ? outOfTimeNanos : nowNanos;
+      return hasTime;
     }
   }
 
@@ -146,6 +151,8 @@ final class Parsers {
   private final Handover handover;
   private final LongPredicate awaitLease;
   private final Pool ordinary;
+  private volatile long lookedNanos = System.nanoTime() - SPOT_CHECK_NANOS;
+  private volatile long sawBackFillNanos = System.nanoTime() - LATELY_NANOS;
 
   /** By kind. A parser is up to a hundred times slower until it has been compiled. */
   private final Map<String, Double> nanosPerByte = new ConcurrentHashMap<>();
@@ -189,8 +196,11 @@ final class Parsers {
     boolean tiny = expectedBytes <= TINY_BYTES;
     boolean inPlace = (quick || tiny) && !handover.isFull() && awaitLease.test(startNanos);
     // While nothing waits, it does not matter how old the points are.
-    boolean calm = ordinary.queue.isEmpty() && handover.takesBackFill();
-    boolean backFill = !(inPlace && (calm || tiny)) && job.isBackFill(body);
+    boolean calm =
+        ordinary.queue.isEmpty()
+            && handover.takesBackFill()
+            && startNanos - self.outOfTimeNanos >= LATELY_NANOS;
+    boolean backFill = !(inPlace && (calm || tiny)) && isBackFill(job, body, startNanos);
     var entry = new Entry(job, body, expectedBytes, arrivedNanos, backFill);
     if (inPlace && !backFill) {
       parse(self, entry);
@@ -198,6 +208,19 @@ final class Parsers {
     } else {
       (expectedBytes > WriteParser.LARGE_BYTES ? large : ordinary).add(entry);
     }
+  }
+
+  /** A look costs up to a tenth of a parse, so a gateway that meets no back-fill takes few. */
+  private boolean isBackFill(Job job, Slice body, long nowNanos) {
+    if (nowNanos - sawBackFillNanos >= LATELY_NANOS && nowNanos - lookedNanos < SPOT_CHECK_NANOS) {
+      return false;
+    }
+    lookedNanos = nowNanos;
+    boolean backFill = job.isBackFill(body);
+    if (backFill) {
+      sawBackFillNanos = nowNanos;
+    }
+    return backFill;
   }
 
   private boolean hasProvedQuick(Job job, long expectedBytes) {
