@@ -11,6 +11,8 @@ final class BodyBudget {
   /** How much sooner a body counts as slow once seven eighths of the budget are in use. */
   private static final int URGENCY = 10;
 
+  private static final int FAR_BYTES = 1 << 20;
+
   /** A few large bodies are no crowd. */
   private static final int CROWD = 128;
 
@@ -36,7 +38,7 @@ final class BodyBudget {
     if (used > limits.bodyBudgetBytes() / 4 * 3) {
       shedSlowBodies(used > limits.bodyBudgetBytes() / 8 * 7 ? URGENCY : 1);
     }
-    if (used > limits.bodyBudgetBytes() && !makeRoomFor(holder)) {
+    if (used > roomFor(holder) && !makeRoomFor(holder)) {
       usedBytes.addAndGet(-bytes);
       return false;
     }
@@ -44,11 +46,19 @@ final class BodyBudget {
     return true;
   }
 
+  /** In a crowd, a body that is far from its end leaves a 16th to those that are about to end. */
+  private long roomFor(BodyBuffer body) {
+    long budget = limits.bodyBudgetBytes();
+    return body.missingBytes() > FAR_BYTES && holders.size() > CROWD
+        ? budget - budget / 16
+        : budget;
+  }
+
   /** A burst can fill the budget within one turn of a loop, before any shedding has run. */
   private boolean makeRoomFor(BodyBuffer asker) {
     for (BodyBuffer holder : holders) {
       holder.yieldTo(asker);
-      if (usedBytes.get() <= limits.bodyBudgetBytes()) {
+      if (usedBytes.get() <= roomFor(asker)) {
         return true;
       }
     }

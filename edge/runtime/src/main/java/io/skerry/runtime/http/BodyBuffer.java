@@ -86,7 +86,7 @@ final class BodyBuffer {
     }
   }
 
-  private int missingBytes() {
+  int missingBytes() {
     return limitBytes - (bytes == null ? 0 : bytes.readableBytes());
   }
 
