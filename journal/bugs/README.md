@@ -258,6 +258,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A controller that was cut from its standby and the store stayed active](cut_controller_without_store_stays_active.md)
 - [A gateway got ready without a route that the others had](ready_gateway_lacks_followers.md)
 - [A damaged manifest kept the gateways unready for five minutes](damaged_manifest_unreadies_gateways.md)
+- [A starved controller was deposed sooner than any node was given up](starved_controller_deposed.md)
 - [The fivefold wait for a mass silence ended at 6 s, or at one failure timeout](mass_silence_ends_at_one_timeout.md)
 - [The wait in a mass silence ended once a third of the nodes were back](mass_silence_ends_with_first_back.md)
 - [Superseded in part by \[what a restore asks\](../restore-asks.md).](match_restore_applies_older_erasure.md)

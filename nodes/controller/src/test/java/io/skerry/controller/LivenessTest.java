@@ -75,6 +75,17 @@ final class LivenessTest {
     assertThat(liveness.alive("s0")).isFalse();
   }
 
+  @Test
+  void theActiveControllerGetsAsLongAsAnyNodeWhileMostAreStarved() {
+    var active = new NodeInfo(Role.CONTROLLER, "c1", new Address("m0", 7100), "");
+    run(10, nodes);
+    assertThat(liveness.patienceWith(active)).isEqualTo(Ticks.PER_SECOND);
+
+    nodes.forEach(node -> liveness.setStarved(node, true));
+    run(1, nodes);
+    assertThat(liveness.patienceWith(active)).isEqualTo(5 * Ticks.PER_SECOND);
+  }
+
   private void run(int count, String... heardMachines) {
     List<String> hosts = List.of(heardMachines);
     run(count, nodes.stream().filter(node -> hosts.contains(node.address().host())).toList());

@@ -159,7 +159,11 @@ public final class Liveness {
   public long patienceWith(NodeInfo node) {
     return machinesAndZones.stream().anyMatch(places -> places.justLost(node))
         ? timeoutTicks / 2
-        : patience();
+        : longestSilence();
+  }
+
+  private long longestSilence() {
+    return patience() * (lenient() ? MASS_SILENCE_FACTOR : 1);
   }
 
   /** The least that a node is owed while most are silent or starved, and zero at other times. */
@@ -197,7 +201,7 @@ public final class Liveness {
       // Nodes come out of it one by one, so the last has a whole timeout from its end.
       lenientUntil = ticks.now() + patience();
     }
-    long limit = patience() * (lenient() ? MASS_SILENCE_FACTOR : 1);
+    long limit = longestSilence();
     for (Pulse pulse : pulses.values()) {
       pulse.alive &= ticks.since(pulse.heardAt) <= limit || ticks.now() < pulse.excusedUntil;
     }
