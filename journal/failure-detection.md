@@ -67,6 +67,9 @@ looked at who was down, and at whether the rest had joined, only on its 100 ms t
 
 On real processes under load, a zone of three storage nodes that got SIGSTOP was down after 0.43, 0.48, 0.56 and 0.56 s, and one of them alone after 1.07 and 1.10 s.
 
+"Over a beat later" was first measured in ticks, which asked for up to 400 ms and put some verdicts off by a tick. It is now 300 ms by the clock.
+Over 200 seeds, that took the first row's longest time from 700 ms to 640, and its median from 530 to 520.
+
 A node that is alone on its machine keeps the full second, unless its zone goes too. The runs on separate machines were not repeated.
 
 ## A node that only the gateways have lost

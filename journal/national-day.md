@@ -72,3 +72,11 @@ By arithmetic, 133 regions with 250 commits a second and 300 waiting reads make 
 
 **Wrong guesses.** That pages of 8 MiB stalled the loop: a storage node asks for 256 KiB. That the gateway's loop would be the first limit: it was a third busy.
 That a silent log leader costs 2.8 s: it cost 1.0. The old figure came just after another log node's restart.
+
+## The second run
+
+The first left three questions, and one machine answers none of them. A slice with three storage nodes lost a zone in 1.4 s even before the fix, since its replay was too short for reads to pile up.
+
+1. Do the rewritten scans remove the bottleneck, and what is the next?
+2. Does a zone's loss now meet the aims, with 80 regions on a node as the sizing page advises?
+3. What do merges cost? That takes over 20 minutes.

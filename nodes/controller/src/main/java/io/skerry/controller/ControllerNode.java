@@ -156,7 +156,7 @@ public final class ControllerNode implements Node {
     public void onMessage(Address from, ControlMessage.ToController message) {
       if (message instanceof ControlMessage.Heartbeat heartbeat) {
         sawEpoch(heartbeat.session().epoch());
-        around.liveness().heard(heartbeat.node());
+        around.liveness().heard(heartbeat.node(), around.loop().nowNanos());
         around.liveness().setStarved(heartbeat.node(), heartbeat.starved());
         around.certificates().onHeartbeat(heartbeat);
         if (duty instanceof Standby standby) {

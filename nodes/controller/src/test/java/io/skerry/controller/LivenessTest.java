@@ -94,7 +94,7 @@ final class LivenessTest {
   private void run(int count, List<NodeInfo> heard) {
     for (int i = 0; i < count; i++) {
       ticks.advance();
-      heard.forEach(liveness::heard);
+      heard.forEach(node -> liveness.heard(node, ticks.now() * Ticks.PERIOD.toNanos()));
       liveness.tick();
     }
   }

@@ -32,6 +32,7 @@ public final class Liveness {
   private static final class Pulse {
     NodeInfo node;
     long heardAt;
+    long heardNanos;
 
     /** When it was last heard after a missed beat. */
     long resumedAt;
@@ -66,8 +67,8 @@ public final class Liveness {
             new Places(ticks, NodeInfo::zone, timeoutTicks));
   }
 
-  public void heard(NodeInfo node) {
-    machinesAndZones.forEach(places -> places.heard(node));
+  public void heard(NodeInfo node, long nowNanos) {
+    machinesAndZones.forEach(places -> places.heard(node, nowNanos));
     Pulse pulse = pulses.get(node.id());
     if (node.role() == Role.STORAGE && (pulse == null || !pulse.alive)) {
       storageArrivedAt = ticks.now();
@@ -85,6 +86,7 @@ public final class Liveness {
       pulse.resumedAt = ticks.now();
     }
     pulse.heardAt = ticks.now();
+    pulse.heardNanos = nowNanos;
     pulse.excusedUntil = 0;
     pulse.breaks = 0;
     pulse.alive = true;
@@ -220,7 +222,9 @@ public final class Liveness {
     List<Pulse> inside = live.stream().filter(pulse -> places.contains(place, pulse.node)).toList();
     long heardSince =
         live.stream()
-            .filter(pulse -> pulse.heardAt > place.heardAt + BEAT_TICKS)
+            .filter(pulse -> pulse.heardAt >= place.heardAt + BEAT_TICKS)
+            .filter(
+                pulse -> pulse.heardNanos - place.heardNanos > BEAT_TICKS * Ticks.PERIOD.toNanos())
             .filter(pulse -> ticks.since(pulse.resumedAt) > BEAT_TICKS)
             .count();
     if (inside.size() >= PLACE_QUORUM && 2 * heardSince > live.size()) {

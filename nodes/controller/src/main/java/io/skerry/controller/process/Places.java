@@ -16,6 +16,7 @@ final class Places {
   /** One machine or zone. */
   static final class Place {
     long heardAt;
+    long heardNanos;
 
     /** It has come back from a silence that looked like a failure, so another proves nothing. */
     long doubtedUntil;
@@ -40,7 +41,7 @@ final class Places {
     this.timeoutTicks = timeoutTicks;
   }
 
-  void heard(NodeInfo node) {
+  void heard(NodeInfo node, long nowNanos) {
     String name = naming.apply(node);
     if (name.isEmpty()) {
       return;
@@ -53,6 +54,7 @@ final class Places {
       place.doubtedUntil = ticks.now() + MEMORY_TICKS;
     }
     place.heardAt = ticks.now();
+    place.heardNanos = nowNanos;
     place.lost = false;
   }
 
