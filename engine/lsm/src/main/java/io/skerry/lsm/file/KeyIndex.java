@@ -43,6 +43,8 @@ final class KeyIndex {
   /** So few candidates are not worth narrowing by metric. */
   private static final int FEW_KEYS = 64;
 
+  private static final int UNTESTED_PER_TESTED = 2;
+
   private static final int KEYS_PER_REPORT = 256;
 
   private final List<Name> names;
@@ -90,7 +92,10 @@ final class KeyIndex {
       }
     }
     long bound = narrowest == null ? keys.count() : narrowest.keyCount;
-    int[] ofMetrics = narrowest == null || bound > FEW_KEYS ? metricKeys.ifFewerThan(bound) : null;
+    // The metrics' keys would each be read and tested, where one matcher's hits need no test.
+    long worthwhile = narrowest != null && labelMatchers == 1 ? bound / UNTESTED_PER_TESTED : bound;
+    int[] ofMetrics =
+        narrowest == null || bound > FEW_KEYS ? metricKeys.ifFewerThan(worthwhile) : null;
     if (ofMetrics != null) {
       return labelMatchers == 0 ? ofMetrics : filter(ofMetrics, selection, guard);
     }
@@ -277,6 +282,7 @@ final class KeyIndex {
     guard.reserve(listBytes + Integer.BYTES * hits.keyCount);
 
     IntList found = new IntList();
+    found.clearFor((int) hits.keyCount);
     for (int at = 0; at < hits.ranges.size(); at += 2) {
       for (int key = hits.ranges.get(at); key < hits.ranges.get(at + 1); key++) {
         found.add(key);
@@ -286,7 +292,9 @@ final class KeyIndex {
       postings.addKeys(hits.terms.get(at), found);
     }
     int[] sorted = found.toArray();
-    Arrays.sort(sorted);
+    if (hits.ranges.size() / 2 + hits.terms.size() > 1) {
+      Arrays.sort(sorted);
+    }
     guard.release(listBytes);
     return sorted;
   }

@@ -26,8 +26,10 @@ record MetricKeys(FileIndex index, PageSource pages, Selection selection, ScanGu
     long listBytes = IntList.heapBytesToHold(bound);
     guard.reserve(listBytes + Integer.BYTES * bound);
     IntList keys = new IntList();
+    keys.clearFor((int) bound);
     ChunkReader chunks = new ChunkReader(index, pages, guard);
-    for (SelectedMetrics metrics = metrics(); metrics.next(); ) {
+    int metricCount = 0;
+    for (SelectedMetrics metrics = metrics(); metrics.next(); metricCount++) {
       guard.check();
       ChunkCursor cursor = chunks.cursor(metrics.blocks());
       for (cursor.next(); cursor.key() != ChunkCursor.END; cursor.nextKey()) {
@@ -35,7 +37,9 @@ record MetricKeys(FileIndex index, PageSource pages, Selection selection, ScanGu
       }
     }
     int[] all = keys.array();
-    Arrays.sort(all, 0, keys.size());
+    if (metricCount > 1) {
+      Arrays.sort(all, 0, keys.size());
+    }
     int distinct = 0;
     for (int at = 0; at < keys.size(); at++) {
       if (at == 0 || all[at] != all[at - 1]) {

@@ -44,7 +44,7 @@ final class ScanWorker implements ScanGuard {
   private static final int WORK_BETWEEN_CLOCK_READS = 16_384;
 
   /** Well within the time for which the kernel leaves a thread on a contested core. */
-  private static final long NANOS_BETWEEN_YIELDS = 500_000;
+  private static final long NANOS_BETWEEN_YIELDS = 1_000_000;
 
   /** The store's columns and the reader's, for each point of the series at hand. */
   private static final int BYTES_PER_POINT = 40;
@@ -114,7 +114,6 @@ final class ScanWorker implements ScanGuard {
   private boolean endsEarly;
 
   private long resumedNanos;
-  private long sliceNanosLeft;
 
   private long admittedPoints = 1024;
   private int partPoints = Integer.MAX_VALUE;
@@ -147,7 +146,7 @@ final class ScanWorker implements ScanGuard {
     fetched = false;
     Collector into = collector();
     resumedNanos = loop.nowNanos();
-    sliceNanosLeft = sliceNanos;
+    long deadline = resumedNanos + sliceNanos;
     List<Integer> released = new ArrayList<>();
     List<Integer> refused = new ArrayList<>();
     long work = 0;
@@ -190,20 +189,20 @@ final class ScanWorker implements ScanGuard {
         return endChunk(released, refused, false);
       }
     } while ((region == null && regions.isEmpty())
-        || (work < settings.sliceWork() && !endsEarly && hasTime()));
+        || (work < settings.sliceWork() && !endsEarly && mayGoOn(deadline)));
     return new Step(released, refused, null, Progress.NONE, false, false);
   }
 
-  /** Whether the slice may go on. Only its time on a core counts. */
-  private boolean hasTime() {
-    long ranNanos = loop.nowNanos() - resumedNanos;
-    if (ranNanos >= sliceNanosLeft) {
+  /** On busy cores a yield takes long, so the slice then ends sooner and frees its place. */
+  private boolean mayGoOn(long deadline) {
+    long now = loop.nowNanos();
+    if (now - resumedNanos < NANOS_BETWEEN_YIELDS) {
+      return true;
+    } else if (now - deadline >= 0) {
       return false;
-    } else if (ranNanos >= NANOS_BETWEEN_YIELDS) {
-      sliceNanosLeft -= ranNanos;
-      loop.yieldCore();
-      resumedNanos = loop.nowNanos();
     }
+    loop.yieldCore();
+    resumedNanos = loop.nowNanos();
     return true;
   }
 
