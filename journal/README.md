@@ -134,6 +134,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A small query in a storm of large ones](glances.md)
 - [Queries on a month of uneven meters](meter-queries.md)
 - [A year of meters, from the bytes to the answer](long-scans.md)
+- [What the day's reads cost](fresh-reads.md)
+- [How a burst of reads held up writes](read-bursts.md)
 - [Joins, and queries that do not fit](joins.md)
 - [Local days and calendar months](calendar-steps.md)
 
