@@ -34,7 +34,7 @@ public final class JvmOptions {
   private static final long OUTSIDE_HEAP_BYTES = 768 * MIB;
   private static final String TOUCH_PROPERTY = "skerry.touchHeap";
   public static final String TOUCH_HEAP = "-D" + TOUCH_PROPERTY + "=true";
-  private static final int TOUCHED_PIECES = 16;
+
   private static final String PRE_TOUCH = "-XX:+AlwaysPreTouch";
 
   private static final List<String> SMALL =
@@ -186,6 +186,8 @@ public final class JvmOptions {
     if (!isCollectorChosen()) {
       options.addAll(small ? List.of("-XX:+UseSerialGC") : G1);
       options.addAll(lean && !small ? G1_LEAN : List.of());
+      // Long pauses there are waits for a core, and no reason to enlarge the heap.
+      options.addAll(crowded && !small ? List.of("-XX:GCTimeRatio=1") : List.of());
       // A gateway copies all the requests that are in flight.
       int threads = crowded ? 1 : role.role() == Role.GATEWAY ? 4 : 2;
       options.addAll(small ? List.of() : List.of("-XX:ParallelGCThreads=" + threads));
@@ -247,8 +249,12 @@ public final class JvmOptions {
   @SuppressWarnings("ReachabilityFenceUsage")
   static void touchHeap() {
     if (Boolean.getBoolean(TOUCH_PROPERTY)) {
-      long pieceBytes = Runtime.getRuntime().freeMemory() / (TOUCHED_PIECES + 2);
-      Reference.reachabilityFence(new long[TOUCHED_PIECES][(int) (pieceBytes / Long.BYTES)]);
+      // Each is too large for the young generation, and small enough not to hold up a collection.
+      long pieceBytes = Runtime.getRuntime().maxMemory() / 256 - Long.SIZE;
+      int pieces = (int) (Runtime.getRuntime().freeMemory() * 7 / 8 / pieceBytes);
+      Reference.reachabilityFence(new long[pieces][(int) (pieceBytes / Long.BYTES)]);
+      // Or the heap would grow to make room for the young generation.
+      System.gc();
     }
   }
 
