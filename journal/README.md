@@ -26,6 +26,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A lost zone](lost-zone.md)
 - [What a storage node's JVM costs: compilers, collector and memory](jvm-footprint.md)
 - [Nodes that are fast soon after they start](fast-starts.md)
+- [The compiler's first minutes, and what a collection waits for](jit-and-heaps.md)
 
 ## The write path
 
@@ -37,6 +38,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A slow node's backlog in a gateway](gateway-backlog.md)
 - [The road of the write path's speed](ingest-speed.md)
 - [What a part costs a storage node](cost-of-a-part.md)
+- [What a message costs a storage node](cost-of-a-message.md)
 - [Numbers in place of labels](series-numbers.md)
 - [A table of series that outlives flushes](table-of-series.md)
 - [The log acknowledges to the gateway](receipts.md)

@@ -34,7 +34,7 @@ Figures are their threads' CPU time in about the third minute, scaled to 150 nod
 | Training that compiles the code of a message: see [the JVM](jit-and-heaps.md) | 5d390be9 | 5.9 to 5.1 |
 | The codec without lambdas, field objects or maps; the loop's turn as a compiled method; plain counters; hot keys named only for a survey | 168dff89, aefc24b2 | 4.6 to 4.4, together and with some changes to reads. That is within the noise |
 | A read applies the entries that the log has confirmed to it | 756a6457 | Not measured apart. Requests to hurry fell below 0.3 a second |
-| The end of a turn without Netty's second queue; warming in short loops; no new thread while one is idle | 894a4ab5, d203c095, 435b31ed | WARM |
+| The end of a turn without Netty's second queue; warming in short loops; no new thread while one is idle | 894a4ab5, d203c095, 435b31ed | Not measured apart |
 
 At the full shape, 756a6457 took 5.5 cores in the same profile. Netty's buffers and pipeline had fallen from 1.0 to 0.4, and the check of identity from 0.15 to 0.01. The new coding of rows had added 0.2.
 

@@ -1,3 +1,5 @@
+Superseded in part: [training now compiles more, and a crowded machine inlines still less](jit-and-heaps.md).
+
 # Nodes that are fast soon after they start
 
 ## The problem

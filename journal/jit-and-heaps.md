@@ -34,6 +34,8 @@ The training node now has much lower thresholds, and runs for 20 s.
 
 So the training makes the loop faster, and less inlining pays for it. That is still only for a machine with more storage nodes than cores. The first compiler takes another 0.4 to 0.6 cores under every option.
 
+Thresholds ten times as high for untrained code took the loop from 4.2 to 5.6 cores and saved no compiling, since such code stays in its slow, profiling form. Pinning each loop to a core gave 4.1.
+
 With the first compiler alone, a cold start took 16 cores in place of 26, and the third minute cost the same in all. But scans took 1.4 times as long for good, so it was not kept.
 
 ## Heaps
@@ -47,6 +49,7 @@ Now a heap starts at what a busy node holds, and is marked once 70% of that is o
 | After, and touched at start, at 200 s | 1,226 | 0.05 to 0.07 | 0.1, and 0.7 while it outgrew its first size |
 
 On a crowded machine, touching the first heap halved the collector's 0.2 cores and spared 0.1 of marking. It cost 100 MiB a node in the third minute.
+At first a node did that before it joined, which spread the arrivals so far that the controller gave every region to the first node.
 A small cluster is not touched, since it is mostly idle. With fixed young generations, an idle default cluster still holds 1.8 GiB after two minutes, against 1.3.
 
 The serial collector held 237 MiB a node against 300, for 0.1 cores more. It was not kept, because a request waits for every node, and some node would always be in a full collection.

@@ -1,4 +1,4 @@
-Superseded in part: [the ahead-of-time cache is now used, and a crowded machine inlines less](fast-starts.md).
+Superseded in part: [the ahead-of-time cache is now used, and a crowded machine inlines less](fast-starts.md). [Heaps are sized anew](jit-and-heaps.md).
 
 # What a storage node's JVM costs: compilers, collector and memory
 
