@@ -49,7 +49,7 @@ Now a heap starts at what a busy node holds, and is marked once 70% of that is o
 | After, and touched at start, at 200 s | 1,226 | 0.05 to 0.07 | 0.1, and 0.7 while it outgrew its first size |
 
 On a crowded machine, touching the first heap halved the collector's 0.2 cores and spared 0.1 of marking. It cost 100 MiB a node in the third minute.
-At first a node did that before it joined, which spread the arrivals so far that the controller gave every region to the first node.
+That spread the nodes' arrivals so far that the controller gave every region to the first. Touching after joining had a node judged dead on a starved machine. So `up` starts the controllers last.
 A small cluster is not touched, since it is mostly idle. With fixed young generations, an idle default cluster still holds 1.8 GiB after two minutes, against 1.3.
 
 The serial collector held 237 MiB a node against 300, for 0.1 cores more. It was not kept, because a request waits for every node, and some node would always be in a full collection.

@@ -6,6 +6,7 @@ import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.admin.ClusterClient;
 import io.skerry.cli.node.AotCache;
+import io.skerry.cli.node.JvmOptions;
 import io.skerry.cli.node.NodeFolder;
 import io.skerry.cli.node.RoleOptions;
 import io.skerry.log.ForcedRecovery;
@@ -116,17 +117,38 @@ final class LocalCluster implements Closeable {
   /** Starts every node and returns once every region takes writes. */
   void start() throws IOException, InterruptedException {
     Files.deleteIfExists(clusterFile());
+    boolean controllersLast = options.touchesHeaps();
     for (RoleOptions role : options.roles()) {
-      for (int number = 1; number <= options.count(role.role()); number++) {
-        boolean chosen = role.role() == Role.GATEWAY && number == 1 && options.port != 0;
-        launch(role, LocalNode.id(role.role(), number), chosen ? options.port : ports.take());
+      if (!controllersLast || role.role() != Role.CONTROLLER) {
+        launchAll(role);
       }
+    }
+    if (controllersLast) {
+      awaitHeaps();
+      launchAll(options.controller);
     }
     writeClusterFile();
     awaitReady();
     awaitReopening();
     if (founding) {
       awaitEvenShares();
+    }
+  }
+
+  private void launchAll(RoleOptions role) throws IOException {
+    for (int number = 1; number <= options.count(role.role()); number++) {
+      boolean chosen = role.role() == Role.GATEWAY && number == 1 && options.port != 0;
+      launch(role, LocalNode.id(role.role(), number), chosen ? options.port : ports.take());
+    }
+  }
+
+  /** Nodes take them at their own pace, and a controller places regions at a lull in arrivals. */
+  private void awaitHeaps() throws IOException, InterruptedException {
+    for (LocalNode node : nodes) {
+      while (node.process().isAlive() && node.logged(JvmOptions.TOUCHED).isEmpty()) {
+        checkOpen();
+        Thread.sleep(POLL_INTERVAL);
+      }
     }
   }
 

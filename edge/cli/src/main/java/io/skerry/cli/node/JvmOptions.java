@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /**
@@ -34,6 +35,9 @@ public final class JvmOptions {
   private static final long OUTSIDE_HEAP_BYTES = 768 * MIB;
   private static final String TOUCH_PROPERTY = "skerry.touchHeap";
   public static final String TOUCH_HEAP = "-D" + TOUCH_PROPERTY + "=true";
+
+  /** What a node logs once it has obeyed that. */
+  public static final String TOUCHED = "took its first heap";
 
   private static final String PRE_TOUCH = "-XX:+AlwaysPreTouch";
 
@@ -255,6 +259,7 @@ public final class JvmOptions {
       Reference.reachabilityFence(new long[pieces][(int) (pieceBytes / Long.BYTES)]);
       // Or the heap would grow to make room for the young generation.
       System.gc();
+      LoggerFactory.getLogger(JvmOptions.class).info(TOUCHED);
     }
   }
 

@@ -119,6 +119,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     common.security.checkMayListenOn(peers);
     NodeInfo self = new NodeInfo(roleOptions().role(), id, advertised(peers), zone);
     try (NodeFolder folder = new NodeFolder(directory)) {
+      JvmOptions.touchHeap();
 
       start(self, peers, folder).runUntilStopped();
     }

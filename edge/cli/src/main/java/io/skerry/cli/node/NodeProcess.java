@@ -82,8 +82,6 @@ public final class NodeProcess {
     } catch (CompletionException failure) {
       throw failure.getCause() instanceof StartupException mistake ? mistake : failure;
     }
-    // Only once it sends heartbeats, since regions are first placed at a lull in the arrivals.
-    JvmOptions.touchHeap();
     Node node = built.node();
     List<Route> routes = new ArrayList<>(built.routes());
     routes.add(reload);
