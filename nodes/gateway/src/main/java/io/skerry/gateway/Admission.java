@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * eighth of any room, and are the first to be refused when too many wait.
  *
  * <p>Back-fill takes what live writes leave: they are admitted before it and shed after it, and it
- * leaves them some of each room. Only its {@link BackFillShare} goes on their terms.
+ * leaves them some of each room. Only its {@link BackFillShare} and a trickle of small writes go on
+ * their terms.
  */
 final class Admission {
   /**
@@ -51,13 +52,6 @@ final class Admission {
   // Apart, so that a correction does not queue behind a bulk load.
   private final BackFillPace smallBackFill = new BackFillPace();
   private final BackFillPace largeBackFill = new BackFillPace();
-
-  /** Who is admitted first, second and last. */
-  private final List<Predicate<Write>> turns =
-      List.of(
-          write -> write.backFill && !yields(write),
-          write -> !write.backFill,
-          write -> write.backFill);
 
   /** In order of arrival. */
   private final List<Write> waiting = new ArrayList<>();
@@ -117,6 +111,11 @@ final class Admission {
     List<Write> admitted = new ArrayList<>();
     List<Write> late = new ArrayList<>();
     rowsInTick = 0;
+    List<Predicate<Write>> turns =
+        List.of(
+            write -> write.backFill && !yields(write, nowNanos),
+            write -> !write.backFill,
+            write -> write.backFill);
     for (Predicate<Write> turn : turns) {
       waiting.removeIf(
           write -> {
@@ -192,9 +191,11 @@ final class Admission {
     return destinations.leader(write.packed.region(0));
   }
 
-  private boolean yields(Write write) {
+  private boolean yields(Write write, long nowNanos) {
     Peer pacer = write.backFill ? pacer(write) : null;
-    return pacer != null && !pacer.backFillShare.asksFor(write.bytes);
+    return pacer != null
+        && !(isSmall(write) && smallBackFill.isTrickle(pacer, nowNanos))
+        && !pacer.backFillShare.asksFor(write.bytes);
   }
 
   private boolean isInWindow(Write write, long nowNanos) {
@@ -212,7 +213,7 @@ final class Admission {
 
   private boolean fits(Write write, long nowNanos) {
     boolean small = isSmall(write);
-    write.yields = yields(write);
+    write.yields = yields(write, nowNanos);
     if (!hasRoom(admittedBytes, settings.memoryBytes() / (write.yields ? 3 : 2), small)
         || (!small && rowsInTick >= FULL_TICK_ROWS)
         || (write.yields && !isInWindow(write, nowNanos))) {
@@ -262,7 +263,7 @@ final class Admission {
         && !peer.clock.doubts(write.arrivedNanos)
         && !destinations.stalled[region]
         && hasRoom(peer, small)
-        && (!write.yields || peer.unansweredBytes < peer.backFillCreditBytes(small))
+        && (!write.yields || peer.unansweredBytes < peer.backFillCreditBytes())
         && hasRoom(
             destinations.unansweredBytes(region),
             Math.ceilDiv(peer.creditBytes(), REGION_SHARES),

@@ -11,6 +11,7 @@ import java.util.Map;
  * whole writes take.
  */
 final class BackFillPace {
+  private static final int TRICKLE_BYTES = 32 << 10;
   private static final int MIN_NODE_BYTES = 256 << 10;
   private static final int MIN_GATEWAY_BYTES = 1 << 20;
 
@@ -21,6 +22,11 @@ final class BackFillPace {
     return !ofGateway.hasRoom(nowNanos)
         || 2 * ofNodes.values().stream().filter(node -> !node.hasRoom(nowNanos)).count()
             > ofNodes.size();
+  }
+
+  /** Whether so little goes through a node that no live write would notice it. */
+  boolean isTrickle(Peer node, long nowNanos) {
+    return windowOf(node).recentBytes(nowNanos) < TRICKLE_BYTES;
   }
 
   boolean hasRoom(Peer node, long nowNanos) {

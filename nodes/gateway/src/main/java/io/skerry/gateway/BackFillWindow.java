@@ -52,6 +52,11 @@ final class BackFillWindow {
     return usedBytes < minBytes || usedBytes < windowBytes(nowNanos) || isStuck(nowNanos);
   }
 
+  /** What is on its way, or was lately answered. */
+  double recentBytes(long nowNanos) {
+    return (double) usedBytes + windowBytes(nowNanos);
+  }
+
   Slot take(long bytes, long nowNanos) {
     if (isStuck(nowNanos)) {
       rounds++;

@@ -93,9 +93,8 @@ final class Peer {
     return creditBytes;
   }
 
-  /** Small writes may use half of what is kept for live ones. */
-  long backFillCreditBytes(boolean small) {
-    return creditBytes - room.liveOnlyBytes() / (small ? 2 : 1);
+  long backFillCreditBytes() {
+    return creditBytes - room.liveOnlyBytes();
   }
 
   /** Whether any of its regions is unconfirmed or has a limit. */

@@ -52,7 +52,7 @@ class LiveFirstTest {
 
   @Test
   void backFillLeavesTheLastOfTheCreditAndNeverLandsAfterItsRefusal() {
-    node.keepForLiveWrites(1 << 20);
+    node.keepForLiveWrites(4 << 20);
     rig.await(rig.backFill(2, LARGE));
     Sent old = rig.backFill(0, LARGE);
     assertThat(rig.await(rig.writeMany(0, LARGE))).isInstanceOf(Stored.class);
@@ -62,6 +62,15 @@ class LiveFirstTest {
     node.keepForLiveWrites(0);
     assertThat(rig.await(rig.backFill(0, LARGE))).isInstanceOf(Stored.class);
     assertThat(rig.rowsStored(old, 0)).isZero();
+  }
+
+  @Test
+  void aFloodOfSmallBackFillTakesOnlyATrickleOfTheLastCredit() {
+    node.keepForLiveWrites(4 << 20);
+    rig.await(rig.backFill(2, LARGE));
+    var flood = keepSending(500, () -> rig.backFill(0, SMALL));
+    rig.world.runFor(ofSeconds(SECONDS));
+    assertThat(stored(flood) / SMALL / SECONDS).isBetween(5, 50);
   }
 
   @Test
