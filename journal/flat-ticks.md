@@ -1,5 +1,7 @@
 # A tick's cost: flat parts against bundles
 
+The lengths of ticks have changed since, and the tail has been timed: see [where a write waits](where-a-write-waits.md).
+
 ## Problem
 
 At the full shape, remote write cost nearly four times as much as grouped lines, and the target was three times 0.4.0's points per

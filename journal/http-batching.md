@@ -1,5 +1,7 @@
 # Reading writes just before the tick
 
+An answer no longer ends a nap: see [where a write waits](where-a-write-waits.md).
+
 ## The problem
 
 At full size, on separate machines, 5,000 requests a second of 100 lines took 0.97 cores in the gateways' HTTP threads:

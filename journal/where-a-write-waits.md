@@ -73,7 +73,32 @@ So the period now grows much sooner. The price falls on a few senders that each 
 
 ## The top rate
 
-A default cluster on 24 cores, with 32 senders of remote write, went from 3.4M samples a second to 5.7M with these changes, and its p99 from 62 ms to 21.
+A default cluster on 24 cores took remote write of 3M series, for 10 or 15 s after 25.
+
+| | Senders | M samples/s | p99, ms | M per CPU-second |
+| --- | --: | --: | --: | --: |
+| With packing on the parsing threads alone | 32 | 3.4 | 62 | 0.78 |
+| With the log's timers, fuller frames and shorter stalls | 32 | 5.7 | 21 | 0.72 |
+| With the quicker parser, the shorter pace and a third halving of the tick (97cc6dff) | 32 | 6.2 | 19 | 0.80 |
+| The same | 256 | 10.8 | 157 | 0.97 |
+| VictoriaMetrics 1.79.5, after 40 s | 32 | 5.9 | 62 | 0.27 |
+
+With 32 senders the limit is still a request's 10 ms, of which 6.6 pass between its tick and its receipts. With 256 it is the busiest storage node's loop: frames wait 25 ms for it, and over half of
+its time goes on loading rows into buffers. The gateway's loop is then a fifth busy, and the log's three loops 0.4 cores together. Loading on another thread was not built.
+
+## A restart, and many gateways
+
+These ran on four cores, in turn with 0.6.0. Neither was run at the full shape.
+
+| | 0.6.0 | 97cc6dff |
+| --- | --- | --- |
+| The only gateway is killed and started at 0.7M samples/s (`tools/bench/gateway-restart`): the longest wait, s | 2.5, 2.4 | 3.0, 2.2 |
+| 12 gateways and 6 storage nodes at 0.3M/s: M samples per CPU-second | 0.14 | 0.20 |
+| Their p99, ms | 84 | 17 |
+| The 12 gateways' resident GiB | 4.0 | 6.8 |
+
+**A restart is no quicker than it was.** One second is the JVM's start. In the rest, code that is not yet compiled works off the backlog. Four compiler threads in place of two showed no clear gain:
+4.1 and 6.3 s against 4.0 and 8.3, in runs that the machine slowed even before the kill. The memory is most likely the gateways' larger young generation, which halves the number of their pauses.
 
 ## Wrong guesses
 
