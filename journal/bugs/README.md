@@ -35,6 +35,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 
 ## The others, by name
 
+- [A move was declined beside quick flushes](move_declined_beside_quick_flushes.md)
 - [`absent_over_time` refuses a nested subquery that 0.5.0 answers](absent_over_nested_subquery_refused.md)
 - [`--accept-data-loss` took merged files for lost](accepting_restore_drops_merged_files.md)
 - [Superseded: the added rules and the step are gone, and \[the raise of a stopped cluster warns instead\](../old-releases.md).](added_rule_outlasts_longer_default.md)

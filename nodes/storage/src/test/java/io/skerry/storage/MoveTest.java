@@ -33,6 +33,23 @@ class MoveTest {
     assertThat(rig.memory("s2").used()).isZero();
   }
 
+  @Test
+  void aRegionThatFlushesFasterThanItsManifestsLoadStillMoves() {
+    Rig rig = new Rig(1, 1);
+    rig.world.store().delayGets(key -> key.startsWith("manifests/"), Duration.ofMillis(300));
+    rig.keepWriting(2, () -> rig.sender.write(0));
+    for (int flush = 0; flush < 80 && !rig.owner(0).equals("s2"); flush++) {
+      rig.askToFlush(0);
+      rig.runMillis(100);
+      if (flush == 2) {
+        rig.order("s2", rig.takeOver(0));
+      }
+    }
+    rig.awaitLeader("s2", 0);
+    rig.stopWriting();
+    rig.assertWhole(0);
+  }
+
   /** A log that is rolled back to before a move knows of no other node to ask. */
   @Test
   void aFormerLeaderTestifiesThatItWasReplaced() {

@@ -275,6 +275,9 @@ public final class Region {
     boolean outdated = checkpoint.version() <= data.checkpoint().version();
     if (!outdated && checkpoint.version() <= wantedCheckpoint().version()) {
       data.install(checkpoint, manifest);
+      if (role instanceof Role.CatchingUp catchingUp) {
+        role = catchingUp.afterManifest();
+      }
       onReplayed();
     }
   }
@@ -287,8 +290,8 @@ public final class Region {
       reporter.afterReplay(leader, held());
     } else if (role instanceof Role.Loading loading && described()) {
       takeOver(loading);
-    } else if (level
-        && role instanceof Role.CatchingUp catchingUp
+    } else if (role instanceof Role.CatchingUp catchingUp
+        && (level || (catchingUp.isOutrun() && mayReplay()))
         && !data.lacksTable()
         && takesWrites()) {
       claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
@@ -385,7 +388,7 @@ public final class Region {
       // claim, would wait for a handshake, and be lost if this node died just after claiming.
       workers.peers().send(from.get(), new PeerMessage.Taking(id, epoch));
       var patience = services.loop().after(CATCH_UP_PATIENCE, this::endCatchUp);
-      become(new Role.CatchingUp(epoch, from.get(), patience, false));
+      become(new Role.CatchingUp(epoch, from.get(), patience, false, 0));
       onReplayed();
     }
   }

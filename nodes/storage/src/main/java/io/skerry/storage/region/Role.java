@@ -47,10 +47,20 @@ public sealed interface Role
    * @param ranOutOfRoom whether the replay has had to wait for memory. After a claim the rest of it
    *     would wait for this node's own flushes, and new writes with it
    */
-  record CatchingUp(long epoch, Address from, Loop.Timer patience, boolean ranOutOfRoom)
+  record CatchingUp(
+      long epoch, Address from, Loop.Timer patience, boolean ranOutOfRoom, int manifestsLoaded)
       implements Role {
     CatchingUp outOfRoom() {
-      return new CatchingUp(epoch, from, patience, true);
+      return new CatchingUp(epoch, from, patience, true, manifestsLoaded);
+    }
+
+    CatchingUp afterManifest() {
+      return new CatchingUp(epoch, from, patience, ranOutOfRoom, manifestsLoaded + 1);
+    }
+
+    /** The leader flushes faster than this node loads, so it would never be level. */
+    boolean isOutrun() {
+      return manifestsLoaded > 2 && !ranOutOfRoom;
     }
 
     @Override
