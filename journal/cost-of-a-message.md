@@ -38,6 +38,8 @@ Figures are their threads' CPU time in about the third minute, scaled to 150 nod
 
 At the full shape, 756a6457 took 5.5 cores in the same profile. Netty's buffers and pipeline had fallen from 1.0 to 0.4, and the check of identity from 0.15 to 0.01. The new coding of rows had added 0.2.
 
+On a slice of 24 nodes, 36dd320d's loops took 2.7 cores, and its storage nodes 6.4 in all. That includes the changes to gateways, the log and reads, and a loop woke 65 times a second, against 145 in an earlier slice.
+
 An idle node with 80 regions wakes nine times a second. In its second minute it took 3.0 ms of CPU a second, against 4.7 before. The loop's part was 1.9 and 3.0.
 
 **Netty stays.** It still connects, encrypts, and queues whatever the kernel does not take at once. Only the common case passes its pool and pipeline by, and a TLS connection gains little.

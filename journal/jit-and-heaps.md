@@ -71,3 +71,11 @@ One core had five spinning threads, and one that woke every 5 ms. Two runs each:
 | `SCHED_IDLE` | 0.1, 0.1 | 0.3, 0.6 |
 
 The last would let a scan that has lost its core hold up its own node's collection for much longer. At nice 10, reaching a safepoint already took up to 85 ms.
+
+## Where it stands
+
+On a slice of 24 nodes at 36dd320d, in the third minute, the compilers took 1.4 cores and the collector 0.05. A node paused 0.12 times a second, for at most 20 ms, against 0.42 times and 41 ms with a small, untouched heap.
+A young generation of 96 MiB made half as many pauses, each nearly twice as long. In that run the earlier inlining cost 0.3 cores more in the compilers, and 2.1 more in the first 40 s. A cold start still fills the cores.
+
+The default cluster ran grouped lines flat out, on five cores that other work shared. It did 3.72M points per CPU-second before these options, in one run, and 3.56M and 3.63M with them.
+The p99 was 109 ms against 201 and 148. Those runs are too few and too noisy to show or rule out a small loss.
