@@ -5,8 +5,8 @@ import static io.skerry.ingest.Protobuf.SIZED;
 import static io.skerry.ingest.Protobuf.VARINT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.airlift.compress.v3.MalformedInputException;
 import io.skerry.base.bytes.ByteReader;
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Freshness;
@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStream;
 
 /**
  * Where each protocol has its timestamps. An overloaded gateway reads a body's first few, for a
@@ -42,8 +41,6 @@ public enum BodyFormat {
   /** Remote write 2.0 has all its texts before the first sample. */
   private static final int MAX_BYTES = 256 << 10;
 
-  private static final int SNAPPY_WINDOW_BYTES = 64 << 10;
-
   @SuppressWarnings("ImmutableEnumChecker") // They have no state.
   private final BiConsumer<Slice, Freshness> sampler;
 
@@ -54,29 +51,32 @@ public enum BodyFormat {
   /** A body that shows no timestamp counts as live. If it is broken, its parser will say so. */
   public boolean isBackFill(Slice body, boolean gzip, long wallMillis) {
     var sample = new Freshness(wallMillis);
-    var start = new ByteWriter();
-    try (InputStream in = open(body, gzip)) {
+    try {
       boolean more = true;
       for (int size = FIRST_BYTES; size <= MAX_BYTES && more && sample.isEmpty(); size *= 2) {
-        int wanted = size - start.size();
-        int read = in.readNBytes(start.reserve(wanted), start.size(), wanted);
-        start.setSize(start.size() + read);
-        more = read == wanted;
-        sampler.accept(start.slice(), sample);
+        Slice start = start(body.slice(0, Math.min(body.length(), MAX_BYTES)), gzip, size);
+        more = start.length() >= size;
+        sampler.accept(start, sample);
       }
-    } catch (IOException | IllegalArgumentException broken) {
+    } catch (IOException
+        | IllegalArgumentException
+        | MalformedException
+        | MalformedInputException broken) {
       return false;
     }
     return sample.isBackFill();
   }
 
-  private InputStream open(Slice body, boolean gzip) throws IOException {
-    var in =
-        new ByteArrayInputStream(body.array(), body.offset(), Math.min(body.length(), MAX_BYTES));
+  private Slice start(Slice body, boolean gzip, int bytes) throws IOException {
     if (this == REMOTE_WRITE) {
-      return new SnappyCompressorInputStream(in, SNAPPY_WINDOW_BYTES);
+      return SnappyStart.of(body, bytes);
+    } else if (!gzip) {
+      return body.slice(0, Math.min(bytes, body.length()));
     }
-    return gzip ? Gzip.open(in) : in;
+    try (InputStream in =
+        Gzip.open(new ByteArrayInputStream(body.array(), body.offset(), body.length()))) {
+      return Slice.of(in.readNBytes(bytes));
+    }
   }
 
   private static void sampleLines(Slice start, Freshness sample) {
@@ -113,9 +113,12 @@ public enum BodyFormat {
   }
 
   private static void sampleMessage(Slice message, List<Set<Integer>> path, Freshness sample) {
+    int lastTag = 0;
+    boolean onPath = false;
     for (var in = new ByteReader(message); in.hasRemaining(); ) {
       int tag = in.readVarInt();
-      boolean onPath = path.getFirst().contains(tag >>> 3);
+      onPath = tag == lastTag ? onPath : path.getFirst().contains(tag >>> 3);
+      lastTag = tag;
       int type = tag & 7;
       if (type == SIZED) {
         Slice field = in.read(Math.min(in.readVarInt(), in.remaining()));

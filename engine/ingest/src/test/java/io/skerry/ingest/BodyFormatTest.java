@@ -37,6 +37,20 @@ class BodyFormatTest {
     assertThat(BodyFormat.REMOTE_WRITE.isBackFill(remoteWrite(true, NOW), false, NOW)).isFalse();
   }
 
+  @Test
+  void anyStartOfASnappyBlockGivesTheStartOfItsText() {
+    var random = new Random(2);
+    byte[] plain = repeat("m,id=%d v=1 %d\n", NOW);
+    IntStream.range(3_000, 6_000).forEach(at -> plain[at] = (byte) random.nextInt());
+    Slice block = RemoteWrites.snappy(plain);
+    for (int trial = 0; trial < 300; trial++) {
+      int wanted = random.nextInt(10_000);
+      assertThat(SnappyStart.of(block, wanted).length()).isBetween(wanted, wanted + 64);
+      Slice start = SnappyStart.of(block.slice(0, random.nextInt(4, block.length())), wanted);
+      assertThat(start).isEqualTo(new Slice(plain, 0, start.length()));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "m v=1 1800000000, false",
