@@ -46,6 +46,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Gateways that relay for each other](relay.md)
 - [Taking the leader off the write path](granted-append.md)
 - [Admitting a request whole](admission.md)
+- [Live writes before back-fill](live-first.md)
 - [A write that was given up must not land later](late-writes.md)
 - [How old a request is when a gateway reads it](age-of-a-request.md)
 - [Reading writes just before the tick](http-batching.md)

@@ -1,6 +1,6 @@
 # Open: `light_writers_first_request_refused`
 
-Found by an independent test. No fix has been tried. [Its script](../../testing/known-bugs/scripts/light_writers_first_request_refused.py) shows it, and the finder's note follows.
+Found by an independent test. A live writer is now [told from a flood of back-fill](../live-first.md). When both have points of the same age, nothing in a first request tells it from the flood's, and it gets a clean 503. [Its script](../../testing/known-bugs/scripts/light_writers_first_request_refused.py) shows it, and the finder's note follows.
 
 - Kind: left open by a90baf2a.
 - Trigger: light writers share address and request size with a flood over many keys.
