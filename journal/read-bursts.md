@@ -53,3 +53,5 @@ One run each, with a profiler attached for half of the time. The last three chan
 | A board of the fleet, median | 1,448 | 654 | 1,100 |
 
 Boards paid for it. That draft yielded every 0.5 ms, and a slice kept its place in the lane until it had run for 4 ms. Scans now yield half as often, and the time of a yield counts against the slice.
+With that (4769d466), a board's p99 was 487 ms, the fleet's median 404 ms and a site's rule's p99 26 ms. Loops were blocked for over 50 ms nine times.
+Writes' p99 were 62, 134 and 78 ms, so the bursts of gzip still miss 100 ms.
