@@ -19,14 +19,12 @@ class RegionShareTest {
   @Test
   void replicasOfOneSeriesCountTogether(@TempDir Path dir) throws Exception {
     String points =
-        IntStream.rangeClosed(1, 100)
-            .mapToObj("{'timeUnixNano':1700000000%09d,'asInt':1}"::formatted)
+        IntStream.range(0, 3400)
+            .mapToObj(
+                "{'timeUnixNano':1700000000000000000,'asInt':1,'attributes':[{'key':'replica','value':{'stringValue':'r%d'}}]}"
+                    ::formatted)
             .collect(joining(","));
-    String body =
-        IntStream.range(0, 34)
-            .mapToObj(replica -> resource(replica, points))
-            .collect(joining(",", "{'resourceMetrics':[", "]}"))
-            .replace('\'', '"');
+    String body = bodyOf(points).replace('\'', '"');
     String options =
         "--small --storage 1 --controllers 1 --regions 8 --replica-label replica --gateway-buffer"
             + " 512MiB";
@@ -49,12 +47,11 @@ class RegionShareTest {
     }
   }
 
-  private static String resource(int replica, String points) {
+  private static String bodyOf(String points) {
     return """
-    {'resource':{'attributes':[{'key':'replica','value':{'stringValue':'r%d'}},
-      {'key':'long','value':{'stringValue':'%s'}}]},
-     'scopeMetrics':[{'metrics':[{'name':'g','gauge':{'dataPoints':[%s]}}]}]}
+    {'resourceMetrics':[{'resource':{'attributes':[{'key':'long','value':{'stringValue':'%s'}}]},
+     'scopeMetrics':[{'metrics':[{'name':'g','gauge':{'dataPoints':[%s]}}]}]}]}
     """
-        .formatted(replica, "x".repeat(16_000), points);
+        .formatted("x".repeat(16_000), points);
   }
 }
