@@ -4,10 +4,6 @@ import io.skerry.base.env.Metrics;
 
 /** What operators see of writes. */
 final class WriteMeters {
-  private static final String WRITES = "skerry_gateway_writes_total";
-  private static final String WRITES_HELP = "Writes by how they ended";
-  private static final String BYTES = "skerry_gateway_write_bytes";
-  private static final String BYTES_HELP = "Memory held by unanswered writes";
 
   private final Metrics.Counter stored;
   private final Metrics.Counter refused;
@@ -20,14 +16,14 @@ final class WriteMeters {
   private final Metrics.Gauge numberBytes;
 
   WriteMeters(Metrics metrics) {
-    stored = metrics.counter(WRITES, WRITES_HELP, "result", "stored");
-    refused = metrics.counter(WRITES, WRITES_HELP, "result", "refused");
-    inDoubt = metrics.counter(WRITES, WRITES_HELP, "result", "in_doubt");
+    stored = writes(metrics, "stored");
+    refused = writes(metrics, "refused");
+    inDoubt = writes(metrics, "in_doubt");
     points = metrics.counter("skerry_gateway_points_total", "Points acknowledged");
     waits = metrics.durations("skerry_gateway_write_seconds", "From parsing to acknowledgement");
     waitingWrites = metrics.gauge("skerry_gateway_waiting_writes", "Writes waiting for admission");
-    waitingBytes = metrics.gauge(BYTES, BYTES_HELP, "state", "waiting");
-    admittedBytes = metrics.gauge(BYTES, BYTES_HELP, "state", "admitted");
+    waitingBytes = bytes(metrics, "waiting");
+    admittedBytes = bytes(metrics, "admitted");
     numberBytes = metrics.gauge("skerry_gateway_number_bytes", "Memory of the keys' numbers");
   }
 
@@ -48,5 +44,15 @@ final class WriteMeters {
     waitingWrites.set(admission.waitingWrites());
     waitingBytes.set((double) admission.waitingBytes());
     admittedBytes.set((double) admission.admittedBytes());
+  }
+
+  private static Metrics.Counter writes(Metrics metrics, String result) {
+    return metrics.counter(
+        "skerry_gateway_writes_total", "Writes by how they ended", "result", result);
+  }
+
+  private static Metrics.Gauge bytes(Metrics metrics, String state) {
+    return metrics.gauge(
+        "skerry_gateway_write_bytes", "Memory held by unanswered writes", "state", state);
   }
 }

@@ -257,10 +257,22 @@ public final class Views {
       leaderless += topics.leader(topic) == null ? scale : 0;
       thin += topics.inSync(topic).size() < ClusterSpec.REPLICAS ? scale : 0;
     }
-    gauge("regions_without_leader", "Regions that no live node leads", scale * unserved.size());
-    gauge("regions_held", "Regions that are suspected of killing leaders", scale * held.size());
-    gauge("topics_without_leader", "Topics that no live log node leads", leaderless);
-    gauge("topics_under_replicated", "Topics with fewer than three replicas in sync", thin);
+    gauge(
+        "skerry_controller_regions_without_leader",
+        "Regions that no live node leads",
+        scale * unserved.size());
+    gauge(
+        "skerry_controller_regions_held",
+        "Regions that are suspected of killing leaders",
+        scale * held.size());
+    gauge(
+        "skerry_controller_topics_without_leader",
+        "Topics that no live log node leads",
+        leaderless);
+    gauge(
+        "skerry_controller_topics_under_replicated",
+        "Topics with fewer than three replicas in sync",
+        thin);
     publishWaits(topics, scale);
   }
 
@@ -288,7 +300,7 @@ public final class Views {
   }
 
   private void gauge(String name, String help, int value) {
-    around.metrics().gauge("skerry_controller_" + name, help).set(value);
+    around.metrics().gauge(name, help).set(value);
   }
 
   private static String leaderOf(Region region) {

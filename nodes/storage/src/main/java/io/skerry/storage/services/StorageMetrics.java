@@ -51,24 +51,47 @@ public final class StorageMetrics {
 
   public StorageMetrics(Metrics metrics) {
     this.metrics = metrics;
-    parts = counter("parts", "Parts appended to the log");
-    partBytes = counter("part_bytes", "Bytes appended to the log");
-    partsDropped = counter("parts_dropped", "Parts that their gateway must send again");
-    repeatsSkipped = counter("repeats_skipped", "Log entries that repeated an applied part");
-    entriesDeferred = counter("entries_deferred", "Parts acknowledged before they were applied");
-    replayedBytes = counter("replayed_bytes", "Bytes read back from the log");
-    claims = counter("claims", "Epochs won");
-    claimsBack = counter("claims_back", "Claims made because a move's target went silent");
-    fenced = counter("fenced", "Epochs lost to a later claim");
-    tablesRestarted = counter("tables_restarted", "Tables of series that started again");
-    flushes = counter("flushes", "Buffers written to files");
-    flushedBytes = counter("flushed_bytes", "Bytes of files written by flushes");
-    compactions = counter("compactions", "Compactions finished");
-    settlings = counter("settlings", "Compactions that moved recent files into their months");
-    compactedBytes = counter("compacted_bytes", "Bytes of files written by compactions");
-    storeFailures = counter("store_failures", "Jobs that failed on the object store");
-    objectsDeleted = counter("objects_deleted", "Files and manifests deleted");
-    readsRevoked = counter("reads_revoked", "Reads ended for holding too much flushed memory");
+    parts = metrics.counter("skerry_storage_parts_total", "Parts appended to the log");
+    partBytes = metrics.counter("skerry_storage_part_bytes_total", "Bytes appended to the log");
+    partsDropped =
+        metrics.counter(
+            "skerry_storage_parts_dropped_total", "Parts that their gateway must send again");
+    repeatsSkipped =
+        metrics.counter(
+            "skerry_storage_repeats_skipped_total", "Log entries that repeated an applied part");
+    entriesDeferred =
+        metrics.counter(
+            "skerry_storage_entries_deferred_total", "Parts acknowledged before they were applied");
+    replayedBytes =
+        metrics.counter("skerry_storage_replayed_bytes_total", "Bytes read back from the log");
+    claims = metrics.counter("skerry_storage_claims_total", "Epochs won");
+    claimsBack =
+        metrics.counter(
+            "skerry_storage_claims_back_total", "Claims made because a move's target went silent");
+    fenced = metrics.counter("skerry_storage_fenced_total", "Epochs lost to a later claim");
+    tablesRestarted =
+        metrics.counter(
+            "skerry_storage_tables_restarted_total", "Tables of series that started again");
+    flushes = metrics.counter("skerry_storage_flushes_total", "Buffers written to files");
+    flushedBytes =
+        metrics.counter("skerry_storage_flushed_bytes_total", "Bytes of files written by flushes");
+    compactions = metrics.counter("skerry_storage_compactions_total", "Compactions finished");
+    settlings =
+        metrics.counter(
+            "skerry_storage_settlings_total",
+            "Compactions that moved recent files into their months");
+    compactedBytes =
+        metrics.counter(
+            "skerry_storage_compacted_bytes_total", "Bytes of files written by compactions");
+    storeFailures =
+        metrics.counter(
+            "skerry_storage_store_failures_total", "Jobs that failed on the object store");
+    objectsDeleted =
+        metrics.counter("skerry_storage_objects_deleted_total", "Files and manifests deleted");
+    readsRevoked =
+        metrics.counter(
+            "skerry_storage_reads_revoked_total",
+            "Reads ended for holding too much flushed memory");
     leading = regions("leading");
     following = regions("following");
     replaying = regions("replaying");
@@ -107,10 +130,6 @@ public final class StorageMetrics {
     partBytes.add(newPartBytes);
     newParts = 0;
     newPartBytes = 0;
-  }
-
-  private Counter counter(String name, String help) {
-    return metrics.counter("skerry_storage_" + name + "_total", help);
   }
 
   private Gauge regions(String state) {
