@@ -111,24 +111,16 @@ class ArchitectureTest {
   }
 
   @Test
-  void theStorageNodesPackagesAreLayered() {
+  void noPackagesFormACycle() {
     slices()
-        .matching("io.skerry.storage.(*)..")
+        .matching("io.skerry.(**)")
         .should()
         .beFreeOfCycles()
         // Old records share their unchanged parts with today's.
         .ignoreDependency(resideInAPackage("..migration"), alwaysTrue())
+        // The codec's factories name its two implementations.
+        .ignoreDependency(resideInAPackage("..base.codec"), resideInAPackage("..base.codec.*"))
         .check(CLASSES);
-  }
-
-  @Test
-  void theControllersPackagesAreLayered() {
-    slices().matching("io.skerry.controller.(*)..").should().beFreeOfCycles().check(CLASSES);
-  }
-
-  @Test
-  void theLogsPackagesAreLayered() {
-    slices().matching("io.skerry.log.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

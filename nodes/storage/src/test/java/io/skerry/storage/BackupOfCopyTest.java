@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Backups;

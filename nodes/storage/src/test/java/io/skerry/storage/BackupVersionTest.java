@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.codec.StoredFormat;
-import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;

@@ -3,7 +3,7 @@ package io.skerry.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSpec;
-import io.skerry.base.format.FormatLevel;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.rows.Keys;
 import io.skerry.storage.intake.HotKey;
 import io.skerry.storage.services.Lineage;

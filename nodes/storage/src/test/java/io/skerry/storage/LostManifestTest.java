@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.codec.StoredFormat;
-import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Backups;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Copier;

@@ -1,6 +1,7 @@
 package io.skerry.control;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
@@ -9,7 +10,6 @@ import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
-import io.skerry.base.format.FormatLevel;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.ControlMessage.Ack;
 import io.skerry.control.wire.ControlMessage.Heartbeat;

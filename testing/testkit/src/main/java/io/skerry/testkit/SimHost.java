@@ -1,6 +1,7 @@
 package io.skerry.testkit;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.IdentityCheck;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
@@ -8,7 +9,6 @@ import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.FormatLevel;
 import io.skerry.base.format.Levels;
 import java.io.IOException;
 import java.io.UncheckedIOException;

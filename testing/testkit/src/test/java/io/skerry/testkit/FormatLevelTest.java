@@ -3,15 +3,15 @@ package io.skerry.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.FormatLevel;
 import io.skerry.base.format.LevelException;
-import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.base.format.Since;
 import java.io.IOException;

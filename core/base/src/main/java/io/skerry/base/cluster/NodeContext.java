@@ -5,7 +5,6 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.FormatLevel;
 import java.util.function.LongSupplier;
 
 /**

@@ -3,8 +3,6 @@ package io.skerry.base.cluster;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.FormatLevel;
-import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Since;
 import java.io.IOException;
 import java.util.List;

@@ -4,7 +4,7 @@ package io.skerry.base.format;
 public final class LevelException extends Exception {
   private static final long serialVersionUID = 1;
 
-  LevelException(String message) {
+  public LevelException(String message) {
     super(message);
   }
 }

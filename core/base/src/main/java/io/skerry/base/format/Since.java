@@ -6,8 +6,8 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * The format level that brought this stored record. Whoever writes one asks {@link
- * FormatLevel#allows} first. A record without it is of level 1.
+ * The format level that brought this stored record. Whoever writes one asks {@code
+ * FormatLevel.allows} first. A record without it is of level 1.
  *
  * <p>On a component, it is the level at which the record gained that field. The field stays zero or
  * empty below that level, so the record's bytes are then those of the earlier release.

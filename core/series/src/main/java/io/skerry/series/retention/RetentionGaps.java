@@ -1,8 +1,8 @@
 package io.skerry.series.retention;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.Setting;
-import io.skerry.base.format.FormatLevel;
 import io.skerry.series.retention.Lapses.Lapse;
 import java.time.Instant;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.skerry.series.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.format.FormatLevel;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.series.Matcher;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;

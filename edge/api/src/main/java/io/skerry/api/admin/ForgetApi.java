@@ -1,7 +1,7 @@
 package io.skerry.api.admin;
 
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.format.LevelStore;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;

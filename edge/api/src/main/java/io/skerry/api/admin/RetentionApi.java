@@ -3,7 +3,7 @@ package io.skerry.api.admin;
 import io.skerry.api.read.PointCount;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.StoredPoints;
-import io.skerry.base.format.FormatLevel;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.model.QueryException;

@@ -1,10 +1,10 @@
 package io.skerry.api.admin;
 
+import io.skerry.base.cluster.FormatLevel;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
-import io.skerry.base.format.FormatLevel;
 import io.skerry.base.format.LevelException;
-import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.base.format.Reviews;
 import io.skerry.control.GatewayLink;

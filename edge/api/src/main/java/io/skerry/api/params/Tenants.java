@@ -1,6 +1,6 @@
 package io.skerry.api.params;
 
-import io.skerry.base.format.FormatLevel;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;

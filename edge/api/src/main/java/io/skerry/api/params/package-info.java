@@ -1,4 +1,4 @@
-/** Parameters that reads and writes share. */
+/** Parameters and headers that reads and writes share. */
 @NullMarked
 package io.skerry.api.params;
 

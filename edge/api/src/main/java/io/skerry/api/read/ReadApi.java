@@ -1,6 +1,6 @@
 package io.skerry.api.read;
 
-import io.skerry.api.write.InfluxHandshake;
+import io.skerry.api.params.InfluxHandshake;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;

@@ -1,5 +1,6 @@
 package io.skerry.api.write;
 
+import io.skerry.api.params.InfluxHandshake;
 import io.skerry.api.read.LeaseWait;
 import io.skerry.api.read.Lookback;
 import io.skerry.base.bytes.Bytes;

@@ -1,6 +1,6 @@
 package io.skerry.cli.admin;
 
-import io.skerry.base.format.LevelStore;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.cli.options.S3Options;
 import io.skerry.runtime.StartupException;
 import io.skerry.storage.backup.Backup;

@@ -1,8 +1,8 @@
 package io.skerry.cli.admin;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.LevelStore;
 import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.StoreLocation;
 import io.skerry.log.ForcedRecovery;

@@ -3,8 +3,8 @@ package io.skerry.cli.admin;
 import static java.util.stream.Collectors.joining;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.LevelStore;
 import io.skerry.cli.node.NodeFolder;
 import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.StoreLocation;

@@ -1,11 +1,11 @@
 package io.skerry.cli.local;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.LevelStore;
 import io.skerry.cli.node.LogNodes;
 import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.StoreLocation;

@@ -5,6 +5,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.admin.ClusterClient;
+import io.skerry.cli.admin.StoppedUpgrade;
 import io.skerry.cli.node.AotCache;
 import io.skerry.cli.node.JvmOptions;
 import io.skerry.cli.node.NodeFolder;

@@ -1,6 +1,7 @@
 package io.skerry.cli.node;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.IdentityCheck;
 import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeContext;
@@ -9,7 +10,6 @@ import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.FormatLevel;
 import io.skerry.cli.options.HostPort;
 import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.Settings;

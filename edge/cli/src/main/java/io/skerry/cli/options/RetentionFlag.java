@@ -1,10 +1,10 @@
 package io.skerry.cli.options;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.FormatLevel;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.FormatLevel;
-import io.skerry.base.format.LevelStore;
 import io.skerry.runtime.StartupException;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;

@@ -1,7 +1,7 @@
 package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.format.FormatLevel;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.series.retention.AuditLine;

@@ -2,8 +2,8 @@ package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.env.Metrics;
-import io.skerry.base.format.FormatLevel;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage;

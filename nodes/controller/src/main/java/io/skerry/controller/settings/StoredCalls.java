@@ -1,8 +1,8 @@
 package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.Setting;
-import io.skerry.base.format.FormatLevel;
 import io.skerry.base.format.Since;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage.Call;

@@ -2,9 +2,9 @@ package io.skerry.query.fanout;
 
 import static io.skerry.query.fanout.RegionFilters.REGIONS;
 
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
-import io.skerry.base.format.FormatLevel;
 import io.skerry.query.protocol.Sought;
 import io.skerry.query.protocol.SummaryUpdate;
 import io.skerry.query.protocol.SummaryUpdate.Position;

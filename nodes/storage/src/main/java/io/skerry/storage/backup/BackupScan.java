@@ -1,7 +1,7 @@
 package io.skerry.storage.backup;
 
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.LevelStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.Erasures;
 import io.skerry.lsm.FileStore;

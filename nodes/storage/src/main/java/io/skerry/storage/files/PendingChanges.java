@@ -2,7 +2,7 @@ package io.skerry.storage.files;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.format.FormatLevel;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.lsm.Volume;

@@ -1,8 +1,8 @@
 package io.skerry.storage.intake;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.Splits;
-import io.skerry.base.format.FormatLevel;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.ReplicaMarks;

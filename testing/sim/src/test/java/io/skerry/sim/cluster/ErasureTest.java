@@ -3,8 +3,8 @@ package io.skerry.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.Role;
-import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;

@@ -1,10 +1,10 @@
-package io.skerry.cli.local;
+package io.skerry.cli.admin;
 
 import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.ObjectStore;
-import io.skerry.base.format.LevelStore;
 import io.skerry.base.format.Levels;
 import io.skerry.base.format.Reviews;
 import io.skerry.runtime.NettyLoop;

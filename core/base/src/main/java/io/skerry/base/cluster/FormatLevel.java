@@ -1,8 +1,9 @@
-package io.skerry.base.format;
+package io.skerry.base.cluster;
 
-import io.skerry.base.cluster.Setting;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Levels;
+import io.skerry.base.format.Since;
 import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;

@@ -1,13 +1,12 @@
-package io.skerry.base.format;
+package io.skerry.base.cluster;
 
 import static java.util.stream.Collectors.joining;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.cluster.Incarnation;
-import io.skerry.base.cluster.NodeDirectory;
-import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.LevelException;
+import io.skerry.base.format.Levels;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;

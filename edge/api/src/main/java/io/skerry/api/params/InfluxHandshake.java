@@ -1,4 +1,4 @@
-package io.skerry.api.write;
+package io.skerry.api.params;
 
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;
@@ -12,7 +12,7 @@ public final class InfluxHandshake {
 
   private InfluxHandshake() {}
 
-  static List<Route> routes() {
+  public static List<Route> routes() {
     return List.of(
         Route.get("/ping", Access.OPEN, exchange -> announce(exchange).respond(204)),
         Route.get("/health", Access.OPEN, InfluxHandshake::health));
