@@ -13,7 +13,6 @@ import io.skerry.control.wire.TopicStatus;
 import io.skerry.log.members.Directory;
 import io.skerry.log.raft.Host;
 import io.skerry.log.raft.LinkRates;
-import io.skerry.log.raft.Outbox;
 import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.raft.Replica;
 import io.skerry.log.service.Batches;
@@ -57,7 +56,7 @@ public final class LogNode implements Node {
     this.context = context;
     this.settings = settings;
     directory = new Directory(context, this::reconcile);
-    peers = new Outbox(context, context.network().open(PeerMessage.PROTOCOL, new PeerInbox()));
+    peers = context.network().open(PeerMessage.PROTOCOL, new PeerInbox());
     clients = new Clients(context, context.network().open(LogMessage.PROTOCOL, new ClientInbox()));
     replicas = new Replicas(clients);
     replays = new Replays(context.metrics(), clients);
@@ -244,10 +243,6 @@ public final class LogNode implements Node {
   private final class PeerInbox implements Network.Receiver<PeerMessage.Envelope> {
     @Override
     public void onMessage(Address from, PeerMessage.Envelope envelope) {
-      if (envelope.body() instanceof PeerMessage.Bundle bundle) {
-        bundle.unpack(envelope, part -> onMessage(from, part));
-        return;
-      }
       if (!envelope.to().equals(context.self().id()) || !exists(envelope.topic())) {
         return;
       }

@@ -3,16 +3,12 @@ package io.skerry.log.raft;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Protocol;
-import io.skerry.base.format.Since;
-import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.DiskReport;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** What the replicas of a topic say to each other. */
 public sealed interface PeerMessage {
@@ -104,46 +100,6 @@ public sealed interface PeerMessage {
   /** The trial has arrived whole. */
   @Tag(8)
   record LinkTrialResponse(long id) implements PeerMessage {}
-
-  /** Messages of several topics. */
-  @Tag(9)
-  @Since(4)
-  record Bundle(List<Part> parts) implements PeerMessage {
-    public record Part(int topic, PeerMessage body, long storedVersion) {}
-
-    static Envelope pack(List<Envelope> all) {
-      Envelope first = all.getFirst();
-      List<Part> parts = new ArrayList<>(all.size());
-      all.forEach(each -> parts.add(new Part(each.topic, each.body, each.storedVersion)));
-      return all.size() == 1 ? first : new Envelope(first.from, first.to, 0, new Bundle(parts), 0);
-    }
-
-    /** Entries are copied, or a quiet topic's tail would keep whole bundles alive. */
-    public void unpack(Envelope outer, Consumer<Envelope> action) {
-      for (Part part : parts) {
-        PeerMessage body = part.body;
-        if (body instanceof AppendEntries it && !it.entries.isEmpty()) {
-          List<Entry> entries = new ArrayList<>(it.entries);
-          entries.replaceAll(
-              entry ->
-                  entry.command() instanceof Command.Records(Slice records)
-                      ? new Entry(entry.term(), new Command.Records(Slice.of(records.toArray())))
-                      : entry);
-          body =
-              new AppendEntries(
-                  it.term,
-                  it.session,
-                  it.round,
-                  it.previous,
-                  it.committed,
-                  it.settled,
-                  it.oldest,
-                  entries);
-        }
-        action.accept(new Envelope(outer.from, outer.to, part.topic, body, part.storedVersion));
-      }
-    }
-  }
 
   /** From a replica that has just started. A leader stops counting its earlier acknowledgements. */
   @Tag(10)
