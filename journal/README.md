@@ -78,6 +78,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [One journal for each log node, and what a byte costs there](log-journal.md)
 - [Replay by region: extents and slots, and no Raft log on disk to read](log-index.md)
 - [Replay: regrouping, and a recovery that cannot feed itself](replay.md)
+- [Fewer, larger log nodes](large-log-nodes.md)
 - [One dead log node and one restart](log-quorum.md)
 - [Log recovery: every start, both peers, the best whole log](log-recovery.md)
 - [Scrubbing the log](log-scrub.md)

@@ -1,6 +1,6 @@
 # Replay by region: extents and slots, and no Raft log on disk to read
 
-Small entries are now [regrouped by region](replay.md), which this page rejects. Large ones still have slots.
+Small entries are now [regrouped by region](replay.md), which this page rejects. Large ones still have slots. A node with many topics also [merges its extents](large-log-nodes.md).
 
 ## The problem
 

@@ -15,9 +15,10 @@ from pathlib import Path
 GENERATOR = Path(__file__).resolve().parents[2] / "bin/skerry"
 
 
-def log_nodes(scale):
-    """How many a share of the full shape has."""
-    return max(3, math.ceil(int(os.getenv("LOG_NODES", 14)) * scale))
+def log_nodes(launcher, scale):
+    """How many a share of the full shape has. Until 0.6.0, a node's index grew with the square of its topics."""
+    early = re.search(r" 0\.[0-6]\.", subprocess.check_output([launcher, "--version"], text=True))
+    return max(3, math.ceil(int(os.getenv("LOG_NODES", 14 if early else 6)) * scale))
 
 
 def start(launcher, work, layout):

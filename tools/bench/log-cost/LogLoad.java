@@ -60,6 +60,10 @@ public final class LogLoad {
     }
     for (IO.println("ready"); IO.readln() != null; waits.clear()) {
       double[] millis = waits.values().stream().mapToDouble(wait -> wait / 1e6).sorted().toArray();
+      if (millis.length == 0) {
+        IO.println("no receipts: the log is overloaded");
+        continue;
+      }
       IO.println(
           "a tick's last receipt, ms: p50 %.1f, p90 %.1f, p99 %.1f, max %.1f"
               .formatted(
