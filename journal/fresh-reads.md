@@ -29,15 +29,14 @@ That makes 0.12, 0.04 and 0.15 cores. The profile had 0.7 cores in points, 1.2 i
 | f24e7643 | An open file remembers the table's number for each of its keys, so it is matched up with a buffer by number | 40, and 200 on twelve nodes |
 | 212d59ea | Postings know whether a hash stands for one value. If so, a single matcher's keys are not read | 120 |
 
-The changes within 873dc5b2 were not timed apart. A throwaway loop ran three queries over all of a node's regions, on a core of a very busy machine, where runs differed by up to half.
-It gave these nanoseconds and allocated bytes for each series, as the best pass of one run:
+The changes within 873dc5b2 were not timed apart. A throwaway loop ran queries over 3,000 regions of 250 keys, and over 100 of 8,400 keys that also have a file. The builds took turns on cores of their own.
+These are nanoseconds for each series, as the best pass of each of two runs:
 
-| | A sum, from small buffers | From a large buffer and a file | The least of 20 points, by zone, from the same |
-| --- | --- | --- | --- |
-| Before | 824, 311 | 1,164, 594 | 2,185, 252 |
-| 873dc5b2 | 341, 223 | 761, 444 | 1,680, 136 |
-| f24e7643 | 333, 223 | 607, 199 | 1,897, 112 |
-| 212d59ea | 372, 185 | 241, 183 | 2,056, 96 |
+| | A sum, small regions | A sum, large ones | By zone, large ones | The least of 20 points by zone, large ones |
+| --- | --- | --- | --- | --- |
+| Before | 730; 678 | 833; 886 | 806; 793 | 1,817; 2,008 |
+| 873dc5b2 | 334; 327 | 553; 740 | 576; 616 | 1,565; 1,651 |
+| 4769d466 | 322; 233 | 220; 218 | 471; 440 | 1,555; 1,427 |
 
 ## On slices of the day
 
@@ -55,6 +54,8 @@ On a slice of 0.08 and four cores, once each, with no wrong answer and no failov
 - **The incident** (63db38ba, 60 topics): from 45 s after the first read, writes had a p99 of 19 ms and no read failed. Reads took 0.12 cores of 12 storage nodes, which would be 1.5 for 150, and 0.09 of the gateway.
   The log's share and the compilers' were not told apart.
 - **`--storm 100`** (4769d466): writes had medians of 46 to 58 ms and a p99 of 344 ms at worst. A site's rule took 559 ms at most, and none was refused. 69% of the panels were, and all was normal 5 s later.
+
+With five files a region, `tools/bench/read-cost LAUNCHER 12 5` gave 3.4 to 3.6 CPU-ms for a device, 13 to 14 for a zone and 2.4 to 2.8 for a site, on six cores at 4769d466.
 
 ## What is left
 
