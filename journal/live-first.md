@@ -53,6 +53,8 @@ Other work on the write path landed between these rows. The threads of their own
 We had guessed that the long waits were rounds of reading. A trace by second put nearly all of them in a flood's first seconds. Two thousand new connections each began a body, the gateway buffered them all in fresh pages of heap, and
 `BodyBudget` refused live writes for lack of room.
 
+The first version judged every body at its first 2 KiB. Beside 2,000 slow clients it then refused a prompt sender's late batch, in half the runs of `SlowClientsTest`. Only a body of over 32 KiB that has not arrived whole is judged now. The table predates that.
+
 ## A shorter window lost
 
 | Window; slow log, shared | p50, ms | Goodput of lines |
@@ -66,7 +68,7 @@ At 200 ms the queue makes a log leader's pings late, and the controller sets it 
 ## What is left
 
 - The first two seconds of a sudden flood still cost plain lines over 1 s.
-- On a gateway of one core, goodput was 47 to 68% for OTLP and 43% for JSON lines. Two of OTLP's three runs had a p99 of about 3 s. We did not find the cause. The compiler had a quarter of the gateway's time.
+- On a gateway of one core, goodput was 47 to 68% for OTLP and 43% for JSON lines. Two of OTLP's three runs had a p99 of about 3 s. We did not find the cause. The compiler had a quarter of the gateway's time, and JSON ran on shared cores.
 - Remote write 2.0 had 42% there, and 97% of large live writes were stored, on shared cores. It was not run again with the cheaper look.
 - Goodput on a slow log is under 80% in half the runs. With requests of 25 lines it was 45%, and 97% of large live writes were stored, on shared cores.
 - Slow refusals work because senders have a limited number of connections. Over 2,000, a fast cluster was sent under twice its peak, of the five times on offer. Reading five times the peak of plain lines would by itself take more than a fifth of the CPU.

@@ -46,6 +46,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Duration NO_DEADLINE = Duration.ofDays(365);
 
   private static final int SCREENED_BYTES = 2 << 10;
+  private static final int UNSCREENED_BODY_BYTES = 32 << 10;
 
   /** Slow answers leave together in such steps, which saves waking the loop for each. */
   private static final long SLOW_STEP_NANOS = 25_000_000;
@@ -181,6 +182,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    if (call != null && call.body != null && !call.screened) {
+      screen(call, call.body);
+    }
     if (channel.eventLoop() instanceof BatchingLoop loop) {
       if (call != null && !call.received) {
         loop.notePartialBody();
@@ -280,22 +284,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         current.body.append(content.content());
         if (current.received) {
           dispatch(current, requireNonNull(current.route), current.body.view());
-        } else if (!current.screened && current.body.view().length() >= SCREENED_BYTES) {
-          screen(current, current.body.view());
         }
       }
     }
   }
 
-  /** After an outage, thousands of senders begin their backlogs at one moment. */
-  private void screen(Call current, HttpExchange.Body start) {
-    current.screened = true;
-    if (server.bodyBudget().crowded()
+  /**
+   * After an outage, thousands of senders begin their backlogs at one moment. Only a body that the
+   * socket has not given whole would hold memory for long.
+   */
+  private void screen(Call current, BodyBuffer body) {
+    HttpExchange.Body start = body.view();
+    current.screened = start.length() >= SCREENED_BYTES;
+    if (current.screened
+        && start.length() + body.missingBytes() > UNSCREENED_BODY_BYTES
+        && server.bodyBudget().crowded()
         && requireNonNull(current.route).bulk().test(current.exchange, start)
         && !server.bodyBudget().takeTurnForBulk()) {
       current.exchange.markBulk();
       current.exchange.answerSlowly();
-      throw new HttpException(503, BodyBuffer.NO_ROOM);
+      refuse(current, 503, BodyBuffer.NO_ROOM);
     }
   }
 

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class BulkTest {
-  private static final int HALF_BYTES = 4 << 10;
+  private static final int START_BYTES = 4 << 10;
+  private static final int REST_BYTES = 32 << 10;
   private static final int CROWD = 200;
 
   private final Semaphore screened = new Semaphore(0);
@@ -26,7 +27,7 @@ class BulkTest {
   private final HttpServer server =
       new HttpServer(
           new HttpServer.Options(
-              local.address(), 1, HttpLimits.withBodyBudget(8 << 20), local.credentials()),
+              local.address(), 1, HttpLimits.withBodyBudget(20 << 20), local.credentials()),
           List.of(
               Route.post("/write", Access.WRITE, exchange -> exchange.respond(204))
                   .withBulk((_, start) -> isBulk(start))));
@@ -48,7 +49,7 @@ class BulkTest {
   @Test
   void inACrowdMostBulkBodiesAreRefusedSlowlyAndNoOthers() throws Exception {
     List<Socket> prompt = begin("p");
-    while (server.bodyBytes() < 2L * HALF_BYTES * CROWD) {
+    while (server.bodyBytes() < 7L * START_BYTES * CROWD / 2) {
       Thread.sleep(1);
     }
     long startNanos = System.nanoTime();
@@ -62,16 +63,17 @@ class BulkTest {
         .isGreaterThan(Duration.ofSeconds(1));
   }
 
-  /** Opens connections, and then sends half a body on each. */
+  /** Opens connections, and then sends the start of a body on each. */
   private List<Socket> begin(String letter) throws IOException {
     List<Socket> opened = new ArrayList<>();
     while (opened.size() < CROWD) {
       opened.add(new Socket(InetAddress.getLoopbackAddress(), server.port()));
     }
     sockets.addAll(opened);
-    String head = "POST /write HTTP/1.1\r\nContent-Length: " + 2 * HALF_BYTES + "\r\n\r\n";
+    String head =
+        "POST /write HTTP/1.1\r\nContent-Length: " + (START_BYTES + REST_BYTES) + "\r\n\r\n";
     for (Socket socket : opened) {
-      socket.getOutputStream().write((head + letter.repeat(HALF_BYTES)).getBytes(UTF_8));
+      socket.getOutputStream().write((head + letter.repeat(START_BYTES)).getBytes(UTF_8));
     }
     return opened;
   }
@@ -79,7 +81,7 @@ class BulkTest {
   private static List<String> finish(List<Socket> begun) throws IOException {
     List<String> statuses = new ArrayList<>();
     for (Socket socket : begun) {
-      socket.getOutputStream().write(new byte[HALF_BYTES]);
+      socket.getOutputStream().write(new byte[REST_BYTES]);
       statuses.add(new String(socket.getInputStream().readNBytes("HTTP/1.1 204".length()), UTF_8));
     }
     return statuses;
