@@ -53,7 +53,7 @@ Other work on the write path landed between these rows. The threads of their own
 We had guessed that the long waits were rounds of reading. A trace by second put nearly all of them in a flood's first seconds. Two thousand new connections each began a body, the gateway buffered them all in fresh pages of heap, and
 `BodyBudget` refused live writes for lack of room.
 
-The first version judged every body at its first 2 KiB. Beside 2,000 slow clients it then refused a prompt sender's late batch, in half the runs of `SlowClientsTest`. Only a body of over 32 KiB that has not arrived whole is judged now. The table predates that.
+The first version judged every body at its first 2 KiB. Beside 2,000 slow clients it then refused a prompt sender's late batch, in half the runs of `SlowClientsTest`. Only a body of over 32 KiB that has not arrived whole is judged now. The test then passed eight times of eight. The table predates that change. One run of remote write after it, on shared cores, had a p99 of 1,482 ms and 78% goodput.
 
 ## A shorter window lost
 
