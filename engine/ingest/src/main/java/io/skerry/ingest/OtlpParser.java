@@ -89,7 +89,7 @@ final class OtlpParser {
         new OtlpAttributes(input.array(), "otel_scope_", translation, points.effort());
     point = new OtlpPoint(input.array());
     this.rows = rows;
-    rows.clear();
+    rows.beginRequest(points.replicaLabel());
     series =
         new OtlpSeries(points, rows, attributes, LabelSet.of(input.requestLabels()), lookbackNanos);
   }

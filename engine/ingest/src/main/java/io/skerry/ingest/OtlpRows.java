@@ -1,10 +1,12 @@
 package io.skerry.ingest;
 
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -60,6 +62,12 @@ final class OtlpRows {
   private final ByteWriter moment = new ByteWriter();
   private final ByteWriter rowValues = new ByteWriter();
   private final List<Metrics> rowMetrics = new ArrayList<>();
+  private final BitSet closedRows = new BitSet();
+  private Slice replicaLabel = Slice.EMPTY;
+
+  /** For each group, that of its labels without the replica's. */
+  private int[] unmarkedGroups = new int[16];
+
   private int[] rowGroups = new int[16];
   private long[] rowNanos = new long[16];
   private int[] firstValues = new int[16];
@@ -68,12 +76,18 @@ final class OtlpRows {
   private long listBytes;
   private int point;
 
+  void beginRequest(String replicaLabelName) {
+    replicaLabel = Slice.of(replicaLabelName.getBytes(StandardCharsets.UTF_8));
+    clear();
+  }
+
   /** Forgets every group and row. */
-  void clear() {
+  private void clear() {
     groups.clear();
     spellings.clear();
     moments.clear();
     values.reset();
+    closedRows.clear();
     rowMetrics.clear();
     none = new Metrics(List.of());
     listBytes = 0;
@@ -86,7 +100,32 @@ final class OtlpRows {
 
   /** Holds until the next {@link #flush}. */
   int group(Slice key) {
-    return groups.entryOf(key);
+    int known = groups.size();
+    int group = groups.entryOf(key);
+    if (group == known) {
+      if (group == unmarkedGroups.length) {
+        unmarkedGroups = Arrays.copyOf(unmarkedGroups, 2 * group);
+      }
+      Slice series = withoutReplica(key);
+      int unmarked = series.length() < key.length() ? group(series) : group;
+      unmarkedGroups[group] = unmarked;
+    }
+    return group;
+  }
+
+  private Slice withoutReplica(Slice key) {
+    for (var in = new ByteReader(key); replicaLabel.length() > 0 && in.hasRemaining(); ) {
+      int start = in.position();
+      Slice name = in.readSized();
+      int end = in.readSized().end();
+      if (name.equals(replicaLabel)) {
+        var rest = new ByteWriter(key.length());
+        rest.write(key.array(), key.offset(), start - key.offset());
+        rest.write(key.array(), end, key.end() - end);
+        return rest.slice();
+      }
+    }
+    return key;
   }
 
   Slice key(int group) {
@@ -102,7 +141,7 @@ final class OtlpRows {
   void add(int group, String metric, long nanos, byte[] value, int length) {
     int row = groups.get(group);
     Metrics metrics =
-        row != NONE && rowNanos[row] == nanos ? with(rowMetrics.get(row), metric) : null;
+        mayGrow(row, group) && rowNanos[row] == nanos ? with(rowMetrics.get(row), metric) : null;
     if (metrics == null) {
       row = addRow(group, nanos, extend(none, metric));
     } else {
@@ -114,6 +153,18 @@ final class OtlpRows {
     values.writeInt(point);
     values.writeByte(length);
     values.write(value, 0, length);
+  }
+
+  /**
+   * A replica's value and an unmarked one of its series replace each other, so keep their order.
+   */
+  private boolean mayGrow(int row, int group) {
+    int series = unmarkedGroups[group];
+    int unmarked = series == group ? NONE : groups.get(series);
+    if (unmarked != NONE) {
+      closedRows.set(unmarked);
+    }
+    return row != NONE && !closedRows.get(row) && (unmarked == NONE || unmarked < row);
   }
 
   boolean isFull() {

@@ -40,6 +40,10 @@ final class PointWriter {
     this.requestLabels = requestLabels;
   }
 
+  String replicaLabel() {
+    return output.replicaLabel();
+  }
+
   Effort effort() {
     return output.effort();
   }

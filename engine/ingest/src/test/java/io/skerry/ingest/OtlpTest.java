@@ -8,6 +8,7 @@ import com.sun.management.ThreadMXBean;
 import io.opentelemetry.proto.collector.metrics.v1.ExportMetricsServiceRequest;
 import io.opentelemetry.proto.metrics.v1.ScopeMetrics;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.RoutedRows;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +56,25 @@ class OtlpTest {
     parser.setFormatLevel(3);
     assertThat(Point.all(parse("", gauge)))
         .containsExactly(new Point("z_hler_stand", Map.of("_______", "x"), 7, 1L));
+  }
+
+  /** The values of kwh are 1 and then 2. The first copy also has an earlier metric at that time. */
+  @ParameterizedTest
+  @CsvSource({"'', b", "b, ''"})
+  void aReplicasValueAndAnUnmarkedOneKeepTheirOrder(String first, String second) {
+    parser.setReplicaLabel("replica");
+    String gauges =
+        String.join(
+            ",", gaugeOf("volts", first, 230), gaugeOf("kwh", second, 1), gaugeOf("kwh", first, 2));
+    RoutedRows rows = parse("", gauges).rows();
+    assertThat(IntStream.range(0, rows.count()).mapToObj(row -> rows.schema(row).names()))
+        .containsExactly(List.of("volts"), List.of("kwh"), List.of("kwh"));
+    assertThat(rows.keyLength(2)).isEqualTo(rows.keyLength(0));
+  }
+
+  private static String gaugeOf(String name, String replica, int value) {
+    return "{'name':'%s','gauge':{'dataPoints':[{'timeUnixNano':'7','asInt':'%d','attributes':[%s]}]}}"
+        .formatted(name, value, attribute("replica", replica));
   }
 
   @Test
