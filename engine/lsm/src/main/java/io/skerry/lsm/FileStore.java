@@ -42,6 +42,9 @@ public final class FileStore {
   private final LongSupplier clockNanos;
   private final UploadPace pace = new UploadPace();
 
+  /** Some rewrites, and whether they are the last that their job needs. */
+  public record Rewrites(List<Compaction> list, boolean areLast) {}
+
   private record Output(Metrics.Counter files, Metrics.Counter bytes, Metrics.Counter points) {
     static Output of(Metrics metrics, String cause) {
       return new Output(
@@ -128,10 +131,10 @@ public final class FileStore {
   }
 
   /**
-   * The rewrites that must be committed with a delete by replica, to take its {@link
+   * The rewrites that must be committed before or with a delete by replica, to take its {@link
    * PointsBeneath}. Blocks.
    */
-  public List<Compaction> rewritesBeneath(
+  public Rewrites rewritesBeneath(
       Deletion deletion, List<FileInfo> regionFiles, Erasures erasures) {
     List<FileInfo> inRange =
         regionFiles.stream()
@@ -142,17 +145,19 @@ public final class FileStore {
       Erasure erasure = erasures.of(file, Long.MIN_VALUE, Long.MAX_VALUE);
       sources.add(() -> ErasingSource.of(files.source(file), erasure));
     }
-    var beneath = new PointsBeneath(deletion, sources);
+    var beneath = new PointsBeneath(deletion, sources, mergeHeapBytes);
     Set<FileInfo> holders =
         IntStream.range(0, inRange.size())
             .filter(beneath::mayBeIn)
             .mapToObj(inRange::get)
             .collect(Collectors.toSet());
-    return CompactionPlanner.unitsOf(regionFiles)
-        .filter(unit -> unit.stream().anyMatch(holders::contains))
-        .map(unit -> new Compaction(unit, Long.MIN_VALUE, Compaction.Coding.THRIFTY))
-        .map(rewrite -> rewrite.erasing(erasures).without(beneath))
-        .toList();
+    List<Compaction> rewrites =
+        CompactionPlanner.unitsOf(regionFiles)
+            .filter(unit -> unit.stream().anyMatch(holders::contains))
+            .map(unit -> new Compaction(unit, Long.MIN_VALUE, Compaction.Coding.THRIFTY))
+            .map(rewrite -> rewrite.erasing(erasures).without(beneath))
+            .toList();
+    return new Rewrites(rewrites, beneath.areAll());
   }
 
   /** Prepares to roll points up. Nothing is read or written yet. */

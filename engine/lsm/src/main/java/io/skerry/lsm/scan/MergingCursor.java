@@ -26,7 +26,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -154,11 +154,13 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   /** Gives each series that has both a replica's copy and an unmarked one, without reading it. */
-  static void forEachMixed(List<SourceScan> scans, BiConsumer<SeriesKey, Copies> action) {
+  static void forEachMixed(List<SourceScan> scans, BiPredicate<SeriesKey, Copies> action) {
     MergingCursor cursor = overCopies(scans, 0, ScanGuard.NONE);
     Predicate<SortedSet<Slice>> mixed = marks -> marks.size() > 1 && marks.contains(Slice.EMPTY);
     for (Copies copies; (copies = cursor.nextCopies(mixed)) != null; ) {
-      action.accept(cursor.key, copies);
+      if (!action.test(cursor.key, copies)) {
+        return;
+      }
     }
   }
 

@@ -48,7 +48,8 @@ public final class Overwritten {
 
   /** Takes a series that has both a replica's copy and an unmarked one. */
   interface MixedSink {
-    void accept(SeriesKey series, Copies copies, ToIntFunction<Copies.Piece> sourceOf);
+    /** Returns whether to go on. */
+    boolean accept(SeriesKey series, Copies copies, ToIntFunction<Copies.Piece> sourceOf);
   }
 
   /** The last time of each run of such points, by its first. */
@@ -62,10 +63,12 @@ public final class Overwritten {
     forEachMixed(
         sources,
         Selection.of(),
-        (series, copies, sourceOf) ->
-            copies
-                .pieces()
-                .forEach(piece -> all.get(sourceOf.applyAsInt(piece)).add(series, copies, piece)));
+        (series, copies, sourceOf) -> {
+          copies
+              .pieces()
+              .forEach(piece -> all.get(sourceOf.applyAsInt(piece)).add(series, copies, piece));
+          return true;
+        });
     return all;
   }
 

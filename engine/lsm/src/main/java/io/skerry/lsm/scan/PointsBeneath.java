@@ -23,12 +23,16 @@ import java.util.stream.LongStream;
  * labels stored.
  */
 public final class PointsBeneath implements TakenPoints {
+  private static final int HEAP_PER_COPY = 128;
+
   private final List<Selection> deleted;
   private final Map<Overwritten.Copy, long[]> runs = new HashMap<>();
   private final BitSet holders = new BitSet();
+  private long heapBytesLeft;
 
   /** Searches sources that come oldest first. It reads only series with both kinds. Blocks. */
-  public PointsBeneath(Deletion deletion, List<Supplier<Source>> sources) {
+  public PointsBeneath(Deletion deletion, List<Supplier<Source>> sources, long heapBytes) {
+    heapBytesLeft = heapBytes;
     deleted = deletion.compile();
     for (Selection each : deleted) {
       var points =
@@ -43,8 +47,14 @@ public final class PointsBeneath implements TakenPoints {
                 .filter(piece -> mayHoldAny(series, piece))
                 .mapToInt(sourceOf)
                 .forEach(holders::set);
+            return areAll();
           });
     }
+  }
+
+  /** False if the search ran out of its heap. Once these are gone, another finds more. */
+  public boolean areAll() {
+    return heapBytesLeft >= 0;
   }
 
   public boolean mayBeIn(int source) {
@@ -74,7 +84,7 @@ public final class PointsBeneath implements TakenPoints {
               }
             });
     List<Walk> here = new ArrayList<>();
-    while (gatherEarliest(all, here)) {
+    while (areAll() && gatherEarliest(all, here)) {
       boolean takesAny = false;
       boolean takesUnmarked = false;
       boolean leavesPoint = false;
@@ -91,6 +101,7 @@ public final class PointsBeneath implements TakenPoints {
       long[] bounds = copy.finish();
       if (bounds.length > 0) {
         runs.put(Overwritten.Copy.of(copy.key), bounds);
+        heapBytesLeft -= HEAP_PER_COPY + copy.key.length();
       }
     }
   }
@@ -147,6 +158,7 @@ public final class PointsBeneath implements TakenPoints {
     void pass(boolean taken) {
       if (taken != inRun) {
         bounds.add(taken ? nanos() : lastNanos);
+        heapBytesLeft -= Long.BYTES;
       }
       inRun = taken;
       lastNanos = nanos();

@@ -200,7 +200,7 @@ public final class Compactor {
             });
   }
 
-  /** Adds its tombstone, and in the same manifest drops what its points have overwritten. */
+  /** Drops what its points have overwritten, and with the last of that adds its tombstone. */
   private void deleteByReplica(Checkpointer region, FileSet set, Delete delete) {
     running.add(region);
     List<FileInfo> sound =
@@ -208,18 +208,22 @@ public final class Compactor {
             .flatMap(List::stream)
             .toList();
     Erasures erasures = erasures(region, Cutoffs.NONE);
-    Outcome outcome =
-        _ -> current -> current.withDelete(delete.id(), delete.deletion(), set.serialsEnd());
     services
         .loop()
         .offload(
             Loop.Pool.BACKGROUND,
             () -> services.files().rewritesBeneath(delete.deletion(), sound, erasures),
             rewrites -> {
-              if (rewrites.isEmpty() || region.closed()) {
+              Outcome outcome =
+                  _ ->
+                      rewrites.areLast()
+                          ? current ->
+                              current.withDelete(delete.id(), delete.deletion(), set.serialsEnd())
+                          : UnaryOperator.identity();
+              if (rewrites.list().isEmpty() || region.closed()) {
                 finish(region, List.of(), List.of(), outcome);
               } else {
-                writeNext(region, new MergeBatch(services.files(), rewrites), outcome);
+                writeNext(region, new MergeBatch(services.files(), rewrites.list()), outcome);
               }
             },
             failure -> rest(region, "search its files", failure));

@@ -155,7 +155,7 @@ final class PairsTest {
           expected.get(replica).keySet().removeIf(each -> scrape <= each && each <= last);
         }
         default -> {
-          write(replica, scrape, value);
+          write(replica, scrape, value, DEVICES);
           replicas.stream()
               .filter(other -> other.isEmpty() != replica.isEmpty())
               .forEach(other -> expected.get(other).remove(scrape));
@@ -177,6 +177,19 @@ final class PairsTest {
     assertThat(labels()).isEmpty();
   }
 
+  @Test
+  void aDeleteByReplicaTakesSeveralRoundsIfWhatLiesBeneathOutgrowsItsHeap() {
+    start(1);
+    call(new AdminRequest.Split(0));
+    for (String replica : List.of("", "b")) {
+      write(replica, 0, 1, 12_000);
+      call(new AdminRequest.FlushAll());
+    }
+    assertThat(read()).hasSize(12_000);
+    deleteCopy("b", 0, 0);
+    assertThat(labels()).isEmpty();
+  }
+
   private static Selector copy(String replica) {
     return Selector.of(List.of(new Matcher(Matcher.Type.EQUAL, "replica", replica).asOnReplica()));
   }
@@ -190,9 +203,9 @@ final class PairsTest {
     call(new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE));
   }
 
-  private void write(String replica, int scrape, int value) {
+  private void write(String replica, int scrape, int value, int devices) {
     BatchBuilder batch = new BatchBuilder();
-    for (int device = 0; device < DEVICES; device++) {
+    for (int device = 0; device < devices; device++) {
       Map<String, String> labels =
           replica.isEmpty()
               ? Map.of("d", "m" + device)
