@@ -103,7 +103,7 @@ time. Only a file that many regions share would remove it, and that was not buil
 
 ## At the full shape
 
-[The manual](../docs/benchmarks.md#the-full-shape-on-one-machine) has the runs. Each had five minutes of warm-up and two of measurement. Ratios are of medians.
+[A later record](write-path-of-0.7.0.md#earlier-releases-at-the-full-shape) has the runs. Each had five minutes of warm-up and two of measurement. Ratios are of medians.
 
 | Target, beside 0.4.0 | Measured | |
 | --- | --- | --- |
