@@ -18,5 +18,10 @@
       <groupId>io.skerry</groupId>
       <artifactId>skerry-read-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.skerry</groupId>
+      <artifactId>skerry-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -2,6 +2,8 @@ package io.skerry.query.node;
 
 import io.skerry.base.env.Loop;
 import io.skerry.promql.model.QueryBudget;
+import io.skerry.query.protocol.FairQueue;
+import io.skerry.query.protocol.ReadClient;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.SeriesSnapshot.Prefetch;
@@ -12,7 +14,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs scans' {@link Prefetch} jobs many at a time. Scans take turns. Used on the loop. */
+/** Runs scans' {@link Prefetch} jobs many at a time. Scans take turns by rank. Used on the loop. */
 final class Prefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(Prefetcher.class);
   private static final int RUNNING_MAX = 64;
@@ -22,6 +24,7 @@ final class Prefetcher {
 
   /** One scan's jobs. */
   private static final class Batch {
+    final ReadClient client;
     final Iterator<SeriesSnapshot> regions;
     final List<Selection> selections;
     final QueryBudget budget;
@@ -32,12 +35,15 @@ final class Prefetcher {
     int unfinished = 1;
 
     double cacheShare;
+    boolean queued = true;
 
     Batch(
+        ReadClient client,
         List<SeriesSnapshot> regions,
         List<Selection> selections,
         QueryBudget budget,
         Runnable onDone) {
+      this.client = client;
       this.regions = regions.iterator();
       this.selections = selections;
       this.budget = budget;
@@ -62,7 +68,7 @@ final class Prefetcher {
   }
 
   private final Loop loop;
-  private final Deque<Batch> batches = new ArrayDeque<>();
+  private final FairQueue<Batch> batches = new FairQueue<>();
   private int running;
   private long silentSinceNanos;
 
@@ -72,11 +78,12 @@ final class Prefetcher {
 
   /** Ends early once the budget is stopped. Failures are left for the scan itself to meet. */
   void start(
+      ReadClient client,
       List<SeriesSnapshot> regions,
       List<Selection> selections,
       QueryBudget budget,
       Runnable onDone) {
-    batches.add(new Batch(regions, selections, budget, onDone));
+    batches.addLast(client, new Batch(client, regions, selections, budget, onDone));
     fill();
   }
 
@@ -87,11 +94,12 @@ final class Prefetcher {
 
   private void fill() {
     while (running < RUNNING_MAX && !batches.isEmpty()) {
-      Batch batch = batches.remove();
+      Batch batch = batches.removeNext();
       if (batch.hasNext()) {
-        batches.add(batch);
+        batches.addLast(batch.client, batch);
         run(batch, batch.waiting.remove());
       } else {
+        batch.queued = false;
         batch.finishOne();
       }
     }
@@ -111,9 +119,10 @@ final class Prefetcher {
           }
         },
         more -> {
-          if (batch.waiting.addAll(more) && !batches.contains(batch)) {
+          if (batch.waiting.addAll(more) && !batch.queued) {
             batch.unfinished++;
-            batches.add(batch);
+            batch.queued = true;
+            batches.addLast(batch.client, batch);
           }
           onEnd(batch);
         },

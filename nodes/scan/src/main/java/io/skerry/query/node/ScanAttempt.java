@@ -124,7 +124,12 @@ final class ScanAttempt {
     job.prefetched = true;
     services
         .prefetcher()
-        .start(List.copyOf(snapshots.values()), job.decoded().selections(), job.budget, onDone);
+        .start(
+            job.client,
+            List.copyOf(snapshots.values()),
+            job.decoded().selections(),
+            job.budget,
+            onDone);
   }
 
   /** Ends an attempt whose place among the long scans was already taken back. */
