@@ -13,9 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Who gets past a region's limit. */
+/** Who gets past a region's limit, among back-fill and among live writes. */
+@ParameterizedClass
+@ValueSource(longs = {0, Rig.LIVE_NANOS})
 class FloodNeighboursTest {
+  @Parameter private long firstNanos;
+
   private final Rig rig = new Rig(1, GatewaySettings.defaults());
   private final List<Map<String, String>> keys =
       IntStream.iterate(0, id -> id + 1)
@@ -62,7 +69,7 @@ class FloodNeighboursTest {
 
   private void write(Map<String, String> key, List<WriteResult> results) {
     BatchBuilder batch = new BatchBuilder();
-    IntStream.range(0, 10).forEach(row -> batch.point("m", key, row, 1.5));
+    IntStream.range(0, 10).forEach(row -> batch.point("m", key, firstNanos + row, 1.5));
     rig.host.post(() -> rig.gateway.write(batch.build(), results::add));
   }
 

@@ -30,12 +30,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A region is flooded on a slow store, and changes its leader. Its light clients must not notice.
  */
+@ParameterizedClass
+@ValueSource(longs = {0, Writers.NOW_NANOS})
 final class FloodTest {
   private static final int BUFFER_BYTES = 4 << 20;
   private static final int REGIONS = 12;
@@ -45,10 +50,12 @@ final class FloodTest {
   /** Far less than a flush takes on this store. */
   private static final Duration BRIEF = ofMillis(200);
 
+  /** Gateways pace old points as back-fill, and let live ones through. */
+  @Parameter private long timestamp;
+
   private SimCluster cluster;
   private SimWorld world;
   private Operator operator;
-  private long timestamp;
   private long longestWaitNanos;
   private long longestReadNanos;
   private final Set<Class<?>> floodAnswers = new HashSet<>();
