@@ -78,10 +78,6 @@ public final class BatchReader {
     return body;
   }
 
-  public int bodyLength() {
-    return in.position() - body;
-  }
-
   /** Nanoseconds since 1970. */
   public long timestamp() {
     return Rows.timestamp(array(), body);

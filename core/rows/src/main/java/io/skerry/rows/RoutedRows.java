@@ -138,13 +138,6 @@ public final class RoutedRows {
     return words[WORDS * row + HIGH] & Digests.HASH_MASK;
   }
 
-  /** Whether the row before this one has the same key. */
-  public boolean sameKeyAsLast(int row) {
-    return row > 0
-        && keyHashLow(row) == keyHashLow(row - 1)
-        && keyHashHigh(row) == keyHashHigh(row - 1);
-  }
-
   public long nanos(int row) {
     return words[WORDS * row + NANOS];
   }

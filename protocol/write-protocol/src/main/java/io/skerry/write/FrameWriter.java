@@ -6,7 +6,7 @@ import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 
 /**
- * Builds the content of a {@link WriteMessage.Frame}. Reusable.
+ * Builds the content of a {@link WriteMessage.Frame}, as gateways of 0.6.0 send it.
  *
  * <pre>
  * schemas = (length:varint schema)*
@@ -16,19 +16,9 @@ import io.skerry.rows.Schema;
  * <p>A gap is the frame's cut less that of the part which this one follows, or 0 for none.
  */
 public final class FrameWriter {
-  private static final int KEPT_BYTES = 8 << 20;
-
-  private ByteWriter schemas = new ByteWriter();
-  private ByteWriter parts = new ByteWriter();
+  private final ByteWriter schemas = new ByteWriter();
+  private final ByteWriter parts = new ByteWriter();
   private int schemaCount;
-
-  public void reset() {
-    schemas = schemas.array().length > KEPT_BYTES ? new ByteWriter() : schemas;
-    parts = parts.array().length > KEPT_BYTES ? new ByteWriter() : parts;
-    schemas.reset();
-    parts.reset();
-    schemaCount = 0;
-  }
 
   /** Returns the number by which the frame's rows name the schema. */
   public int addSchema(Schema schema) {
@@ -52,7 +42,6 @@ public final class FrameWriter {
     parts.write(source, body, Rows.length(source, body));
   }
 
-  /** Valid until the next {@link #reset}, like the parts. */
   public Slice schemas() {
     return schemas.slice();
   }
