@@ -93,7 +93,7 @@ is more gateways, or a cheaper way to send a backlog.
 
 ## The other faults
 
-One try each, after the 36th minute. Waits are normal once the p99 of shuffled requests stays under 400 ms. [Benchmarks](../docs/benchmarks.md#on-separate-machines) has the slow log leader's rows.
+One try each, after the 36th minute. Waits are normal once the p99 of shuffled requests stays under 400 ms. [A later record](lost-zone.md#all-faults-at-tidewires-shape) has the slow log leader's rows.
 
 | Fault | Longest wait | Refusals | Longest read | Normal after |
 | --- | --: | --: | --: | --: |

@@ -104,3 +104,40 @@ It now waits that second out (01043a0).
 - A log leader that fell silent just after another log node's restart cost 2.8 s, where an earlier run had 1.1. Its topics may still have been pairs, and so needed those slow readings. We do not know.
 - A gateway that starts under the full load makes writes wait 2.3 to 3.5 s, until its code is compiled.
 - Now and then one region stalls for about 450 ms after a move.
+
+## All faults at Tidewire's shape
+
+150 storage nodes, 14 log nodes and 3 gateways share 32 virtual machines in three zones, with MinIO, 12,000 regions, 30M series,
+ten moves a second and reads running. Of 5M points/s, 2M are remote write sharded by series, 2M a site to a request, and 1M shuffled gzip.
+Senders resend, and leave a gateway that fails its health check.
+
+In calm that takes 12.7 to 13.3 cores, or 0.4M points per CPU-second. The median wait is about 85 ms, and the p99 133 to 146 ms.
+
+Each fault is one try, after the 30th minute of a run that took in fixes up to 161d2f6 by rolling restarts. Waits are normal once the p99 of shuffled requests stays under 400 ms.
+Figures in bold miss the aims: 1.5 s for a write and 3 s for a read after a death, 3 and 10 s after a zone's loss, 5 and 10 s after the restart, no refusal, and normal waits in 10 s.
+
+| Fault | Longest wait | Refusals | Longest read of all regions | Normal after |
+| --- | --: | --: | --: | --: |
+| A machine's ten storage nodes are killed | 1.0 s | 0 | 0.9 s | |
+| That machine falls silent | **1.7 s** | 0 | **3.5 s** | |
+| A log leader is killed | 0.3 s | 0 | 0.2 s | |
+| A log leader falls silent | **2.8 s** | 0 | 2.6 s | |
+| 300 ms of delay on a storage machine | 1.2 s | 0 | 2.2 s | 5 s |
+| 10% packet loss on a storage machine | 2.7 s | 0 | 6.3 s | 10 s |
+| A storage node is stopped for 0.65 s of each 0.7 | 0.9 s | 0 | 0.7 s | 6 s |
+| So is a log leader¹ | 2.6 s | 0 | 1.8 s | 3 s |
+| 300 ms of delay on a log leader¹ | 1.5 s | 0 | 2.0 s | 4 s |
+| A log leader's disk does 20 operations a second¹ | 0.5 s | 0 | 0.2 s | At once |
+| A zone is lost, with its gateway and the log's leaders | **4.3 s** | 0 | **12.1 s** | **13 s** |
+| The active controller is lost with it | **4.3 s** | 0 | 9 s | |
+| The zone returns | 0.7 s | 0 | | |
+| Then a log node restarts in another zone | 0.5 s | 0 | | |
+| It restarts while the zone is still away² | **13.7 s** | **14,011** | 8.9 s | |
+
+¹ From an earlier run of 52 minutes, in which a sample of 2.3G of 15.5G points read back exactly. **The later run's points were not read back.**
+
+² The zone's return just afterwards cost 5.6 s and 198 refusals. The likely cause is since fixed, but that is measured only on one machine under a light load, with a store that takes 100 ms a call: the longest wait is 2.9, 2.8 and 2.8 s with no refusal, against 10.8, 10.9 and 10.6 s before.
+
+```sh
+STORE_MS=100 tools/bench/zone-then-restart .
+```

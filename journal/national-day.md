@@ -80,3 +80,32 @@ The first left three questions, and one machine answers none of them. A slice wi
 1. Do the rewritten scans remove the bottleneck, and what is the next?
 2. Does a zone's loss now meet the aims, with 80 regions on a node as the sizing page advises?
 3. What do merges cost? That takes over 20 minutes.
+
+e61282c2 ran for 30 minutes on as many cores, with twelve storage nodes, six log nodes and 960 regions. [The manual](../docs/benchmarks.md#on-separate-machines) has the figures.
+The code and the layout both differ from the first run, so no single change has a gain of its own here.
+
+**Scans are still the bottleneck.** No read was refused before the faults. But long scans took 11 cores in the first minute, 19 in the third and 26 from the sixth, once a rule's five minutes lay in about three files and a buffer.
+Of those, finding series in files took 5 cores, walking buffers 4, and sorting keys 1.3. Reading keys to group by them took 6. Some of that is the generator's doing, since it groups every sum by `grid`.
+Without long scans the cluster would do 0.61M points per CPU-second. Of the fleet's boards in the whole run, about half were answered, in 13 s at the median.
+
+**A zone's loss now holds writes for 2.3 s,** and they were normal after 17 s. The heir that we looked at had its loop 68% busy in the ten seconds of its replay, and half busy after.
+On a slice with three storage nodes and 800 regions, the fix of the waiting reads alone showed little in one pair of runs: other rules' p99 was 3.3 s before and 2.6 after, and a site's 1.8 and 2.1.
+
+**The next limit is the object store.** Ten moves a second among 960 regions move each one every 96 s, and its new leader has none of its files.
+
+| Time | GETs a second | Mean time of one |
+| --- | --: | --: |
+| Minute 7, before any fault | about 500 | 55 ms |
+| Minute 17, after the zone's return | about 1,000 | 706 ms |
+| Minute 29, with no moves | 13 | 17 ms |
+
+The first failover took the three MinIO machines to their limit, and they stayed there. Up to 2,300 scans were open on a node, and storage cores stood idle. We stopped the moves in minute 20, by taking the admin right from the generators' token.
+A minute later no rule failed any more. So **this run cannot say whether rules meet their 5 s through a fault** on a store that keeps up.
+
+It showed one fault of ours: a rule took equal turns with every panel for its fetches. They now go by rank (514aa636), which only a unit test has tried.
+Two more things to try are to have a move's target fetch the newest files whole before it claims, and to move regions as seldom as Tidewire's day does, which is each one every 20 minutes.
+
+**Merges are cheap:** background threads took 0.7 cores, and flushes 0.8.
+
+**Seen and left.** Just before minute 20, with no fault injected, one storage machine answered late and was set aside. Writes waited for up to 2.4 s.
+A standby that is cut off with its zone still takes over as the zone returns, at no cost that we could see.
