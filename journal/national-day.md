@@ -84,7 +84,7 @@ The first left three questions, and one machine answers none of them. A slice wi
 e61282c2 ran for 30 minutes on as many cores, with twelve storage nodes, six log nodes and 960 regions. [The manual](../docs/benchmarks.md#on-separate-machines) has the figures.
 The code and the layout both differ from the first run, so no single change has a gain of its own here.
 
-**Scans are still the bottleneck.** No read was refused before the faults. But long scans took 11 cores in the first minute, 19 in the third and 26 from the sixth, once a rule's five minutes lay in about three files and a buffer.
+**Scans are still the bottleneck.** Only one read failed before the faults. But long scans took 11 cores in the first minute, 19 in the third and 26 from the sixth, once a rule's five minutes lay in about three files and a buffer.
 Of those, finding series in files took 5 cores, walking buffers 4, and sorting keys 1.3. Reading keys to group by them took 6. Some of that is the generator's doing, since it groups every sum by `grid`.
 Without long scans the cluster would do 0.61M points per CPU-second. Of the fleet's boards in the whole run, about half were answered, in 13 s at the median.
 
