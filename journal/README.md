@@ -190,6 +190,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The fault suite on real processes](fault-suite.md)
 - [Finding the tests that fail only sometimes](flaky-tests.md)
 - [An independent check of level 4](promise-check-of-level-4.md)
+- [An independent check of the write path](promise-check-of-the-write-path.md)
 
 ## Bugs
 
