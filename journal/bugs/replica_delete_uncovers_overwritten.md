@@ -37,6 +37,9 @@ A void goes with all that lies beneath it, so the labels go too. The wrong guess
 **Cost.** About 250 lines. Such a delete now waits for a compaction slot, reads the indexes of the files in its range, and takes a manifest of its own. Later deletes wait behind it. Other deletes are as before.
 A file that is known to be damaged is passed over, since it would otherwise hold up every later delete.
 
+The first version kept what it found for all series at once, and an independent test ran a node out of heap with 10M overwritten series in one region. The search now stops at a merge's heap, and goes on in rounds, each of which rewrites the files.
+So the time grows with the square past about a million such series: 1.5M took 57 s with a killed node, and 6M had not ended after 150 s.
+
 **Test.** `PairsTest.aDeleteByReplicaUncoversNothingThatWasOverwritten` writes three copies at four times, with flushes, merges and deletes between, and compares every copy with a model after each step. All 8 seeds failed without the fix.
 
 **Still open:** `restore_uncovers_what_erased_replica_overwrote`. A restore applies a later erasure to an older backup as a bare tombstone, since it never writes to the backup, and `restore --match` has no place for rewritten files.
