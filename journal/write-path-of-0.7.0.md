@@ -76,3 +76,16 @@ for traffic in site shuffled remote-write; do for round in 1 2 3; do for checkou
 done; done; done
 tools/bench/full-shape . site:1380:120
 ```
+
+## The top rate before
+
+The manual has [the present figures](../docs/benchmarks.md#a-small-cluster).
+
+On 24 cores of a quiet machine, with `STORE_CPUS=0-23 LOAD_CPUS=24-31`, 7ec246d ran for 25 s after 40 s of warm-up. The runs with `--connections 256` came afterwards.
+Skerry used under 7 cores and the peer about 20, so Skerry cost a third as much but had the lower top rate.
+
+| | Skerry | With 256 connections | VictoriaMetrics 1.79.5 |
+| --- | --- | --- | --- |
+| M points per CPU-second | 0.90, 1.01, 0.94 | 0.79, 0.76, 0.81 | 0.31, 0.29, 0.25 |
+| M points/s | 3.2, 3.5, 3.3 | 5.1, 4.7, 5.3 | 7.2, 6.1, 5.8 |
+| p99 wait, ms | 65, 49, 56 | 165, 231, 177 | 44, 67, 83 |

@@ -52,6 +52,16 @@ public final class TimeRanges {
     return hasRange(maxNanos, minNanos);
   }
 
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof TimeRanges ranges && Arrays.equals(bounds, ranges.bounds);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bounds);
+  }
+
   private boolean hasRange(long beginsBy, long lastsUntil) {
     int found = Arrays.binarySearch(bounds, beginsBy);
     int bound = found >= 0 ? found : -found - 2;

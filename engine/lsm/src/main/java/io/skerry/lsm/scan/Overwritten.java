@@ -8,18 +8,18 @@ import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.TimeRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -52,8 +52,11 @@ public final class Overwritten {
     boolean accept(SeriesKey series, Copies copies, ToIntFunction<Copies.Piece> sourceOf);
   }
 
-  /** The last time of each run of such points, by its first. */
-  private final Map<Copy, NavigableMap<Long, Long>> runs = new HashMap<>();
+  /** The runs of such points, by metric and stored key. */
+  private final Map<String, Map<Slice, TimeRanges>> runs = new HashMap<>();
+
+  /** A row's fields have one key and mostly the same times, so they share both. */
+  private final Map<Slice, Map.Entry<Slice, TimeRanges>> latestOfKey = new HashMap<>();
 
   private Overwritten() {}
 
@@ -100,17 +103,30 @@ public final class Overwritten {
     }
     Windows windows = new Windows(piece.stretches(), Copies.WINDOW_POINTS, ScanGuard.NONE);
     Column column = new Column();
+    LongStream.Builder bounds = LongStream.builder();
     while (windows.next(column)) {
       long[] times = Arrays.copyOf(column.times(), column.size());
       BitSet lost =
           piece.isClaim() ? overruled(copies, column) : copies.replaced(piece, rivals, times);
       for (int first = lost.nextSetBit(0); first >= 0; ) {
         int end = lost.nextClearBit(first);
-        runs.computeIfAbsent(
-                new Copy(series.metric(), Copies.keyOf(series, piece.mark())), _ -> new TreeMap<>())
-            .put(times[first], times[end - 1]);
+        bounds.add(times[first]).add(times[end - 1]);
         first = lost.nextSetBit(end);
       }
+    }
+    long[] found = bounds.build().toArray();
+    if (found.length > 0) {
+      Slice stored = Copies.keyOf(series, piece.mark());
+      Map<Slice, TimeRanges> ofMetric = runs.computeIfAbsent(series.metric(), _ -> new HashMap<>());
+      TimeRanges lost = ofMetric.getOrDefault(stored, TimeRanges.NONE).with(found);
+      var shared =
+          latestOfKey.compute(
+              stored,
+              (key, known) ->
+                  known == null
+                      ? Map.entry(key, lost)
+                      : known.getValue().equals(lost) ? known : Map.entry(known.getKey(), lost));
+      ofMetric.put(shared.getKey(), shared.getValue());
     }
   }
 
@@ -133,15 +149,11 @@ public final class Overwritten {
   public void takeOut(SeriesKey stored, Column points, int from) {
     Copy copy = Copy.of(stored);
     Slice key = copy.key;
-    NavigableMap<Long, Long> ofCopy = runs.get(copy);
+    TimeRanges ofCopy = runs.getOrDefault(copy.metric, Map.of()).get(key);
     if (ofCopy == null) {
       return;
     }
-    LongPredicate isLost =
-        nanos -> {
-          Map.Entry<Long, Long> run = ofCopy.floorEntry(nanos);
-          return run != null && nanos <= run.getValue();
-        };
+    LongPredicate isLost = ofCopy::contains;
     int series = ReplicaMarks.seriesOf(key).length();
     if (ReplicaMarks.isClaim(key.slice(series, key.length() - series))) {
       Claims.overrule(points, from, isLost);
