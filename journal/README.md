@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options, the figures and the wrong guesses. Start
 with [the main job](main-job.md). Figures here are those of their day, and the
-[manual](../README.md#manual) has the current ones.
+[manual](../README.md#manual) has the current ones. A record is current unless this list marks it as superseded.
 
 The *starting design* is the outline that was written before any code. *Tidewire* is the example
 workload that Skerry is sized for: a made-up grid operator's 30M series at 5M points/s.
@@ -16,30 +16,30 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The national day on separate machines](national-day.md)
 - [Measuring the table](measuring-the-table.md)
 - [Measuring the full shape on one machine](measuring-the-full-shape.md)
-- [Benchmarks of the first write path](benchmarks-at-24-regions.md)
+- [Benchmarks of the first write path](benchmarks-at-24-regions.md) (superseded)
 - [What separate machines showed](separate-machines.md)
-- [Runs on 150 and 1,000 nodes, on the first write path](sizing-runs.md)
+- [Runs on 150 and 1,000 nodes, on the first write path](sizing-runs.md) (superseded)
 - [Ten times Tidewire](ten-times.md)
 - [The tail at the peak](tail-latency.md)
 - [A thousand storage nodes](thousand-nodes.md)
 - [Faults at full size](faults-at-full-size.md)
 - [A lost zone](lost-zone.md)
-- [What a storage node's JVM costs: compilers, collector and memory](jvm-footprint.md)
-- [Nodes that are fast soon after they start](fast-starts.md)
+- [What a storage node's JVM costs: compilers, collector and memory](jvm-footprint.md) (superseded in part)
+- [Nodes that are fast soon after they start](fast-starts.md) (superseded in part)
 - [The compiler's first minutes, and what a collection waits for](jit-and-heaps.md)
 
 ## The write path
 
 - [The write path at 12,000 regions](write-path.md)
 - [A tick's cost: flat parts against bundles](flat-ticks.md)
-- [Gateways number keys too](gateway-numbers.md)
+- [Gateways number keys too](gateway-numbers.md) (superseded in part)
 - [Packing rows on the parsing threads](packing-on-parsers.md)
 - [Where a write waits](where-a-write-waits.md)
 - [A slow node's backlog in a gateway](gateway-backlog.md)
 - [The road of the write path's speed](ingest-speed.md)
 - [What a part costs a storage node](cost-of-a-part.md)
 - [What a message costs a storage node](cost-of-a-message.md)
-- [Numbers in place of labels](series-numbers.md)
+- [Numbers in place of labels](series-numbers.md) (superseded in part)
 - [A table of series that outlives flushes](table-of-series.md)
 - [The log acknowledges to the gateway](receipts.md)
 - [Direct fan-out against cells](fan-out.md)
@@ -47,7 +47,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Taking the leader off the write path](granted-append.md)
 - [Admitting a request whole](admission.md)
 - [Live writes before back-fill](live-first.md)
-- [A write that was given up must not land later](late-writes.md)
+- [A write that was given up must not land later](late-writes.md) (superseded in part)
 - [How old a request is when a gateway reads it](age-of-a-request.md)
 - [Reading writes just before the tick](http-batching.md)
 - [One row format for the parser and the write buffer](row-format.md)
@@ -67,7 +67,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Import, OTLP, CSV and Parquet](import-and-export.md)
 - [Which series an OTLP point is in, and an export that copies exactly](otlp-identity-and-exact-copies.md)
 - [OTLP and Parquet without an object for each point](otlp-and-parquet-speed.md)
-- [One replica of an HA pair at a time](ha-pairs.md)
+- [One replica of an HA pair at a time](ha-pairs.md) (superseded)
 - [HA pairs: one rule that goes by timestamps](ha-pairs-by-timestamps.md)
 - [HA pairs: a change of the replica label](ha-pairs-changes-of-label.md)
 - [Limiting a sender](limits.md)
@@ -82,7 +82,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [One dead log node and one restart](log-quorum.md)
 - [Log recovery: every start, both peers, the best whole log](log-recovery.md)
 - [Scrubbing the log](log-scrub.md)
-- [A log that is behind the store](log-behind-the-store.md)
+- [A log that is behind the store](log-behind-the-store.md) (superseded in part)
 - [A forced recovery asks instead of guessing](forced-recovery-asks.md)
 - [Writers as witnesses of a rollback](rollback-witnesses.md)
 - [Closing the door before the log's disks are full](full-log-disks.md)
@@ -94,9 +94,9 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [One lifecycle for a region](region-lifecycle.md)
 - [A move has no step-down](moves-without-step-down.md)
 - [A new leader takes writes before it has replayed](writes-before-replay.md)
-- [Splitting regions](splitting.md)
+- [Splitting regions](splitting.md) (superseded in part)
 - [Rows without partition labels](rows-without-partition-labels.md)
-- [The write buffer: rows in arrival order, not chunks by series](write-buffer.md)
+- [The write buffer: rows in arrival order, not chunks by series](write-buffer.md) (superseded in part)
 - [One memory budget, and a hot region that suffers alone](memory-budget.md)
 - [Followers' memory while the store is down](followers-in-an-outage.md)
 - [Who waits for a hot region](hot-regions.md)
@@ -114,13 +114,13 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Volumes, and the list of files](volumes.md)
 - [The dense coding, and why half of VictoriaMetrics is out of reach](dense-coding.md)
 - [Chunks of long strings](long-strings.md)
-- [Compaction merges only neighbours](compaction.md)
+- [Compaction merges only neighbours](compaction.md) (superseded in part)
 - [Serials, and settling days into months](settling.md)
 - [Erasures and splits of an old region](chores-of-old-regions.md)
 - [A merge writes a file for each range of keys](merge-by-key-range.md)
 - [An S3 client whose deadlines work](s3-client.md)
 - [What an answer from S3 proves](s3-answers.md)
-- [Cold reads behind a slow store](cold-reads.md)
+- [Cold reads behind a slow store](cold-reads.md) (superseded in part)
 
 ## Reads
 
@@ -129,13 +129,13 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A subquery drops names as a query does](dropping-names.md)
 - [Where a query's time goes](query-latency.md)
 - [The result cache: on the storage node, by region and step](result-cache.md)
-- [Overload by reads](overload.md)
+- [Overload by reads](overload.md) (superseded in part)
 - [A small read's cost follows its matches](small-reads.md)
-- [Long queries queue, and short ones pass](query-admission.md)
+- [Long queries queue, and short ones pass](query-admission.md) (superseded in part)
 - [What a query's text can cost](query-input-limits.md)
 - [Streaming a series](streaming-exports.md)
 - [Making exports and read-backs faster](export-speed.md)
-- [A small query in a storm of large ones](glances.md)
+- [A small query in a storm of large ones](glances.md) (superseded in part)
 - [Queries on a month of uneven meters](meter-queries.md)
 - [A year of meters, from the bytes to the answer](long-scans.md)
 - [What the day's reads cost](fresh-reads.md)
@@ -146,18 +146,18 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 ## Removing and restoring
 
 - [Rollups](rollups.md)
-- [Retention that no flag or clock can advance](retention.md)
+- [Retention that no flag or clock can advance](retention.md) (superseded in part)
 - [Expired points leave oldest file first](expiry-order.md)
-- [A cutoff moves back only behind a delete](lapses-as-deletes.md)
-- [Deletes](deletes.md)
+- [A cutoff moves back only behind a delete](lapses-as-deletes.md) (superseded in part)
+- [Deletes](deletes.md) (superseded in part)
 - [What a removal takes](what-a-removal-takes.md)
-- [The order of operators' changes](order-of-changes.md)
-- [A change of the settings runs once](changes-run-once.md)
+- [The order of operators' changes](order-of-changes.md) (superseded in part)
+- [A change of the settings runs once](changes-run-once.md) (superseded in part)
 - [Whose lease a change waits for](who-may-serve.md)
 - [Many erasures, and what a purge reaches](erasures.md)
-- [Backup and restore](backup.md)
+- [Backup and restore](backup.md) (superseded in part)
 - [Damage in a backup, and holds](backup-damage-and-holds.md)
-- [Restoring points, and applying erasures](restore-and-erasures.md)
+- [Restoring points, and applying erasures](restore-and-erasures.md) (superseded in part)
 - [Whose backups these are](backup-tokens.md)
 - [What a restore asks, prints and never does](restore-asks.md)
 - [Matching many selectors](selector-index.md)
@@ -170,12 +170,12 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Balancing without ping-pong, and without looking at every region](balancing.md)
 - [Regions with their topic's neighbours, or spread evenly](region-placement.md)
 - [Telling processes apart](node-identity.md)
-- [The controller of 0.3.0, measured](controller-runs.md)
+- [The controller of 0.3.0, measured](controller-runs.md) (superseded)
 - [A burst is not load](bursts.md)
 
 ## Operating
 
-- [Rolling upgrades: a format level in the object store](format-level.md)
+- [Rolling upgrades: a format level in the object store](format-level.md) (superseded in part)
 - [Old releases: their data opens, and their nodes do not run](old-releases.md)
 - [Security: what is proved, and what it costs](security.md)
 - [Starting and stopping a local cluster](local-cluster.md)
@@ -196,7 +196,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 
 [Each bug has a note](bugs/README.md) in a folder of its own. These records go across many of them:
 
-- [HA pairs: store both replicas, and choose when reading](ha-pairs-at-read-time.md)
+- [HA pairs: store both replicas, and choose when reading](ha-pairs-at-read-time.md) (superseded in part)
 - [Checks that had been eased](stricter-checks.md)
 - [The promises against the manual](promises-against-the-manual.md)
 - [What 0.6.0's fixes cost on the write path](write-path-cost-of-0.6.0.md)

@@ -8,25 +8,23 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A region that could not flush refused every shuffled write](closed_region_refuses_shuffled_writes.md)
 - [A delete waits for the other regions of a split](delete_waits_for_split_sibling.md)
 - [Open: a founder's drain returns after a split's put that failed but landed](drain_returns_beside_unanswered_split.md)
-- [An export fails through a link into a folder that is not writable](export_fails_through_link_into_closed_folder.md)
-- [A follower without its store fails reads](follower_without_store_fails_reads.md)
+- [An export fails through a link into a folder that is not writable (open)](export_fails_through_link_into_closed_folder.md)
 - [Open: `hung_uploads_stop_shuffled_writes`](hung_uploads_stop_shuffled_writes.md)
-- [Still open. \[A later record\](../forced-recovery-asks.md#two-cases-that-cannot-be-mended) has what was done about it.](idle_topic_on_other_log_nodes.md)
+- [Open: `idle_topic_on_other_log_nodes`](idle_topic_on_other_log_nodes.md)
 - [SIGTERM to a storage node broke exports](known_export_breaks_on_sigterm.md)
 - [OTLP resources that differ in spelling or type share a series](known_otlp_resources_share_series.md)
 - [A split in a store outage leaves its range unreadable](known_split_unreadable_in_store_outage.md)
 - [A failover in a store outage waits for the store](known_storage_dies_in_store_outage.md)
-- [Still open. \[A later record\](../forced-recovery-asks.md#two-cases-that-cannot-be-mended) has what was done about it.](known_two_cloned_voters.md)
+- [Open: two cloned voters make two quorums](known_two_cloned_voters.md)
 - [Open: `large_failover_waits_for_flushes`](large_failover_waits_for_flushes.md)
 - [Open: `light_writers_first_request_refused`](light_writers_first_request_refused.md)
 - [Open: `log_restart_at_the_moment_of_a_death`](log_restart_at_the_moment_of_a_death.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_delete_hides_sample_outside.md)
+- [Deletes hide a pair's sample outside their ranges](pair_delete_hides_sample_outside.md)
 - [Open: a pair's newest scrape can count once too often](pair_newest_scrape_counted_twice.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_skew_lowers_raw_counter.md)
+- [Open: under wide skew, an export or a subquery shows a counter fall](pair_skew_lowers_raw_counter.md)
 - [Founders that die between the placing and the opening of a split's children stop flushes](placed_children_stop_flushes.md)
 - [Open: the wait for a place uses up a read's minute, and old rows pass the limit](queued_read_frees_old_rows.md)
 - [Open: `refused_manifests_stop_shuffled_writes`](refused_manifests_stop_shuffled_writes.md)
-- [A delete by replica uncovers an overwritten point](replica_delete_uncovers_overwritten.md)
 - [Open: old rows pass the limit on new series after a read that failed slowly](slow_failure_frees_old_rows.md)
 - [Open: a store that takes 12 to 15 s for each read fails every export of uncached files](slow_store_fails_every_export.md)
 - [Open: `stuttering_heir_not_set_aside`](stuttering_heir_not_set_aside.md)
@@ -35,16 +33,15 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 
 ## The others, by name
 
-- [A move was declined beside quick flushes](move_declined_beside_quick_flushes.md)
 - [`absent_over_time` refuses a nested subquery that 0.5.0 answers](absent_over_nested_subquery_refused.md)
 - [`--accept-data-loss` took merged files for lost](accepting_restore_drops_merged_files.md)
-- [Superseded: the added rules and the step are gone, and \[the raise of a stopped cluster warns instead\](../old-releases.md).](added_rule_outlasts_longer_default.md)
+- [The rule that an upgrade added kept the old default for good](added_rule_outlasts_longer_default.md)
 - [The audit omitted a recent purge of an old delete](audit_omits_recent_purge.md)
 - [The stored series of a backlog counted as new after a move](backfill_counted_new_after_move.md)
 - [A backlog after a pause undid corrections](backlog_after_pause_undoes_correction.md)
 - [A backlog's reads of older files let another region's new series pass the limit](backlog_frees_other_regions_series.md)
-- [Superseded by \[backup tokens\](../backup-tokens.md).](backup_catalog_keeps_clear_expression.md)
-- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](backup_copies_masked_page_for_last_release.md)
+- [Backups from before the finalize keep a delete's expression in clear](backup_catalog_keeps_clear_expression.md)
+- [A backup copies a masked page to where 0.5.0's backups need it in clear](backup_copies_masked_page_for_last_release.md)
 - [A backup left out a region whose manifest was lost](backup_omits_region_without_manifest.md)
 - [A backup took an older manifest for the newest](backup_takes_older_manifest.md)
 - [`skerry bench` let its timestamps fall behind the clock](bench_timestamps_fall_behind.md)
@@ -73,10 +70,11 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Regions without a leader showed their last write rates](console_shows_rates_of_dead_nodes.md)
 - [A change of time zone moved a fixed start](console_zone_moves_fixed_start.md)
 - [A controller that the store refused stayed active](controller_without_store_stays_active.md)
-- [Superseded by \[backup tokens\](../backup-tokens.md).](copied_cluster_prunes_originals_backups.md)
+- [A copied cluster passed for the original, and pruned its backups](copied_cluster_prunes_originals_backups.md)
 - [A delete that was purged during a copy was never applied](copy_misses_delete_purged_meanwhile.md)
-- [Superseded by \[backup tokens\](../backup-tokens.md).](copy_passes_while_original_prunes.md)
+- [A copy passed for the original while that pruned](copy_passes_while_original_prunes.md)
 - [`count_values` kept a label that its `without` names](count_values_keeps_dropped_label.md)
+- [A controller that was cut from its standby and the store stayed active](cut_controller_without_store_stays_active.md)
 - [Two controllers that were cut from each other took turns](cut_controllers_take_turns.md)
 - [A gateway that was cut from the controller served by replaced settings](cut_gateway_keeps_old_settings.md)
 - [A storage node that was cut from the controller dropped a backfill](cut_storage_drops_backfill.md)
@@ -85,6 +83,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [One bad bit in a claim stopped every backup](damaged_claim_stops_backups.md)
 - [A damaged file made a node rewrite a later file without end](damaged_file_starts_endless_merges.md)
 - [One damaged file stopped a region's merges and every purge](damaged_file_stops_merges.md)
+- [A damaged manifest kept the gateways unready for five minutes](damaged_manifest_unreadies_gateways.md)
 - [A token of one db was shown other dbs' purged deletes](db_token_lists_others_deletes.md)
 - [A tenant's delete showed in a neighbour's list](db_token_sees_neighbours_delete.md)
 - [Two storage nodes that died together left harmless regions held](dead_follower_gets_region_held.md)
@@ -103,6 +102,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [An order to drop an unknown child region stopped a storage node](drop_of_unknown_child_stops_node.md)
 - [A topic that splits had dropped raised a critical alert for good](dropped_topic_alerts_for_good.md)
 - [Dropped topics stopped log drains and repairs](dropped_topics_block_log_repairs.md)
+- [Each retry of a flush waited a whole round of the refused regions](each_retry_waits_a_round.md)
 - [A listing that a replacement overtakes loses the settings](empty_listing_drops_settings.md)
 - [`backup --keep` deletes what another run's backup needs](empty_listing_prunes_other_backup.md)
 - [An empty page closed a flooded region to its light senders](empty_page_closes_region.md)
@@ -126,7 +126,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A failed `init` left its retention to the next](failed_init_leaves_retention.md)
 - [One failed read let old rows pass the limit on new series during the next](failed_read_frees_old_rows.md)
 - [A `--failure-timeout` over 6 s had no effect](failure_timeout_capped_at_six_seconds.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](fast_pair_fails_query_beside_correction.md)
+- [Open: a short query of a fast pair fails within 32 minutes of a correction](fast_pair_fails_query_beside_correction.md)
 - [A short query of a fast pair failed beside what 0.5.0 had stored](fast_pair_fails_query_in_upgrade.md)
 - [A short query of a fast pair was refused](fast_pair_fails_short_query.md)
 - [A finalize ended a new node that was just starting](finalize_fences_starting_node.md)
@@ -141,17 +141,18 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A storm of small flushes starved a refused region](flush_storm_starves_replay.md)
 - [A flush wrote a file that no query could open](flushed_file_too_big_to_open.md)
 - [In the simulator, a follower's read meets a deleted file](follower_read_outlives_short_deletion_delay.md)
+- [A follower without its store fails reads](follower_without_store_fails_reads.md)
 - [`force-recovery --all-topics` left out a demoted survivor](force_all_topics_drops_survivor.md)
-- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](forced_recovery_before_finalize_takes_other_manifest.md)
+- [Open: before the finalize, a forced recovery can take another history's manifest](forced_recovery_before_finalize_takes_other_manifest.md)
 - [Entries written just after the finalize could not be read past a lost one](forced_recovery_drops_entries_after_finalize.md)
 - [A forced recovery dropped all that followed damage in the newest journal file](forced_recovery_drops_journal_tail.md)
 - [One lost entry cost a region all its unflushed writes](forced_recovery_drops_sound_entries.md)
 - [A forced recovery drops a topic that began behind damage](forced_recovery_drops_topic_behind_damage.md)
-- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](forced_recovery_drops_writes_after_delete.md)
+- [A lost manifest of a delete cost the writes after that delete](forced_recovery_drops_writes_after_delete.md)
 - [A region stayed unreadable after a forced recovery if its survivor lacked an entry](forced_recovery_leaves_region_unreadable.md)
-- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](forced_recovery_replays_other_history.md)
-- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](forced_recovery_shows_deleted_point.md)
-- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](forced_recovery_takes_lower_epochs_manifest.md)
+- [A forced recovery replayed one history's entries over another's manifest](forced_recovery_replays_other_history.md)
+- [A forced recovery replayed another history's entry after a finished delete](forced_recovery_shows_deleted_point.md)
+- [Open: a forced recovery takes a lower epoch's manifest for one of its own history](forced_recovery_takes_lower_epochs_manifest.md)
 - [Another file's block in `floors-0` ended a log node](foreign_floors_file_stops_log_node.md)
 - [A change did not wait for a gateway that had been forgotten](forgotten_gateway_misses_change.md)
 - [A forgotten node of an earlier release rejoined a finalized cluster](forgotten_old_node_rejoins.md)
@@ -161,14 +162,14 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A founder that died while a topic's birth was being stored stopped it for good](founder_dies_during_birth.md)
 - [A mistaken start took a founding log node's id for good](founder_id_taken_for_good.md)
 - [Long field names escaped flow control, and ended a gateway](frame_of_long_names.md)
-- [Superseded by \[backup tokens\](../backup-tokens.md).](fresh_copy_prunes_originals_backups.md)
+- [A copy made since the latest backup pruned the original's backups](fresh_copy_prunes_originals_backups.md)
+- [Admitted writes ended in doubt though the log had room for them](full_leader_keeps_admitted_writes.md)
 - [A full learner was promoted beside a spare with room](full_learner_is_promoted.md)
 - [A large log disk that other files filled stayed full](full_log_disk_stays_full.md)
 - [A replica was rebuilt on a full spare for ever](full_spare_blocks_rebuild.md)
 - [A count that was stored by a clock ahead did not lapse](gateway_clock_freezes_stored_usage.md)
 - [A gateway that missed the end of an upgrade counted a pair twice](gateway_misses_finalize_counts_pair_twice.md)
 - [Gateways overshot the log's reserve](gateways_overshoot_log_reserve.md)
-- [Admitted writes ended in doubt though the log had room for them](full_leader_keeps_admitted_writes.md)
 - [Two gateways ended each other's rule for a renamed bucket](gateways_overtake_each_others_rule.md)
 - [Labels that a join copied ended the gateway](group_left_labels_fill_gateway.md)
 - [A gzip body of empty members held up other large writes](gzip_empty_members_hold_parser.md)
@@ -228,6 +229,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [`label_replace` read names otherwise than Prometheus](label_replace_names_differ.md)
 - [`/labels` listed `__name__` after every series was deleted](labels_lists_name_after_delete.md)
 - [A large entry was sent again while it was still on the wire](large_append_sent_many_times.md)
+- [vmctl's batch got 413 when it all went to one region](large_batch_for_one_region_refused.md)
 - [A large pipelined write outlasted a pause](large_pipelined_in_pause_undoes_correction.md)
 - [A short query with a huge plan ended its gateway](large_plan_kills_gateway.md)
 - [One large plan made all other reads fail](large_plan_stops_all_reads.md)
@@ -235,10 +237,9 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Many large requests at once ended the log nodes](large_writes_kill_log_nodes.md)
 - [Large writes ended log nodes with a small heap](large_writes_kill_small_log_heap.md)
 - [0.5.0 restored a backup that it cannot read](last_release_restores_pairs.md)
-- [vmctl's batch got 413 when it all went to one region](large_batch_for_one_region_refused.md)
 - [A region that killed its leaders late hid behind one that failed over with it](late_killer_hides_behind_neighbour.md)
 - [A region whose leaders died over 5 s after its replay was never held](late_killer_region_never_held.md)
-- [Superseded by \[what a restore asks\](../restore-asks.md).](late_restore_delete_takes_new_file.md)
+- [A restore's late DELETE took a file of the new cluster](late_restore_delete_takes_new_file.md)
 - [Two latest log disks were set aside for one old one](latest_disks_set_aside_for_old_one.md)
 - [A selector in Latin-1 deleted the series that it was to spare](latin1_selector_deletes_spared_series.md)
 - [One line from the JVM made the launcher exit with 0](launcher_exits_0_on_jvm_output.md)
@@ -256,20 +257,17 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [No critical alert fired when all replicas of a topic were down](lost_topic_raises_no_alert.md)
 - [Low log disks stopped the failover that would have freed them](low_disks_stop_the_controller.md)
 - [Nine shortenings in one grace made retention forget what it had dropped](many_rules_then_longer_retention_shows_gaps.md)
-- [A controller that was cut from its standby and the store stayed active](cut_controller_without_store_stays_active.md)
-- [A gateway got ready without a route that the others had](ready_gateway_lacks_followers.md)
-- [A damaged manifest kept the gateways unready for five minutes](damaged_manifest_unreadies_gateways.md)
-- [A starved controller was deposed sooner than any node was given up](starved_controller_deposed.md)
 - [The fivefold wait for a mass silence ended at 6 s, or at one failure timeout](mass_silence_ends_at_one_timeout.md)
 - [The wait in a mass silence ended once a third of the nodes were back](mass_silence_ends_with_first_back.md)
-- [Superseded in part by \[what a restore asks\](../restore-asks.md).](match_restore_applies_older_erasure.md)
+- [`restore --match` applied the receiver's erasures from before the backup](match_restore_applies_older_erasure.md)
 - [`restore --match` applied the receiver's plain deletes](match_restore_applies_receivers_delete.md)
 - [A region that always had a merge due never purged](merges_starve_purge.md)
 - [A locale that was not installed garbled selectors](missing_locale_garbles_selectors.md)
-- [Superseded by \[what a restore asks\](../restore-asks.md).](moved_cluster_restores_erased_by_clock.md)
+- [A move was declined beside quick flushes](move_declined_beside_quick_flushes.md)
+- [`restore --match` brought erased points back into a moved cluster](moved_cluster_restores_erased_by_clock.md)
 - [A look-up listed the marks of replicas](nameless_label_lists_marks.md)
 - [A new certificate authority stopped writes, with no cause shown](new_authority_stops_writes.md)
-- [Superseded by \[backup tokens\](../backup-tokens.md).](new_backup_spoils_audit_for_last_release.md)
+- [The first backup after the finalize spoilt the older ones for 0.5.0](new_backup_spoils_audit_for_last_release.md)
 - [`up` and `init` formatted a store of backups](new_cluster_overwrites_backups.md)
 - [A new controller answered 404 to the move of a split's child](new_controller_denies_split_region.md)
 - [A follower that had just restarted showed deleted points](new_follower_shows_deleted_points.md)
@@ -279,7 +277,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A token outside ASCII got 401 as Bearer or Token](non_ascii_token_gets_401.md)
 - [A disk from before a forced recovery replaced later writes](old_disk_after_forced_recovery.md)
 - [The last release's force-recovery had flushed files deleted](old_force_recovery_deletes_flushed_files.md)
-- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](old_gateway_fails_standby_beside_new.md)
+- [Open: beside a new gateway, an old one answers a standby's write with one 504](old_gateway_fails_standby_beside_new.md)
 - [An old namesake held up `upgrade --finalize`](old_namesake_blocks_finalize.md)
 - [An old node that started as it was forgotten was missed by `upgrade --finalize`](old_node_starts_as_it_is_forgotten.md)
 - [A cluster that 0.4.0 restored kept a purged delete's points](old_restore_keeps_missed_delete.md)
@@ -296,37 +294,38 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [One odd attribute refused a whole OTLP request in JSON](otlp_json_one_attribute_refuses_all.md)
 - [A sender's own `target_info` was left out under a 200](otlp_own_target_info_not_counted.md)
 - [A replaced OTLP histogram counted once for each of its series](otlp_replaced_histogram_miscounted.md)
+- [In one OTLP request, a replica's sample replaced its later correction](otlp_request_orders_copies_by_first_mention.md)
 - [OTLP answered 200 when a limit had left out every point](otlp_success_with_nothing_stored.md)
 - [Two exports to one name garbled the file](overlapping_exports_garble_file.md)
 - [A restore from a cluster's own store took an older manifest for the newest](own_store_restore_takes_older_manifest.md)
-- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](pair_backlog_counted_twice_before_finalize.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_blip_hides_other_replica.md)
+- [Open: a backlog before the finalize counts twice beside what 0.5.0 had stored](pair_backlog_counted_twice_before_finalize.md)
+- [A gauge's blip hid two minutes of the other replica](pair_blip_hides_other_replica.md)
 - [A claim hid a correction](pair_claim_hides_correction.md)
 - [Corrections of a pair's points hid the points between them](pair_correction_hides_neighbours.md)
 - [A pair's correction of an unmarked point never showed](pair_correction_never_shows.md)
-- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](pair_counted_twice_behind_balancer.md)
-- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](pair_counted_twice_by_old_gateway.md)
+- [Open: a pair counts too often behind a balancer over gateways of both releases](pair_counted_twice_behind_balancer.md)
+- [Open: a pair is counted twice while gateways of both releases run](pair_counted_twice_by_old_gateway.md)
 - [A pair was counted twice until an upgrade was finalized](pair_counted_twice_in_upgrade.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_days_apart_counted_twice.md)
+- [Open: replicas that poll over 38 hours apart are counted twice](pair_days_apart_counted_twice.md)
 - [A dead replica's last sample hid the survivor's stale marker](pair_death_hides_stale_marker.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_delete_hides_point_before.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_delete_uncovers_twin.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_fakes_reset_within_skew.md)
+- [The second replica's last sample could stay hidden for good](pair_delete_hides_point_before.md)
+- [Deleting a pair's sample uncovered its twin](pair_delete_uncovers_twin.md)
+- [A counter that seldom rises faked a reset in a pair](pair_fakes_reset_within_skew.md)
 - [A sample half an hour away hid a stale marker](pair_far_sample_hides_stale_marker.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_hides_gauge_dip.md)
+- [Open: two samples of a gauge can be hidden at a change of replica](pair_hides_gauge_dip.md)
 - [One late scrape made a pair count a scrape twice](pair_late_scrape_counted_twice.md)
 - [A short export of a pair's long texts lost a sample](pair_long_text_depends_on_range.md)
 - [A takeover lost the series whose timestamps lag](pair_loses_lagging_series.md)
 - [A pair's margin could end among deleted points](pair_margin_ends_in_deleted_points.md)
 - [A pair with over 1,024 devices was counted twice](pair_of_many_devices_stored_twice.md)
 - [A real reset beside a change of replica counted twice](pair_real_reset_counts_twice.md)
-- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](pair_same_time_overwrites_before_finalize.md)
+- [Open: before the finalize, one replica's sample replaces the other's of the same time](pair_same_time_overwrites_before_finalize.md)
 - [A short read of a pair showed a sample that a long one hid](pair_short_read_misses_corrections.md)
 - [A silence inside one batch was never filled](pair_silence_within_batch.md)
 - [Skew of over two intervals faked a counter's reset](pair_skew_fakes_reset.md)
 - [Replicas that cut their batches differently lost a series](pair_split_by_batch_labels.md)
 - [A stale marker at the finalize ended a series that the other replica went on with](pair_stale_marker_at_finalize.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](pair_void_outlives_purge.md)
+- [A purge left the labels of a pair that had no point](pair_void_outlives_purge.md)
 - [Writes on their way together each paid for the same new series](parallel_writes_count_series_again.md)
 - [A log node that was paused during a write was set aside for a slow disk](paused_log_node_taken_for_slow_disk.md)
 - [Listings of many files failed while a delete awaited its purge](pending_delete_fails_listings.md)
@@ -351,7 +350,8 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Purges failed a slow backup](purges_fail_slow_backup.md)
 - [A stream of purges never let one end](purges_starve_each_other.md)
 - [A range query listed one series twice](range_query_lists_series_twice.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](rare_pair_counted_twice.md)
+- [A pair whose polls were over 32 minutes apart was counted twice](rare_pair_counted_twice.md)
+- [A gateway got ready without a route that the others had](ready_gateway_lacks_followers.md)
 - [A log node that was rebuilt from large entries ran out of heap](rebuild_exhausts_log_heap.md)
 - [An `init` that was refused changed the cluster](refused_init_changes_cluster.md)
 - [Refused starts of 0.5.0 locked a node out of its own directory](refused_old_release_locks_out_disks.md)
@@ -370,15 +370,16 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Renamed buckets ran out of rules](renamed_buckets_run_out_of_rules.md)
 - [A query of many files timed out after the upgrade](reopened_files_time_out.md)
 - [Log nodes that topic 0 had left vouched for replaced settings](replaced_witnesses_vouch_for_old_settings.md)
+- [A delete by replica uncovers an overwritten point](replica_delete_uncovers_overwritten.md)
 - [A plan that was sent again and again held up writes](resent_plan_stops_writes.md)
 - [A new controller ended a log drain before it began](restarted_controller_ends_log_drain_early.md)
 - [A log follower that restarted on a full disk stayed full](restarted_log_follower_stays_full.md)
-- [Superseded in part by \[what a restore asks\](../restore-asks.md).](restore_beside_prune_skips_erasures.md)
-- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](restore_breaks_its_format_level.md)
-- [Superseded by \[what a restore asks\](../restore-asks.md).](restore_cannot_take_over_from_another_cluster.md)
+- [A restore beside `backup --keep 1` skipped the cluster's erasures](restore_beside_prune_skips_erasures.md)
+- [A restore stores later erasures in forms that 0.5.0 cannot read](restore_breaks_its_format_level.md)
+- [A restore could not take over from one of another cluster](restore_cannot_take_over_from_another_cluster.md)
 - [A restore deleted other programs' files under `manifests/`](restore_deletes_foreign_manifests.md)
-- [Superseded by \[backup tokens\](../backup-tokens.md).](restore_into_copy_skips_unreadable_original.md)
-- [Superseded by \[what a restore asks\](../restore-asks.md).](restore_of_last_release_takes_older_manifest.md)
+- [A restore into a copy skips the erasures of an original that it cannot read](restore_into_copy_skips_unreadable_original.md)
+- [A restore from a store of 0.5.0 can take an older manifest](restore_of_last_release_takes_older_manifest.md)
 - [A restore applies an erasure of 0.5.0 with its expression's corrected meaning](restore_rereads_old_erasure.md)
 - [A repeated restore kept the first run's baselines](restore_rerun_breaks_later_split.md)
 - [A short file failed a restore in spite of `--accept-data-loss`](restore_stops_at_short_file.md)
@@ -386,23 +387,22 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A limit that was set again refused stored series](restored_limit_refuses_known_series.md)
 - [A cluster restored from an old backup counted a pair twice](restored_old_backup_counts_pair_twice.md)
 - [A repeated flag dropped the earlier one](retention_drops_repeated_match.md)
-- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](retention_lengthened_before_finalize_shows_gaps.md)
-- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](retention_lengthened_before_upgrade_looks_whole.md)
+- [Open: `retention_lengthened_before_finalize_shows_gaps`](retention_lengthened_before_finalize_shows_gaps.md)
+- [Open: `retention_lengthened_before_upgrade_looks_whole`](retention_lengthened_before_upgrade_looks_whole.md)
 - [A retention rule ended every storage node](retention_rule_kills_nodes.md)
 - [A retry starved behind refused regions](retry_starves_behind_refused_regions.md)
-- [Each retry of a flush waited a whole round of the refused regions](each_retry_waits_a_round.md)
 - [An often overwritten text could not be exported](rewritten_point_not_exportable.md)
-- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](rollback_shows_pair_claims.md)
+- [Open: after a rollback, 0.5.0 counts a pair twice and lists its claims](rollback_shows_pair_claims.md)
 - [After a rollback, a store outage stopped writes and reads](rollback_store_outage_stops_writes.md)
 - [One start on old disks made the latest ones useless](rolled_back_log_beats_latest.md)
 - [A rule on the replica label let points in that expired at once](rule_on_replica_label_loses_writes.md)
-- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_after_restore_replays_over_delete.md)
-- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_drops_writes_after_damaged_checkpoint.md)
-- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_drops_writes_after_flush_and_move.md)
-- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_drops_writes_after_restore_and_old_delete.md)
-- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_drops_writes_after_two_flushes_and_move.md)
+- [Open: a salvage replays over another history's delete if the log's checkpoint has no origin](salvage_after_restore_replays_over_delete.md)
+- [Open: a salvage drops a region's writes if the damage takes its last checkpoint](salvage_drops_writes_after_damaged_checkpoint.md)
+- [A salvage dropped the writes after a flush and a move](salvage_drops_writes_after_flush_and_move.md)
+- [A salvage dropped a region's writes after a restore or an upgrade, if it ever had a delete](salvage_drops_writes_after_restore_and_old_delete.md)
+- [A salvage dropped the writes after two flushes and a move](salvage_drops_writes_after_two_flushes_and_move.md)
 - [After a salvage the cluster never started, if two regions had lost an entry](salvage_hangs_after_two_lost_entries.md)
-- [Superseded by \[a forced recovery that asks\](../forced-recovery-asks.md).](salvage_replays_over_purged_delete.md)
+- [A salvage replayed another history's entries over a purged delete](salvage_replays_over_purged_delete.md)
 - [The log's scrub read the page cache, not the disk](scrub_misses_bad_sectors.md)
 - [A second pause let old writes undo their corrections](second_pause_undoes_correction.md)
 - [A plain `up` could not start a second time](second_plain_up_refused.md)
@@ -422,16 +422,17 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Requests that waited for a starting gateway undid corrections](slow_start_undoes_correction.md)
 - [A slow store had a backlog's series charged again](slow_store_charges_backlog_again.md)
 - [Small flushes kept a busy region waiting](small_flushes_keep_busy_region_waiting.md)
-- [Superseded by \[backup tokens\](../backup-tokens.md).](snapshot_in_originals_place_prunes_backups.md)
-- [Superseded by \[backup tokens\](../backup-tokens.md).](snapshot_prunes_originals_backups.md)
+- [A copy in the original's place prunes its backups](snapshot_in_originals_place_prunes_backups.md)
+- [A snapshot older than the latest backup pruned the original's backups](snapshot_prunes_originals_backups.md)
 - [Kills from outside got a harmless region held](spaced_kills_hold_harmless_region.md)
 - [An export of sparse fields took quadratic time, and outlived its client](sparse_fields_export_unstoppable.md)
 - [Shared files that had lost their first part blocked all purges](split_blocks_purges.md)
 - [A count of new series that had ended came back at a restart](stale_usage_returns_at_restart.md)
-- [Superseded in part by \[what a restore asks\](../restore-asks.md).](stalled_restore_overwrites_cluster.md)
+- [A restore that woke after its repeat overwrote the running cluster](stalled_restore_overwrites_cluster.md)
 - [A gateway that started beside a paused one never learnt its count](started_gateway_never_learns_limit_use.md)
 - [A starting gateway answered queries with the default lookback](starting_gateway_default_lookback.md)
 - [A starting gateway parsed writes under default settings](starting_gateway_ignores_settings.md)
+- [A starved controller was deposed sooner than any node was given up](starved_controller_deposed.md)
 - [The status called a used topic new, and advised empty directories](status_calls_used_topic_unborn.md)
 - [`status` showed a healthy cluster while full log disks refused every write](status_hides_full_log_disks.md)
 - [A steady pipeline of writes was refused](steady_pipeline_is_refused.md)
@@ -461,23 +462,23 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A standby that took over marked healthy nodes down](takeover_marks_late_nodes_down.md)
 - [A throttled store made reads fail](throttled_store_fails_reads.md)
 - [A command with `--tls-ca` could send its token in clear](tls_command_sends_token_in_clear.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](twin_purge_merges_across_lapse.md)
+- [The purge of a pair's twins merged files across a lapse](twin_purge_merges_across_lapse.md)
 - [A copied settings file ended the healthy node](twin_with_same_address_takes_over.md)
 - [A twin that could not verify a certificate ended the healthy node](twin_without_tls_takes_over.md)
 - [A new topic without two of its founders stopped every flush and backup](unborn_topic_stops_backups.md)
 - [Heads of many short headers stalled a gateway](unfinished_heads_end_gateway.md)
 - [Nodes flushed into the mount point of an unmounted store](unmounted_store_taken_for_empty.md)
 - [`up` forgot its nodes in an early loss of power](up_forgets_layout_in_power_loss.md)
-- [Superseded: the added rules and the step are gone, and \[the raise of a stopped cluster warns instead\](../old-releases.md).](upgrade_puts_bucket_under_other_rule.md)
+- [An upgrade put a bucket under another's rule](upgrade_puts_bucket_under_other_rule.md)
 - [The step for a renamed bucket deleted it after a failed export](upgrade_step_deletes_unmoved_bucket.md)
-- [Superseded: it no longer arises, since \[no node runs beside 0.5.0\](../old-releases.md).](upgrade_step_fails_on_exported_rp_tag.md)
+- [The step for a renamed bucket stops at tags `rp` and `exported_rp` together](upgrade_step_fails_on_exported_rp_tag.md)
 - [The step for a renamed bucket failed on a tag named `rp`](upgrade_step_fails_on_rp_tag.md)
-- [Superseded: the added rules and the step are gone, and \[the raise of a stopped cluster warns instead\](../old-releases.md).](upgrade_step_stops_at_retention.md)
-- [Superseded: the added rules and the step are gone, and \[the raise of a stopped cluster warns instead\](../old-releases.md).](upgrade_step_undoes_correction.md)
+- [The step for a renamed bucket left corrections undone if old points expired](upgrade_step_stops_at_retention.md)
+- [The step for a renamed bucket undid corrections made since the upgrade](upgrade_step_undoes_correction.md)
 - [Halfway through an upgrade, reads stopped without the controller and the store](upgrade_store_outage_stops_reads.md)
 - [`--verify` took a failed read for damage](verify_takes_throttling_for_damage.md)
 - [A lengthening that timed out left a delete, which took a backfill](waiting_delete_takes_backfill.md)
-- [Superseded by \[one rule that goes by timestamps\](../ha-pairs-by-timestamps.md).](weekly_pair_counted_twice.md)
+- [A pair that polled less often than daily was counted twice](weekly_pair_counted_twice.md)
 - [After a whole start on old log disks, two of the latest were not enough](whole_start_sets_latest_disks_aside.md)
 - [A woken leader uploaded erased points after the purge](woken_leader_uploads_erased_points.md)
 - [A write token could spell out labels through `/query`](write_token_reads_labels.md)
