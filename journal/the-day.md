@@ -100,7 +100,29 @@ In each run, all of 29,000 or more answers and a sample of 2.9M or more points w
 
 ## With format level 4
 
-[The manual](../docs/benchmarks.md#at-the-full-shape) has three runs of cc3e0d66, in turn with 0.6.0. No run was left out.
+150 storage nodes, 14 log nodes, 3 gateways, 12,000 regions and the generator share one virtual machine. Each run starts cold at
+the full rate, and seconds 110 to 150 are measured. The releases took turns. **Neither serves the day.**
+
+| | Aim | 0.6.0 | cc3e0d66 |
+| --- | --: | --- | --- |
+| M points per CPU-second | 0.5 | 0.20, 0.26, 0.19 | 0.20, 0.20, 0.20 |
+| M points/s, with any backlog | 5 | 5.3, 6.7, 5.2 | 4.9, 5.0, 5.2 |
+| Grouped lines, p99 wait in s | 0.1 | Over 39, 32 and 40 | 3.0, 1.2, 2.4 |
+| Shuffled gzip | 0.1 | 15, 2.4, over 27 | 2.0, 0.99, 1.5 |
+| Remote write | 0.1 | Over 39 in each | 4.9, 2.2, over 16 |
+| A site's rule | 0.1 | 0.67, 0.39, 0.69 | 0.69, 0.54, 0.71 |
+| Another rule | 1 | 1.8, 0.86, 1.4 | 1.6, 1.2, 1.9 |
+| A whole board | 1 | 1.4, 1.3, 1.4 | 4.1, 2.4, 3.7 |
+| A board of the fleet | 2 | 2.2, 2.7, 2.9 | 4.9, 2.6, 3.9 |
+| Writes unsent at the end or failed, of 124,000 | 0 | 120,000; 98,147; 121,121 | 1,214; 0; 14,968 |
+| Panels refused, of 3,600 | 0 | 0, 0, 0 | 89, 0, 20 |
+| Cores | | 24, 24, 24 | 22, 23, 24 |
+| GiB resident | | 50, 46, 48 | 50, 49, 50 |
+| Seconds that the machine waited for its host's cores | | 92, 36, 38 | 109, 59, 137 |
+
+cc3e0d66 is much less behind with its writes, but a point costs no less, its boards are slower, and it refuses some panels. 0.6.0 was still writing its backlog, so its reads had fewer points to read.
+The host was busy, and a cluster that is this near its limit [is sensitive to that](#on-a-busy-host).
+In each run, all of 30,000 or more answers and a sample of 10M or more points were right. Panels of an hour had at most 150 s of points behind them, and no files had merged.
 
 - **The cost did not move.** The medians are 0.201M points per CPU-second against 0.6.0's 0.203M, and the aim is 0.5M. Storage nodes took 15.6 to 16.4 cores against 16.8 to 18.1.
   Gateways took 3.2 to 3.5 against 2.7 to 3.4, and the log 3.2 to 3.5 against 3.2 to 3.4.
@@ -128,3 +150,15 @@ In each run, all of 29,000 or more answers and a sample of 2.9M or more points w
 29e6ae35 ran the full shape once on another machine of 32 cores, with nothing beside it and no run of 0.6.0 to compare. It caught up with its cold start in 45 s, and from second 110 refused nothing.
 It did 0.26M points per CPU-second: 12.1 cores for storage nodes, 2.6 for gateways and 2.6 for the log. Writes' p99 was 402 to 645 ms, a site's rule's 277 ms and a board's 842 ms.
 Reads of all regions were taken for the main cost of the day, so the series index was expected to gain more. The storage nodes have not been profiled at this size.
+
+## With the new write path
+
+[The manual](../docs/benchmarks.md#at-the-full-shape) has three runs of 078d9327, at the full shape and on 12 nodes. No run was left out. To save time 0.6.0 ran the full shape only once, as it had fallen behind in every run above.
+
+- **The one quiet run did 0.30M, against an aim of 0.5M.** Storage nodes took 9.9 cores, gateways 3.1 and the log 1.8. At cc3e0d66 they took about 16, 3.3 and 3.3.
+- **The tail is not only the host's.** In that run writes had a median of 56 to 63 ms, and a p99 of 464 to 646.
+- **A cold start on a busy host can still leave remote write behind.** In the second run its median wait was 16 s in the measured time.
+- **On 12 nodes the best runs did 0.66M and 0.6.0's 0.53M,** both within every aim for waits. Storage nodes took 3.7 cores against 5.2, gateways 2.4 against 2.6, and the log 0.8 against 1.2.
+  The generator, whose work is fixed, took 2.3 and 2.2 cores in these two, and 2.7 to 3.2 in the other four. So they are the pair most alike.
+- **Memory rose from 50 GiB to 62 on 150 nodes,** and fell from 24 to 18 on twelve.
+- **Moves that failed** over a whole run at the full shape were 15, 0 and 0, against 615.

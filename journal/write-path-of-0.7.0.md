@@ -40,8 +40,8 @@ The cluster and the generator had six cores of a busy machine, and seconds 45 to
 
 Each costs less CPU. With one gateway the median wait is 8 to 18 ms longer, most likely from the [longer ticks](where-a-write-waits.md) at this size. 0.6.0's slow run with 12 gateways was not looked into.
 
-`tools/bench/gateway-restart` killed the only gateway at 1M samples/s, in one pair of runs. **That was worse:** the longest wait was 2.5 s against 0.6.0's 2.0, and the median was normal after 5 s against 3.
-[Two other pairs](where-a-write-waits.md#a-restart-and-many-gateways) went one each way.
+`tools/bench/gateway-restart` killed the only gateway at 1M samples/s. In one pair of runs, the longest wait was 2.5 s against 0.6.0's 2.0, and the median was normal after 5 s against 3.
+A second run of 0.6.0, which was slow even before the kill, reached 4.6 s. [Two other pairs](where-a-write-waits.md#a-restart-and-many-gateways) went one each way, so a restart is not shown to be quicker or slower.
 
 ## Earlier releases at the full shape
 
