@@ -31,7 +31,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 ## The write path
 
 - [The write path at 12,000 regions](write-path.md)
-- [A tick's cost: flat parts against bundles](flat-ticks.md)
+- [A tick's cost: flat parts against bundles](flat-ticks.md) (superseded in part)
 - [Gateways number keys too](gateway-numbers.md) (superseded in part)
 - [Packing rows on the parsing threads](packing-on-parsers.md)
 - [Where a write waits](where-a-write-waits.md)
@@ -49,7 +49,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Live writes before back-fill](live-first.md)
 - [A write that was given up must not land later](late-writes.md) (superseded in part)
 - [How old a request is when a gateway reads it](age-of-a-request.md)
-- [Reading writes just before the tick](http-batching.md)
+- [Reading writes just before the tick](http-batching.md) (superseded in part)
 - [One row format for the parser and the write buffer](row-format.md)
 - [Bytes between zones](bytes-between-zones.md)
 - [The transport: one loop, and fewer wake-ups](transport.md)
@@ -62,7 +62,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Reading input as its senders mean it](reading-input.md)
 - [Two spellings of one name](names-that-clash.md)
 - [The shapes that were slowest](ingest-shapes.md)
-- [Remote write with 15 labels a series](remote-write-labels.md)
+- [Remote write with 15 labels a series](remote-write-labels.md) (superseded in part)
 - [Not parsing the labels of a known series](known-labels.md)
 - [Import, OTLP, CSV and Parquet](import-and-export.md)
 - [Which series an OTLP point is in, and an export that copies exactly](otlp-identity-and-exact-copies.md)
@@ -76,7 +76,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 ## The log
 
 - [One journal for each log node, and what a byte costs there](log-journal.md)
-- [Replay by region: extents and slots, and no Raft log on disk to read](log-index.md)
+- [Replay by region: extents and slots, and no Raft log on disk to read](log-index.md) (superseded in part)
 - [Replay: regrouping, and a recovery that cannot feed itself](replay.md)
 - [Fewer, larger log nodes](large-log-nodes.md)
 - [One dead log node and one restart](log-quorum.md)
@@ -148,11 +148,11 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Rollups](rollups.md)
 - [Retention that no flag or clock can advance](retention.md) (superseded in part)
 - [Expired points leave oldest file first](expiry-order.md)
-- [A cutoff moves back only behind a delete](lapses-as-deletes.md) (superseded in part)
+- [A cutoff moves back only behind a delete](lapses-as-deletes.md)
 - [Deletes](deletes.md) (superseded in part)
 - [What a removal takes](what-a-removal-takes.md)
 - [The order of operators' changes](order-of-changes.md) (superseded in part)
-- [A change of the settings runs once](changes-run-once.md) (superseded in part)
+- [A change of the settings runs once](changes-run-once.md)
 - [Whose lease a change waits for](who-may-serve.md)
 - [Many erasures, and what a purge reaches](erasures.md)
 - [Backup and restore](backup.md) (superseded in part)
