@@ -40,7 +40,7 @@ A file that is known to be damaged is passed over, since it would otherwise hold
 The first version kept what it found for all series at once, and an independent test ran a node out of heap with 10M overwritten series in one region. The search now stops at a merge's heap, and goes on in rounds, each of which rewrites the files.
 So the time grows with the square past about a million such series: 1.5M took 57 s with a killed node, and 6M had not ended after 150 s.
 
-Ordinary merges of those files then ran out of heap instead, since `Overwritten` kept 260 bytes for each series. A row's fields now share their key and times there, and 10M such series were loaded and deleted in 3.6 minutes with the default heap. That memory is smaller, but still has no bound.
+Ordinary merges of those files then ran out of heap instead, since `Overwritten` kept 260 bytes for each series. A row's fields now share their key and times there, and a node with the default heap lived through 10M such series. On a busy machine their delete had not ended after 5 minutes. That memory is smaller, but still has no bound.
 The first try kept only a series' last chunk, which `PairReadsTest` caught.
 
 **Test.** `PairsTest.aDeleteByReplicaUncoversNothingThatWasOverwritten` writes three copies at four times, with flushes, merges and deletes between, and compares every copy with a model after each step. All 8 seeds failed without the fix.

@@ -18,7 +18,7 @@ import java.util.Random;
 
 /**
  * Faults during long exports. Each must end whole and right, or with a broken connection, and only
- * a lost node, or a file that another node has deleted, excuses the second.
+ * a lost node excuses the second.
  */
 final class ExportScenarios {
   /** About 10 MB of JSON a series, which is more than the buffers on its way hold. */
@@ -63,8 +63,8 @@ final class ExportScenarios {
     return List.of(
         during("move", INVISIBLE, Outcome.WHOLE, this::moveEveryRegion),
         during("flush", INVISIBLE, Outcome.WHOLE, this::amendAndFlush),
-        new Scenario("export-merge", INVISIBLE, this::exportFromMergingNodes),
-        new Scenario("export-merge-elsewhere", INVISIBLE, this::exportFromFollowers),
+        new Scenario("export-merge", INVISIBLE, () -> exportBesideMerges("leader")),
+        new Scenario("export-merge-elsewhere", INVISIBLE, () -> exportBesideMerges("follower")),
         during("kill-storage", RESUMES_IN_10_S, Outcome.WHOLE_OR_BROKEN, this::killStorage),
         during("freeze-storage", RESUMES_IN_10_S, Outcome.WHOLE_OR_BROKEN, this::freezeStorage),
         during("terminate-storage", INVISIBLE, Outcome.WHOLE_OR_BROKEN, this::terminateStorage),
@@ -142,11 +142,13 @@ final class ExportScenarios {
     }
   }
 
-  /** A leader keeps the files that its exports read, and deletes them once they are done. */
-  private void exportFromMergingNodes() throws Exception {
+  /**
+   * A leader keeps the files that exports read on any node, and deletes them once they are done.
+   */
+  private void exportBesideMerges(String source) throws Exception {
     List<StoredFiles.File> read = flushFilesToMerge();
     exportThrough(
-        List.of("leader", "leader", "leader"),
+        List.of(source, source, source),
         () -> {
           mergeInEveryRegion();
           Thread.sleep(PAST_THE_DELETION_DELAY.multipliedBy(2));
@@ -154,18 +156,6 @@ final class ExportScenarios {
         },
         Outcome.WHOLE);
     Await.until("the merged files are deleted", () -> remaining(read) == 0);
-  }
-
-  /** A leader knows nothing of its followers' exports, and deletes their files under them. */
-  private void exportFromFollowers() throws Exception {
-    List<StoredFiles.File> read = flushFilesToMerge();
-    exportThrough(
-        List.of("follower", "follower", "follower"),
-        () -> {
-          mergeInEveryRegion();
-          Await.until("the merged files are deleted", () -> remaining(read) == 0);
-        },
-        Outcome.WHOLE_OR_BROKEN);
   }
 
   /**
