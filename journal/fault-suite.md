@@ -472,3 +472,9 @@ One run each, on 29e6ae35. Four suites shared 16 cores.
 
 The miss came as three of those clusters were starting. The controller waits five times as long for a silent node while most nodes are starved of CPU, which fits the logs, though they do not say it.
 On less busy cores the same scenario paused for 1.0 to 1.1 s in three runs. Nothing was changed. So a frozen node on starved machines still costs more than 2 s.
+
+## With packing on the parsing threads
+
+At aa10993e the main suite, the upgrade from 0.6.0 and `--neighbours` passed. `--files` failed in `export-merge-elsewhere`, which waited for a leader to delete files under its followers' exports.
+Followers now remind the leader to keep them, so the scenario was wrong. It now demands that those exports end whole, and that the files go afterwards. They did, with 11 of 11 files kept.
+No test on real processes now deletes a file under a half-sent export.

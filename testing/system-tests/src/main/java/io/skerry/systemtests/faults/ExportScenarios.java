@@ -153,6 +153,9 @@ final class ExportScenarios {
           mergeInEveryRegion();
           Thread.sleep(PAST_THE_DELETION_DELAY.multipliedBy(2));
           System.out.printf("  %d of %d merged files are kept%n", remaining(read), read.size());
+          if (remaining(read) == 0) {
+            throw new AssertionError("no merged file was kept for the exports");
+          }
         },
         Outcome.WHOLE);
     Await.until("the merged files are deleted", () -> remaining(read) == 0);
