@@ -66,7 +66,7 @@ On real processes a read across a failover waited 322 ms where a write waited 14
 ## Every row, beside 0.4.0
 
 `promise-check --neighbours` passed with seeds 8121, 8122 and 8123 at d9103641, with the upload limit of 0.4.0. The benchmark then ran on both releases at once, each cluster
-on four cores of its own. [The manual](../docs/benchmarks.md#neighbours) has the figures of d9103641. These are 0.4.0's, with p99 in ms:
+on four cores of its own. [Another record](neighbours-warm.md#every-run) has the figures of d9103641. These are 0.4.0's, with p99 in ms:
 
 | Beside | Write | Read | Refusals of the small clients, and the heavy work |
 | --- | --: | --: | --- |

@@ -65,6 +65,27 @@ The first version judged every body at its first 2 KiB. Beside 2,000 slow client
 At 200 ms the queue makes a log leader's pings late, and the controller sets it aside, in one run every 4 s. Goodput falls to a third for some seconds at a time, which we put down to that. At 110 ms it was steady but low.
 [The controller's excuse](starved-log.md) does not apply, since the queue fits in the sockets and no link looks busy. Having a leader report entries that stay uncommitted for a tick did not help, probably because the queue is before it.
 
+## Each shortage and protocol
+
+These were recorded at aa10993e. Back-fill is offered at five times the peak for 30 s, over up to 2,000 connections. Live writers share its address and do not retry. The table shows those that send 10,000 points a request.
+The aims are 99% stored, a p99 of 1 s, and 80% of the peak's goodput, and the figures in bold miss them. Each is one run on a very busy machine, where the peak itself varies by a third. Most predate the last two changes that the journal describes.
+
+| What is short | Protocol | Sent, times the peak | Live writes stored | p99, s | Goodput | 0.6.0: stored, and p99 |
+| --- | --- | --: | --: | --: | --: | --- |
+| CPU: all nodes on two cores | Lines | 1.4 | 100% | **1.3** | 109% | 100%, 3.7 s |
+| | Remote write, two runs | 1.6 | 100% | 0.07, **1.5** | 84%, **78%** | |
+| CPU: a gateway on one core | Lines | 1.3 | 100% | **1.1** | 105% | 100%, 5.4 s |
+| | Lines, gzip | 1.4 | 100% | 0.3 | 113% | |
+| | OTLP, three runs | 1.4 to 4.2 | 99.3 to 100% | 0.4 to **3.4** | **47 to 68%** | |
+| | JSON lines | 2.9 | 100% | 0.7 | **43%** | |
+| | Remote write 2.0 | 2.0 | **97%** | **4.5** | **42%** | |
+| Write buffers | Lines | 3.1 | 100% | 0.35 | 106% | 53%, 9.2 s |
+| Log links of 30 Mbit/s | Lines, two runs | 3.9 | 100% | 0.5, 0.6 | **69%, 73%** | 36%, 17 s |
+| | Remote write | 2.4 | 100% | **2.7** | **61%** | |
+| | Lines, 25 to a request | 0.4 | **97%** | **3.2** | **45%** | |
+
+Less is sent than is offered, since a connection waits for its refusal.
+
 ## What is left
 
 - The first two seconds of a sudden flood still cost plain lines over 1 s.

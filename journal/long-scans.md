@@ -97,6 +97,43 @@ The directories then tell which pages the scan needs, and those are fetched side
 The old way remains for a short time of a long series, which only the chunks can place. A scan stops fetching ahead at half of the disk cache.
 This was not timed apart from months and volumes, which came with it.
 
+## The runs at 2c7b54c3
+
+A meter sends three fields every 15 minutes. One reading in 500 is lost, one day in 100 comes three days late, and one in 1,000 is corrected up to 28 months later.
+Sites are uneven, with 50 meters on average, and a zone is a tenth of the sites. Every value of every timed answer is checked against the generator, to ten digits.
+Both stores have their result caches on. A question that is asked *first* has a new matcher that excludes nothing, so no cache knows it.
+
+### Warm
+
+12,500 meters are 3.06G points, and a year of one field is 438M. Each store had six cores of a busy machine, with the client, and they took turns.
+Skerry had one storage node with 24 regions. Figures are median milliseconds, as a range over three runs. The first column is from one run.
+
+| A year of | First | With `--query-parallelism 6` | VictoriaMetrics 1.79.5 | Again; the peer | After a correction; the peer |
+| --- | --: | --: | --: | --- | --- |
+| The fleet by zone, daily | 1,646 | 1,184–1,495 | 2,143–2,303 | 8–11; 58–61 | 19–32; 2,041–2,131 |
+| The fleet's kWh, daily | 1,538 | 1,040–1,203 | 2,041–2,183 | 5–8; 52–57 | 11–23; 1,951–2,173 |
+| The fleet, hourly | 2,029 | 1,512–1,716 | 2,516–2,677 | 10–13; 5–6 | 15–24; 2,248–2,547 |
+| A zone, daily | 190 | 149–176 | 225–240 | 5–8; 8–10 | 7–10; 210–227 |
+| A site's kWh, daily | 24 | 21–27 | 22–26 | 5–6; 3 | 5–8; 20–24 |
+| A site, hourly | 21 | 23–31 | 35–38 | 8–10; 5–6 | 9–11; 30–32 |
+| A meter without its site, hourly | 8 | 8–10 | 8–9 | 7–9; 4–5 | 7–9; 7–8 |
+
+By default long scans get half of the cores, which spares writes and small reads. The last two columns had all six. Lists of labels and series took 3 to 12 ms, and the peer's about 1.
+All of Skerry's values were right. This release of the peer often keeps the first of two values for one time, so many of its answers lacked corrections.
+
+### Cold
+
+8,000 meters' 16 months are in 80 regions on one node, behind a store that takes 25 ms a call. Each figure is one run on six cores, which also served the store.
+The node has been asked about older days first, so its code is compiled and its [index of series](volumes.md) is cached. Without that, a meter's year took 620 to 700 ms.
+
+| A year of | ms | GETs | MB | 0.6.0: ms | GETs | MB |
+| --- | --: | --: | --: | --: | --: | --: |
+| A meter, with its site | 108 | 34 | 1.2 | 133 | 16 | 0.3 |
+| A meter alone | 100 | 34 | 1.2 | 1,147 | 1,774 | 10 |
+| The fleet by zone | 3,613 | 1,985 | 449 | 9,247 | 4,417 | 437 |
+
+These regions' days are so small that 0.6.0 merged them too. With busier regions it kept a file for each day.
+
 ## Beside 0.6.0
 
 On 1,000 meters, in one run each, with six threads for this release and three for 0.6.0:

@@ -117,4 +117,15 @@ No sampled point was wrong. Two of the old runs could not be read back.
 the rest for replay crowding out writes on the storage nodes, and gave writes two thirds of each loop while many regions
 replay (17fa596). One run refused 0.3% with a longest wait of 3.9 s, which is no change, so it was taken out. In that run the last
 regions were claimed 2 s after the first node was found dead, and a second later all three gateways were silent for long enough to count as down. Why is not known.
-[Later changes](lost-zone.md) ended the refusals, and [the manual](../docs/benchmarks.md#a-deep-log-on-one-machine) has those runs.
+[Later changes](lost-zone.md) ended the refusals, as these runs show.
+
+`tools/bench/lost-zone CHECKOUT` kills 50 of 150 storage nodes after three minutes of remote write at 1.5M samples/s, which leaves thousands of one-row entries in each of 4,000 regions.
+Six log nodes have a core each, and all else shares 26. The runs alternated, and the machine waited 240 to 610 s in each for its host's cores.
+
+| In the 30 s after | 7ec246d | 0.4.0 |
+| --- | --- | --- |
+| Writes refused | **0, 0, 0** | 91%, 91%, 91% |
+| Longest wait, s | 3.5, 1.7, 3.0 | 4.1, and then a refusal |
+| The last wait over 0.5 s ended after, s | 4.8, 2.9, 5.3 | Not while the load ran |
+| A read of all regions answered after, s | 3.9, 2.8, 3.5 | Not in 30 s |
+| A sample of 47M points | Right in each | Could not be read in 20 s |

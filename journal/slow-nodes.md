@@ -153,7 +153,16 @@ Not covered: a link that is slow only between a storage node and the log, and a 
 ## A healthy hour
 
 The target was that an hour of healthy load, with a hot site and heavy queries, sets no node aside. `tools/bench/healthy-hour` ran once, at 2d80cc7, so
-before a replaying machine could be set aside for its network; no node died in it. [The manual](../docs/benchmarks.md#a-healthy-hour) has the load and the waits.
+before a replaying machine could be set aside for its network; no node died in it.
+
+    taskset -c 0-3 tools/bench/healthy-hour
+
+Six storage nodes, four log nodes, three gateways and their clients shared four cores for 61 minutes, and kept them 90% busy. There were
+250,000 samples/s of uneven remote write, a move a second, a hot site with a quarter of its node's bytes, and fleet-wide queries over 1M series back to back.
+
+**No node was [set aside](../docs/controller.md#slow-nodes)**, no write was refused and no query failed. Samples of 275M of the 981M points read back right.
+The p99 wait was 153 ms over the whole run, and 56 ms after its fifth minute. In the first 30 s, while every JVM was compiling, writes waited for up to 8.4 s.
+This is one run, at commit 2d80cc7, whose timestamps lagged the clock: a fifth of its queries of one site found no point, and so did little work.
 
 | Evidence | Found |
 | --- | --- |

@@ -42,6 +42,36 @@ A slice still flatters waits, because a read waits for the slowest of 12 nodes a
 So a server cannot know a rule by its agent's name. Grafana was not run: its form, its aligned range and its `X-Dashboard-Uid` and `X-Panel-Id` headers follow its public issues.
 One thing differs on purpose. vmalert rounds a rule's time down to the interval, and here it is the current second, which is the harder test of freshness.
 
+## The traffic and the method in full
+
+| Sender | Devices | Series | Points/s | A request has |
+| --- | --- | --: | --: | --- |
+| Grouped lines | 20,000 substations | 5M | 2M | 1,000 points of four neighbouring sites |
+| Remote write | 20,000 substations | 5M | 2M | One sample of each of 2,000 series from anywhere |
+| Shuffled gzip | 2M meters, on the clock | 20M | 1M, and 2.4M for 2 s of every 10 | 10,000 points of 1,000 meters from anywhere |
+
+A substation reports every 3 s, but one in 400 reports a hundred times as often. A meter reports every 20 s. Of all readings, 3% are three hours late.
+One request in a hundred is later corrected, and another is sent twice. One device in a hundred starts new series every 16 readings. Ten regions move each second.
+
+| Reader | Sends | Reads/s |
+| --- | --- | --: |
+| 2,000 rules | Groups of ten every 15 s, one rule after the other, over the last 1 or 5 minutes | 133 |
+| 4 rules of the fleet | The same, each over 1M or 2M series | 0.3 |
+| 297 engineers | Nine panels at once every 30 s: seven of an hour, one of six hours, and a current value. They turn to another board every 5 minutes | 89 |
+| 3 boards of the fleet | A sum over 1M series for 15 minutes, and three current values over 1M or 2M | 0.4 |
+
+Seven reads in eight name a site. The others select a zone of 2,000 devices or one device, and so go to every node. Rules have the method, headers and
+parameters of vmalert, and panels those of Grafana. Like those programs, they do not repeat a read that fails.
+
+- **Waits** count from when a request was due, through its retries, and belong to the second in which it was due. A rule is due when the one before it ends, so the whole group is reported too.
+  A write that is still unsent at the end has failed, and its wait counts only until then. The senders have 1,056 connections in all.
+- **Reads that are refused or fail** are counted beside the waits, and not in them. A read fails after 40 s of silence. A class with any error, or with a p99 over its aim, is marked `MISSED`.
+- **The cost** is the points acknowledged in the measured time, over the CPU time of all the store's processes, with that time's share of a last flush. The generator, which takes 2.2 cores, is left out.
+  Memory is the sum of each process's peak, so pages that they share count many times.
+- **Every answer is checked** at up to three of its steps, and a large one in a sample of its groups. It must show each write that was acknowledged before the read was sent, and none that was sent after the answer.
+  Afterwards 20 sites of each kind and sender are exported and compared. The command exits with 1 if anything is wrong.
+- **VictoriaMetrics** runs with `-search.latencyOffset 0s` and with its limits on a query's size lifted. Its answers may be 30 s behind and may show a corrected value, and its `rate` is not checked.
+
 ## The first runs
 
 The full shape on a quiet host, in seconds 110 to 150 after a cold start. The releases took turns.
@@ -151,9 +181,77 @@ In each run, all of 30,000 or more answers and a sample of 10M or more points we
 It did 0.26M points per CPU-second: 12.1 cores for storage nodes, 2.6 for gateways and 2.6 for the log. Writes' p99 was 402 to 645 ms, a site's rule's 277 ms and a board's 842 ms.
 Reads of all regions were taken for the main cost of the day, so the series index was expected to gain more. The storage nodes have not been profiled at this size.
 
+## A slice beside VictoriaMetrics
+
+The slice 0.08 has 2.4M series and 0.4M points/s. Each store had five cores of a busy machine, and seconds 90 to 120 are measured. The stores took turns.
+Skerry ran 12 storage nodes, 3 log nodes and a gateway. VictoriaMetrics 1.79.5 ran as one process, with one copy that it does not sync.
+
+| | Skerry | VictoriaMetrics |
+| --- | --- | --- |
+| M points per CPU-second | 0.19, 0.17, 0.18 | 0.13, 0.13, 0.16, 0.14 |
+| Writes of the slowest sender, p99 in ms | 50, 54, 43 | 49, 93, 37, 88 |
+| A site's rule | 37, 38, 29 | 364; 2,177; 906; 62 |
+| Another rule | 62, 71, 114 | 1,198; 1,287; 854; 943 |
+| A whole board | 125, 197, 321 | 1,421; 2,193; 1,953; 2,022 |
+| A board of the fleet | 521, 581, 565 | 3,586; 4,432; 2,556; 3,058 |
+| GiB resident | 4.5, 4.4, 4.3 | 4.6, 4.8, 4.4, 5.0 |
+
+Skerry's first two runs were of bba41820 and the third of 402794a2, and all their checks passed. Only the peer's last run had today's check. Its points read back right,
+and 7 of its 5,324 answers were outside the check's bounds. That may come from how it defines a window, and was not looked into.
+
+Nothing was refused or failed in the measured time. A slice has the full shape's rate of reads that name no site, so its cost is higher than a whole day's on a few nodes.
+
+## 078d9327 beside 0.6.0
+
+150 storage nodes, 3 gateways, 12,000 regions and the generator share one virtual machine. 078d9327, shortly before 0.7.0, has 6 log nodes, and 0.6.0 the 14 that it needs.
+Each run starts cold at the full rate, and seconds 110 to 140 are measured. **Neither serves the day within its aims.**
+
+| | Aim | 078d9327 | 0.6.0, one run |
+| --- | --: | --- | --- |
+| M points per CPU-second | 0.5 | 0.25, 0.24, 0.30 | 0.07 |
+| M points/s, with any backlog | 5 | 5.0, 5.2, 5.0 | 2.0 |
+| Grouped lines, p99 wait in s | 0.1 | 0.54, 0.73, 0.46 | Over 30 |
+| Shuffled gzip | 0.1 | 0.65, 1.1, 0.65 | Over 30 |
+| Remote write | 0.1 | 0.81, over 18, 0.64 | Over 30 |
+| A site's rule | 0.1 | 0.35, 0.46, 0.21 | 1.7 |
+| Another rule | 1 | 1.1, 1.2, 0.72 | 3.9 |
+| A whole board | 1 | 1.5, 1.5, 0.82 | 3.6 |
+| A board of the fleet | 2 | 2.2, 3.6, 1.4 | 14 |
+| Writes unsent at the end or failed, of 93,000 | 0 | 0; 17,163; 0 | 93,000 |
+| Cores | | 19, 19, 15 | 28 |
+| GiB resident | | 63, 62, 62 | 50 |
+
+Each run was followed by the same day on 12 storage nodes, 3 log nodes and 960 regions, as `tools/bench/day bin/skerry twelve --warmup 60s --duration 30s`. The releases took turns, and 0.6.0's last two turns had only this part.
+
+| On 12 nodes | Aim | 078d9327 | 0.6.0 |
+| --- | --: | --- | --- |
+| M points per CPU-second | 0.8 | 0.52, 0.49, 0.66 | 0.53, 0.39, 0.40 |
+| Grouped lines, p99 wait in ms | 100 | 92, 131, 52 | 49, 287, 228 |
+| Shuffled gzip | 100 | 100, 159, 55 | 56, 397, 298 |
+| Remote write | 100 | 109, 161, 57 | 58, 400, 298 |
+| A site's rule | 100 | 46, 74, 19 | 25, 212, 140 |
+| Another rule | 1,000 | 192, 374, 89 | 124, 693, 367 |
+| A whole board | 1,000 | 158, 273, 93 | 77, 483, 446 |
+| A board of the fleet | 2,000 | 999; 1,116; 406 | 674; 4,317; 2,933 |
+| Writes unsent at the end or failed | 0 | 0, 0, 0 | 0, 0, 0 |
+| Cores | | 8.9, 9.7, 7.0 | 9.1, 12.4, 12.3 |
+| GiB resident | 20 | 18, 19, 18 | 23, 25, 24 |
+| Seconds of the whole turn spent waiting for the host's cores | | 1,173; 2,115; 15 | 1,258; 1,068; 857 |
+
+**The host was very busy in all turns but 078d9327's third**, so these runs give no fair ratio. On quieter hosts 0.6.0 [did 0.19 to 0.26M](the-day.md#with-format-level-4) at the full shape, and fell behind there too.
+Nothing was refused and no read failed in the measured time. In each run, all of 20,000 or more answers and a sample of 4M or more points (`--check-sites 10`) were right.
+Panels of an hour had at most 140 s of points behind them, and no files had merged.
+
+The incident and the storm each ran once at the full shape, at 402794a2, with every checked answer and point right. Nothing failed over in either.
+
+| | Writes | Rules' p99: a site's; another | Panels |
+| --- | --- | --- | --- |
+| `--incident --warmup 45s --duration 50s` | Kept 3M/s, at a p99 of 0.46 s | 0.37 s; 0.77 s | A p99 of 2.1 s, and none refused |
+| `--storm 100 --warmup 110s --duration 20s` | Fell to 4.3M/s. Lines had a p99 of 1.2 s. Remote write was 17 s behind before the storm, and 23 s in it | 0.73 s; 1.3 s, and none refused | 98% of 9,000 a second were refused, and none from 5 s after |
+
 ## With the new write path
 
-[The manual](../docs/benchmarks.md#at-the-full-shape) has three runs of 078d9327, at the full shape and on 12 nodes. No run was left out. To save time 0.6.0 ran the full shape only once, as it had fallen behind in every run above.
+[The tables above](#078d9327-beside-060) have three runs of 078d9327, at the full shape and on 12 nodes. No run was left out. To save time 0.6.0 ran the full shape only once, as it had fallen behind in every run above.
 
 - **The one quiet run did 0.30M, against an aim of 0.5M.** Storage nodes took 9.9 cores, gateways 3.1 and the log 1.8. At cc3e0d66 they took about 16, 3.3 and 3.3.
 - **The tail is not only the host's.** In that run writes had a median of 56 to 63 ms, and a p99 of 464 to 646.

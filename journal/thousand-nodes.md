@@ -57,6 +57,25 @@ The p99 rose and fell with the echo's, at about five to seven times its size. Th
 a tick of 40 ms allows 25. We think that a wave for 1,000 nodes takes so long to pack and send that the next multiple is often missed, but did not trace it.
 Those longer ticks are also part of why the cost held.
 
+## Beside other large runs
+
+Each is one run of gzipped line protocol with ten moves a second, on up to 53 virtual machines of 340 cores in all, whose network is a tunnel
+that uses their own cores. Beside each ran a bare echo: a byte from a gateway's machine to every storage machine and back. A write makes three such trips.
+
+| Storage, log and gateway nodes | Traffic | Points per CPU-second | Cores stolen by the hosts | p50; p99 wait, ms | Echo's p99 |
+| --- | --- | --: | --: | --- | --: |
+| 150, 4, 3 | 5M/s, shuffled | 0.57M | 2.7 | 72; 333 | 19 |
+| 1,000, 66, 6 | 33M/s, shuffled, for 5 minutes | 0.53M | 11 | 190; 1,055 | 181 |
+| 150, 41, 12 | 50M/s, half shuffled, for 15 minutes with failures | 1.07M | 9.5 | 146; 1,962 | 1,451 |
+| Its last 80 s, with 143, 40, 10 | | 1.48M | 7.6 | 105; 202 | 74 |
+
+All kept their rates, and samples of 158M, 264M and 1.06G points read back right. The waits miss the aims, which were a p99 of 200 ms on 1,000 nodes and 100 ms at 50M/s.
+The first two costs are of two minutes, from 4.5 minutes after the first write.
+
+Waits at 50M/s leave out the failures. That run's first 11 minutes had `--coalesce 5ms`, which flooded the tunnels; its end had the default, and had lost its two slowest machines.
+With only 16 log nodes, far below [the rule](../docs/sizing.md), the 1,000 nodes fell behind at about 25M/s and then stalled.
+Another record has the method for [50M points/s](ten-times.md).
+
 ## The attempt that collapsed
 
 The first attempt had only the 16 log nodes, each with 75 replicas and 15,000 regions. That is far outside [the sizing rule](../docs/sizing.md), which asks for

@@ -1,7 +1,7 @@
 # The write path of 0.7.0 beside 0.6.0
 
 The aims at the full shape were 1.5 times 0.6.0's points per CPU-second for remote write, at a p99 of 80 ms, and 1.25 times for grouped and shuffled lines, at 50 and 80 ms.
-[The manual](../docs/benchmarks.md#the-full-shape-on-one-machine) has the method and each run. These are the medians of three runs, with 0.6.0 first and 4769d466 second.
+[The next section](#each-run) has the method and each run. These are the medians of three runs, with 0.6.0 first and 4769d466 second.
 
 | | Remote write | Lines by site | Shuffled lines |
 | --- | --- | --- | --- |
@@ -23,6 +23,35 @@ The first flushes may be the cause, but that was not traced. The machine waited 
 the gains are about 1.2 for both kinds of line. After five minutes of warm-up, and with no reads, 0.6.0 has done 0.28M by remote write, against 0.17M here. The two were not compared that warm.
 
 **Memory is worse:** 62 to 65 GiB against 42 to 47. It is the sum of each process's peak, so it counts the shared AOT cache once for each process.
+
+## Each run
+
+These runs have one kind of sender at a time, on 150 storage nodes, 3 gateways, 12,000 regions partitioned by site, and 30M series. Each second has ten moves to random nodes and 33 reads that name a site.
+0.6.0 has the 14 log nodes that it needs, and 4769d466, shortly before 0.7.0, has 6. They took turns on a machine that ran nothing else.
+
+```sh
+git worktree add ../0.6.0 d1346d9f && bin/skerry train
+for round in 1 2 3; do for checkout in ../0.6.0 .; do
+  tools/bench/full-shape $checkout remote-write:65:20 site:20:20 shuffled:20:20    # 5 minutes, 65 GiB
+done; done
+```
+
+A run starts a new cluster and sends the three traffics in turn. Each is measured for 20 s, after 65 s of warm-up for the first and 20 s for the others.
+
+| Traffic | | While writing | With the last flush | p99 wait, ms | Move pause p99, ms | GiB resident |
+| --- | --- | --- | --- | --- | --- | --- |
+| Remote write sharded by series, 3M/s | 4769d466 | **0.27, 0.29, 0.27** | 0.20, 0.22, 0.21 | 408, 98, 190 | 30, 17, 25 | 62 to 63 |
+| | 0.6.0 | 0.16, 0.19, 0.17 | 0.13, 0.15, 0.14 | 336, 315, 242 | 37, 36, 35 | 42 to 44 |
+| Line protocol by site, 5M/s | 4769d466 | **1.06, 1.08, 1.05** | 0.65, 0.67, 0.65 | 47, 46, 46 | 14, 13, 13 | 63 to 64 |
+| | 0.6.0 | 0.78, 0.81, 0.81 | 0.52, 0.51, 0.50 | 50, 49, 50 | 18, 17, 19 | 45 to 47 |
+| Shuffled and gzipped, 2.3M/s with bursts to 5M/s | 4769d466 | **0.55, 0.56, 0.56** | 0.36, 0.35, 0.35 | 73, 68, 68 | 15, 19, 15 | 64 to 65 |
+| | 0.6.0 | 0.39, 0.37, 0.37 | 0.27, 0.25, 0.25 | 69, 73, 68 | 21, 22, 22 | 45 to 47 |
+
+**A CPU-second writes 1.3 to 1.6 times as much as in 0.6.0, in two fifths more memory. Remote write's p99 misses its aim of 80 ms in every run.**
+No write was refused and no query failed. Samples of 13M to 38M points read back right after each traffic.
+
+The runs are short, so compilers are still at work, 0.6.0's most of all, and the gain after a long warm-up is likely smaller. The last flush, whose share the measured time is charged, has few points for each series.
+No files were compacted.
 
 ## Inputs that the standard benchmark hides
 
@@ -76,6 +105,44 @@ for traffic in site shuffled remote-write; do for round in 1 2 3; do for checkou
 done; done; done
 tools/bench/full-shape . site:1380:120
 ```
+
+## A small cluster on six cores
+
+Three storage nodes and 24 regions on six cores, with 3M series and a move a second. Each store is driven flat out on 32 connections,
+and its CPU time counts until it has flushed.
+
+Remote write sharded by series ran at commit 75c7a31 on a machine of eight cores, for 40 s after 70 s of warm-up. The stores took turns, and samples read back right.
+
+| | Skerry | 0.4.0 | VictoriaMetrics 1.79.5 |
+| --- | --- | --- | --- |
+| M points per CPU-second | **0.55, 0.50, 0.53** | 0.45, 0.50, 0.51 | 0.27, 0.24, 0.22 |
+| M points/s | 2.0, 1.8, 2.0 | 1.5, 1.6, 1.6 | 1.5, 1.4, 1.3 |
+| p99 wait, ms | 99, 106, 92 | 135, 123, 105 | 220, 234, 207 |
+
+```sh
+STORE_CPUS=0-5 LOAD_CPUS=6-7 tools/bench/side-by-side ../0.4.0,skerry,victoria-metrics --shuffled --remote-write \
+  --series 3M --seed $round --check-sites 100 --warmup 70s --duration 40s
+```
+
+Line protocol was last compared with a peer at commit 03a82cf, shortly before 0.4.0, for 12 s after as long a warm-up.
+
+| Traffic | Skerry | Its p99 wait, ms | QuestDB 9.3.4, no sync |
+| --- | --- | --- | --- |
+| Grouped lines of ten fields | **4.8, 5.7, 5.8** | 44, 38, 41 | 1.4, 2.0, 2.0 |
+| Shuffled and gzipped | **2.3, 3.0, 2.9** | 76, 45, 47 | 1.1, 1.3, 1.3 |
+| One field a line | **0.32, 0.51, 0.49** | 260, 154, 121 | 0.33, 0.43, 0.42 |
+
+These are costs, not top speeds. QuestDB ran at the same time on six other cores, with its data in memory and its spinning
+worker pools cut down. Skerry's points were checked by sample, and QuestDB's by row count.
+
+With 12,000 regions these three nodes do [a quarter to a third as much](flat-ticks.md#a-flood-of-a-few-nodes).
+
+```sh
+for round in 1 2 3; do DURATION=12 tools/bench/small-cluster . $round; done
+```
+
+It needs Linux, `curl` and Debian's `victoria-metrics`, and fetches QuestDB from Maven Central. So does
+`tools/bench/side-by-side STORES OPTIONS`, which runs any workload against each store in turn.
 
 ## The top rate before
 
