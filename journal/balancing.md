@@ -108,3 +108,37 @@ right, since a hot region is a node's whole share. But the other nodes held all 
 In `BalanceTest`'s model of the shrinking, each of the three nodes now has 5 to 16 regions. The first version got stuck where a perfect
 answer existed: a node with only large, quiet regions gave them up until it was at the limit for memory, and could then
 take nothing, so the others stayed at 1.2 times the mean rate. A node now always takes regions that are far leaner than its own.
+
+## The rules in 0.7.0
+
+Regions are first placed once no storage node has arrived for 0.5 s, plus 1 s for each 2,000 regions,
+up to 10 s. Each node gets one run of consecutive regions, so it writes to few topics. Nodes that
+join in the next two minutes get an even share, even with `--balance off`. Followers go to another
+zone than their leader where there is one.
+
+Each topic has a *home zone*, and zones get topics by their share of the storage nodes. The first placement, drains, balancing and
+moves that name no target prefer a region's home zone. Failovers do not, and no region moves just to go home. A topic is led in a zone
+once 70% of its regions are, and until that falls under 60%. This saves [traffic between zones](../docs/sizing.md#traffic-between-zones).
+
+Load is bytes written a second, smoothed over about 15 s. A region's surge to over twice its rate and 64 KiB/s counts only after 10 s
+without a break, or once such surges add up to 30 s with no calm of 70 s between them. So a site's backlog moves nothing. An idle cluster is evened out by count. A node's memory is
+the sum of the largest buffers that its regions have had, which fade over about an hour.
+
+| Rule | Value |
+| --- | --- |
+| A node is brought to within 3% of the mean | Once it has been over 110% or under 75% for 4 s |
+| A node gives up regions for memory | While it needs over 120% of the mean. Where memory and load pull apart, both end about equally uneven |
+| Within 10 s of an operator's move | One move for each ten asked for, except for a node that is nearly empty, or outside 50 to 150% for 30 s |
+| A region that has moved, for any reason, stays | 30 s (`--move-cooldown`) |
+| A hot region | Stays, and its neighbours leave. One that holds a third of a write buffer adds half the mean load to its node for 5 minutes |
+| Moves to balance | 2 in and 2 out for each node, and 64 in all. Each second starts 20, or one for each 8 storage nodes, or a twentieth of the round, whichever is most |
+| Moves to drain | 16 out of the node, and 8 into each target |
+| A move is aborted | When its target goes down or is sick or slow, declines for lack of room, or has not taken over in 60 s |
+
+A log replica moves when its node is drained or has been down for 30 s (`--replace-log-after`), when
+that puts its topic in more zones, or when its node has two replicas more than another that keeps the
+zones. A node copies up to 4 topics at once for a repair, and 1 otherwise. A repair accepts two
+replicas in one zone if there is no better node.
+
+A log node with under two disk reserves free is chosen last, for repairs and for new topics, and gets no replica just to even out.
+If it has been that full for `--replace-log-after` and does not vote yet, a spare with room takes its place.

@@ -75,3 +75,10 @@ No short run shows it, since a region merges first at its eighth file. The plann
 In memory, a first merge took 35 to 42 ns a point, a second in the quick coding 13 to 18, and a dense one 41 to 49. That adds up to about 90 ns, or 0.45 core
 at 5M points/s, against 0.14 for 15 flushes a second by the figures above. Both are arithmetic, not runs at that size. Half of it is the dense coding at the
 end of a day, which [saves up to four fifths](dense-coding.md) on real data. Copying full chunks undecoded could save most of the second merge, and was not built.
+
+## The calls in a bill
+
+The [sizing page](../docs/sizing.md#its-cloud-bill) counts three billed calls for each flush. The first table's last run made 672 puts and 306 listings for 330 flushes.
+
+Its two flushes a second are arithmetic. 800,000 samples a second take about 24 bytes each in a buffer, so 19 MB/s. A node flushes its largest buffer when its 80 hold 384 MiB,
+and that one is about twice the mean, so 10 MB. The log's budget would ask for fewer: at 15 bytes a sample, two topics of 1 GiB fill in 180 s, which is 1.3 flushes a second for 240 regions.

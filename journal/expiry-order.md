@@ -52,3 +52,18 @@ Look-ups with no matcher read the files' indexes, which list a series until it i
 the shortest rule would make each such look-up a pass over all series. So each rule's selector is looked up in the index
 first, and only a file that still holds expired points is scanned. The test found a second cause: a scan lists a series'
 chunks after the eighth as one piece of unknown end, which counted as not expired, in `series` and cardinality too.
+
+## The rules in 0.7.0
+
+A file is dropped once its last point is past [retention and its grace](../docs/removing.md). It is rewritten if that
+holds for only some series, or if over half has expired and its last point is more than two days away. Where days are joined, the length of the joined time takes the place of those two days, here and below.
+A node looks when a region's files change, and every six `--deletion-delay`s.
+
+Expired points leave the oldest file first, so that a longer period never shows a value whose correction is gone. A file
+waits while an older one covers any of its expired times. The older one is rewritten once such a time is two days past the cutoff, or at once for a rule.
+
+When retention is lengthened, or its clock goes back by more than the grace, files keep what they could drop before. The cutoffs up to then are a *lapse*.
+It is stored as a delete, whose tombstone has those cutoffs in place of selectors. Until every region has that tombstone, reads and writes stop at the lapse's cutoffs.
+
+Below format level 4, a lapse has a number instead, and stays in the settings. A flush asks the store for the latest number and puts it in the file's name, and reads apply a lapse
+only to files with a lower one. No merge gives a point another number. At the finalize these lapses become one delete, which goes by the same numbers.

@@ -94,3 +94,31 @@ With real processes and packets dropped by the firewall, writers paused for 3.8 
 `RollCallTest` has the cases that must move nothing: an isolated gateway, also while its links come back one
 by one, and gateways that each miss a different node. A link that flaps every 6 s costs one failover. With
 the complaint removed, the simulator's `CUT_FROM_GATEWAYS` fails.
+
+## The rules in 0.7.0
+
+| A node is down when | After |
+| --- | --- |
+| Its connection breaks and a new one is refused | At once |
+| It is silent | 1 s (`--failure-timeout`); up to half as long again if live nodes were late in the last minute |
+| It is silent while most nodes are starved of CPU | Five times that timeout. A node is *starved* if its loop waited for a core for a quarter of the last second, which only Linux tells |
+| Its whole machine or zone is silent, with three or more nodes, while most others are heard | Half of that timeout. For a minute after coming back from a silence of 0.5 to 2 s, it gets the full time |
+| Over two thirds of all nodes fall silent together | Five times as long, since the fault is probably the controller's. Once the first are back, the rest still have one timeout |
+| It is heard but takes in no orders | 6 s, or the time for silence if that is longer |
+| It is a storage node that no log node answers, while every topic has a leader | About 7 s |
+| It is a storage node that the gateways cannot reach | 4 to 6 s from the first write that waits for it |
+
+A controller does not count time during which it was itself paused. A standby takes over from a dead
+or silent active controller after the same times as in the first three rows. Nodes share a machine if their addresses have the same host.
+
+An active controller whose call to the object store fails has all controllers probe the store, every 2 s. If it fails three rounds running that a standby
+passes, that standby takes over. While the store fails them all, it stays, and `/admin/problems` says so.
+
+A down node's regions go to their followers, and otherwise to lightly loaded nodes. When every storage
+node has been down, failover waits until all are back or none has arrived for 3 to 10 s, so a restart
+of the cluster keeps its placement.
+
+A gateway complains when writes or reads have waited 1 s for a storage node that says nothing. Then, once a second, three
+gateways in turn ping every storage node. A node is down when most have missed it three rounds running, and up again
+when half have reached it for ten. A gateway that misses over half of the nodes is not believed, so an isolated one
+moves nothing.

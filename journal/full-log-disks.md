@@ -155,3 +155,24 @@ A node that is down counts as one of the two disks.
 | Under 1/2 | Side files |
 | Under 1/4 | That replica's taking of appends, unless nothing has committed without it for 2 s |
 | Under 1/16 | Those too. Claims, checkpoints and the controller's records get the rest |
+
+## Writes in flight, and the corners in 0.7.0
+
+An admitted write can no longer be refused, so what is in flight is limited while a topic has under 64 reserves to spare. The limit is half a reserve, plus an eighth of the
+room above two, rounded down to a power of two. It is shared equally among storage nodes and gateways, and writes over it wait at the gateway or get 503.
+Each gateway may pass its share by one request for each storage node, and those must fit in the other half. Writes that do not fit, or whose room
+other files take, wait for a flush and end in doubt if none comes in time.
+
+If you lower the reserve, keep it above twice the
+largest request and at least 4 MiB. While a voter's disk has under 2 GiB above the reserve, or has not
+answered its leader, a lower reserve also slows bursts: a topic may have as little as an eighth of it
+uncommitted.
+
+| Case | What happens |
+| --- | --- |
+| No follower has room for an append that the leader has logged | Within 5 s the leader has one of them elected, which overwrites the append and lets checkpoints through. One follower is enough |
+| The same, and both followers restart, or the append is an earlier leader's and one follower is away | The topic can wait until you free space on one of them. No data is lost |
+| A follower restarts with less room than an append that is not yet committed | It waits until the append is overwritten or flushes have made room |
+| Other files leave less room than the open segment's small entries take | The replica admits no writes until their regions have flushed, and then frees the segment |
+| A pair loses a voter, and its learner has under two reserves free | A spare node is taken in first. With none, the learner is promoted after 5 s |
+| A drain, and every node that could take a replica has under two reserves free | It gets 409, which names them. One that is under way gets 409 after `--replace-log-after`, and goes on once there is room |

@@ -185,3 +185,44 @@ compares sizes with VictoriaMetrics.
 
 Files come and go in a sawtooth, whose peaks rise slowly as the data grows. Under `up`, which does not touch
 the heaps, the resident size starts at a third of this and rises in steps as they come into use.
+
+## The rules in 0.7.0
+
+| Share of the budget | What happens |
+| --- | --- |
+| One buffer at 1/8, or at 256 MiB | It is flushed, so a hot region flushes several buffers in parallel |
+| One region over 40% | It is **slowed**: its heaviest senders wait, whatever their batch size. One with under a tenth of its bytes never does. So its follower, or its next leader, can hold all of it |
+| Live buffers over 50% | The largest are flushed. The level is lower while followers or unfinished flushes hold much |
+| Followers over 35% | They ask their leaders to flush. At 45% they stop reading, and lag. Beyond that, they drop their buffers if a leader on the node has no room to replay |
+| Over 60%, after three failed flushes in a row | Followers drop their buffers, largest first, before any region is slowed for its share. Their reads go to the leaders until a flush succeeds |
+| Over 60% | A region over its fair share is slowed. Compactions wait, but for a purge's |
+| Within 15% of the end of credit, while flushes are under way | [Back-fill](../docs/writing.md#overload) waits |
+| Over 78% while flushes fail, or else 95% | A slowed region that its light senders have grown by a 20th of the budget is **closed** to all. It stays readable |
+| Over 90%, and up to 10% more for what slowed regions hold over their shares | Gateways get no credit, so all of the node's regions are closed. In an outage of the store the level is 90% |
+| 100% | What gateways had admitted is still logged and acknowledged, and is applied when there is room |
+
+**Entries that came with a region from another node** raise the last three levels by their size, up to 40% of the budget, until they are flushed. So a flood on either node leaves room
+for the other regions' replays and writes. The replay of a failover goes on to 108%, and that of a move to 98%. One of over an eighth of the budget stops a sixteenth sooner or more, to leave room for smaller ones.
+Beside a region that cannot flush, other buffers are flushed for a replay that waits, if that can give it over a 32nd of the budget, or a sixteenth if it cannot flush either.
+Once the replay has stood still for 5 s, that is tried for only 5 s in 30.
+
+Shares are max-min fair: small regions keep what they have, and the largest split the rest. A region with at most four
+times the mean of the others is not singled out while it is under 40% and the node under 68%, and one that holds less than an eighth of the budget is slowed only
+at 80%. A region is also slowed once a 32nd of the budget has piled up that its reads would wait for: writes that it had no
+room to apply, or those behind the flush that begins a split. Requests that wait get 503 after 4 s, and the heavy ones after 2 s
+once a region has been slowed on and off for 10 s. A region is also closed while its log topic is nearly full or does not
+answer, and when writes that it had no room to apply pass a quarter of the budget.
+
+A sender that gives a region under a 64th of the budget a second through a gateway is light too, until the region has grown by a quarter
+since it was slowed, or is about to close. One region may have an eighth of a gateway's credit on the way, so a flood arrives in steps.
+
+A gateway tells senders apart by address, token and `User-Agent`, and within those by the size of requests and by partition key. When a flood over many keys shares all of these with a light writer, the writer's first
+request waits with the flood. Its later ones pass if they have the same keys, within 16 s of each other, while all such requests stay under a 512th of the budget a second. A flood that itself repeats its keys
+that often cannot be told from such writers, and they wait with it.
+When a slowed region changes its leader, its heavy senders go one request at a time until the new leader has judged it, or for 2 s.
+
+Four flushes run at a time, two of one region only if no other waits, and regions get equal bytes. One whose upload fails waits a moment. It keeps its turn for eight quick failures, and otherwise goes behind the others. After eight failures in a row, of more than one region, one flush runs at a time until one succeeds. Retries take all of the four, or that one, only if no other region can flush. After an upload of over a second, a region begins its next only once the manifest is stored. A region is also
+flushed when its oldest entry is `--flush-age` old, when the log asks, and by `POST /admin/flush`.
+
+Readers keep flushed buffers alive, which does not count against writers. When that passes one more
+budget, less the tables and what the buffers have over 100%, the oldest reads fail. They always have a quarter of it.

@@ -50,3 +50,15 @@ checkpoint covers it, holding up to twice the leader's memory; or the leader cou
 each freeze, which it cannot do while replaying. Instead the follower drops everything and reads again
 the few entries written during the flush, holding back its reads until it is as far as before. That
 keeps one invariant for every role: the buffers hold exactly the entries after the checkpoint.
+
+## The cases in 0.7.0
+
+| If | Then |
+| --- | --- |
+| The target dies before its claim | Nothing pauses |
+| The target dies as its claim lands | The old leader claims the region back after 0.9 s, without the controller |
+| Only gateways hear of the claim, and the move is aborted | They probe the old leader each second. It finds that it is fenced, and the controller has it claim again |
+| The old leader is frozen | Nothing waits for it. When it wakes, the log refuses its appends, checkpoints and reads |
+| The target is short of memory | It asks the old leader to flush, which leaves less to replay |
+| The leader flushes faster than the target can load | The target claims once it has loaded three manifests, and reads wait for the rest |
+| The target is not level, or has no credit for writes, after 6 s | It claims anyway and reads wait for the rest, unless it has no room, cannot load the manifest or cannot reach the log. Then the move fails with that cause, and the region stays |

@@ -75,3 +75,13 @@ that its backup's settings list, and more deletes are aimed at backups.
 | `change-keeps-no-place`; `gateway-ignores-its-pause`; `place-before-claim` | 8; 7; 3 of 148 |
 | `restore-skips-deletes`; `undo-writes-nothing`; `finished-delete-begun-again` | 10; 2; 1 of 287 |
 | `purge-keeps-removed-rules`; `purge-skips-the-log`; `wipe-reuses-segments`; `purge-skips-the-caches` | 32; 18; 11; 3 of 57 |
+
+## Late requests in 0.7.0
+
+To give up, close the connection, as HTTP clients do when they time out. In case a proxy keeps it open, a gateway
+that stood still for over 1 s also answers 503 to the changes that it finds waiting, if another gateway made one meanwhile
+or they may be over 5 s old. It does the same for a change that lay unread for over 1 s, as behind other requests on its connection.
+
+The network can also hold a request up on an open connection, and it then looks new. So a delete gets 503 if the same delete began
+while its connection had been silent for over 1 s. So does a period of retention, if the same rule or the default was given
+a longer one in such a silence. A new controller does not know what the last one did, so it refuses any delete or shorter period whose connection has been silent since before the takeover. Send it again, on that connection or a new one. Other changes take no points, and are not refused for this.

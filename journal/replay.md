@@ -129,3 +129,15 @@ Six log nodes have a core each, and all else shares 26. The runs alternated, and
 | The last wait over 0.5 s ended after, s | 4.8, 2.9, 5.3 | Not while the load ran |
 | A read of all regions answered after, s | 3.9, 2.8, 3.5 | Not in 30 s |
 | A sample of 47M points | Right in each | Could not be read in 20 s |
+
+## The rules in 0.7.0
+
+Regions' entries interleave in the journal, so each replica *regroups* small ones. It gathers them by region in memory as
+they are committed. When the segment closes it writes them to a file of *runs*, one for each region, and the segment is
+reused. A replay is then one read for each segment, and a copy from memory for the open one. Regrouping writes each byte
+again, so a segment is instead kept, with an index of its entries, if the entries of the one before averaged 1 KiB or
+more, if the disk has not kept up, or if less than four segments are free above twice `--disk-reserve`.
+
+Replays go before repairs, rebuilding and side files. While a write of the journal takes over 20 ms, one read runs at a
+time instead of sixteen. A log node serves one-row entries at over 800 MB/s a core from its page cache, and the open segment
+at about 450. `tools/bench/lost-zone` fails a third of the regions over.

@@ -45,3 +45,27 @@ by the newcomer's company alone, and on a single node innocents kept joining the
 bounded by the smallest on the node, and takes at most 8.
 
 A region that kills more than 5 s after its replay, as at a much later flush, is not caught.
+
+## The rules in 0.7.0
+
+When a storage node's store calls fail, or its flushes have been waiting for 2 s, it and five others upload a probe. It
+is `sick`, and is given no region, if its probe fails, or takes over 0.5 s and, like its flushes, four times as long as
+the others'. If that happens twice running while the others pass, its regions fail over, even with `--balance off`. It
+is `up` once it passes again, but after losing its regions first rests for 10 s, doubled at each relapse up to 15
+minutes. If the only well nodes are drained, they get the regions that it cannot open.
+
+If the store fails for all, nothing moves. These verdicts and the roll call's are not recorded: a new controller finds
+them again.
+
+A region is `held` when three leaders in a row die within 5 s of replaying it, or two if the second crashes
+during the replay. A node that died before it began to open the region does not count. It is also held when its leaders die, each within 10 minutes of the last and not all on one node, more often in a row than any other region's of that node, and
+than chance would give once in a thousand: 4 times among 150 nodes, and 11 or more among three. Regions that tie, having been at each of that many latest deaths in the cluster, fail over to different nodes, so that the next death tells them apart.
+A held region's leader only logs its writes, which stay on the log's disks until the hold ends. Only [heavy senders](../docs/storage.md#memory) wait. Reads of it fail.
+
+Held regions are tried apart from each other, and one whose leader lives for 5 s is cleared, or if they died later, for twice the longest time between their deaths. The last node that
+they have not killed is never risked. A region that kills on its own is tried again after 20 s, then six times
+as seldom up to hourly, and only on a node that it has killed before or that leads nothing, unless all that it killed are forgotten. To lift a hold at
+once, move the region to the node that leads it.
+
+A new controller takes over the holds, but not whom they killed. If it has only one usable node, it tries them there
+once every other storage node is up or forgotten.

@@ -183,3 +183,40 @@ behind the clock by as much, and leave those queries' window of a minute after 4
 timestamp was 0.9, 1.3, 2.2 and 3.0 s old after 30, 60, 90 and 120 s, which is that rate.
 
 All nodes shared one machine and its disk, so this says nothing of a real network's noise, and only two of the four log nodes led topics.
+
+## The rules in 0.7.0
+
+While there are writes, up to three gateways ping every log node ten times a second. A storage node is pinged once its wait is
+a quarter, and 15 ms, over the median, or it has lost 3% of a second's packets. Suspects and seven witnesses get 50 pings a second, so gateways must be able to
+reach log nodes.
+
+| Rule | Value |
+| --- | --- |
+| An answer is late | After 100 ms, less what the node's work explains: all of it if it ran, waited for a core or collected garbage throughout, and an eighth if it did for half the time. Work never explains TCP's own round trip. One pause makes one late answer |
+| A network or process is slow | With three late answers in 5 s, for 1.2 s in all. It takes more if the witnesses have been late |
+| A network loses packets | When TCP has lost some in each of the last 3 s, and 3% in the last two, in either direction, while the witnesses lost under 1%. Only Linux counts them |
+| A log disk is slow | When for 1.7 of 2.5 s its writes take over 40 ms, and four times as long as on other log nodes. The node's own work and collections do not count, and nor does any write while it rebuilds a replica |
+| A log leader is slow | Also when for 4 s the median wait of its topics is three times that of other leaders, and 150 ms more. It takes three topics with all replicas in sync |
+| It takes | Most of those gateways. One whose witnesses are late too, unless three machines' are not, does not count, nor one on the node's machine if there are others |
+| A machine is slow | When half of its storage nodes are, and three or more |
+| A machine that replays a dead node's regions | Is excused for up to 30 s, unless TCP shows that loss, or a round trip of over 100 ms. Balancing waits too |
+| While most nodes are starved of CPU | Every node is excused in the same way, for as long as that lasts |
+| Set aside at once | A third of the storage nodes, and a third of the log nodes |
+| A node returns | Once it has kept up for 15 s, doubled at each relapse up to 15 minutes. It returns sooner if a slower node needs its place |
+
+| The link | Then |
+| --- | --- |
+| A gateway misses up to a third of the storage nodes, three rounds running | Those are set aside, if the roll call leaves them up |
+| A gateway misses more, or nodes whose regions cannot go elsewhere, for five rounds | Nothing moves. The gateway is `sick`. It still serves what it can, but is not ready as long as another gateway is well |
+| A storage node's link to a log node that leads a topic, or to most log nodes, is bad, and most other storage nodes' are sound | The storage node is set aside |
+| The same, but more of the storage node's other links are sound than of the log node's, or the storage node's regions cannot go | The log node is set aside, and no region moves |
+| Both ends' other links are bad too | Nothing moves |
+
+A storage node measures its links when a topic's leader has not answered it for about 1 s, or its wait or its lost packets stand out. It and three others then
+ping every log node about 50 times a second. A link is bad when in three rounds it carries no answer, loses 4% of its packets in either direction, or takes TCP over 100 ms
+for a round trip.
+
+Other single links need no verdict. If two controllers are cut from each other, the standby takes over once. The deposed one shows as `down`, and stands by
+for as long as all the other nodes that it hears say that they hear the active one, and that it can use the store. If the active one then dies, the takeover takes about 5 s.
+
+A storage node that is cut from the active controller is down. A gateway that is cut from a log node gets its acknowledgements from the storage nodes, later.

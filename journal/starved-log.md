@@ -50,3 +50,23 @@ On fast links the window costs nothing that we could measure. Flat out on six co
 - Real pauses of 6 to 8 s remain while the link is full, and we did not find why. Admission opens and closes as a whole, and a request waits for the slowest of its regions.
 - A follower that trails by 2 s is demoted, and promoted when it catches up, several times in a flood.
 - A log whose commits take over a second, for any reason, gets little more than 128 KiB a round trip from each client.
+
+## Large entries in 0.7.0
+
+- **A busy connection is not a silent one.** A node that has been receiving without a break for 0.1 s tells the sender so, ten times a second.
+  Meanwhile neither end takes the other for dead, or sends or asks for an entry or a page again. A topic's peer is excused for up to a minute.
+- **A slow link is still judged.** Once a leader with more to send has fallen about 4 MB short of 20 Mbit/s, a follower times its own link to another member with up to 4 MB of padding.
+  If that is four times as fast it stands, and it wins if the other follower finds the leader slow too. So links that are all slow cause no election.
+- **A leader tells the clients** whose appends wait on large entries, so they send no further copy. One that it has no room for is dropped, and sent again when there is room.
+  After 2 s of that its storage node admits no more writes to the topic, and they wait or get 503.
+
+Large entries are bounded in *shares*, each a sixteenth of the heap: 64 MiB by default. An entry that is larger than its bound passes alone.
+
+| What | Bound on each node | Past it |
+| --- | --- | --- |
+| Clients' messages that have partly arrived | Two shares | One over 64 KiB is dropped, and sent again |
+| What its leaders have uncommitted | One share, for an append over a 32nd of a share | The append waits at its client |
+| Entries of all its topics that are uncommitted or unwritten, with their copies | Two shares, for the same appends | The same |
+| Entries in index files that wait for an earlier one | One share | It takes no entries, as when the journal is behind |
+| Entries fetched from peers and not yet written | One share, and one entry | It asks for no more |
+| Reads from disk of entries over 4 MiB | One at a time | They queue |

@@ -24,8 +24,10 @@ import java.util.List;
  * the version has the bit {@link AppendRecords#ROUTINE}.
  *
  * <p>In version 3 the rows are {@link io.skerry.rows.NumberedRows}, and their numbers provisional.
- * {@code length} is always there, above a bit that says that they start again from 0. Version 2 has
- * no {@link Place}. Version 1 has a batch after its third number.
+ * {@code length} is always there, above a bit that says that they start again from 0, as they do at
+ * each flush below format level 4. Its definitions join the table in order. It has a {@link Place}
+ * where version 4 has a {@link TablePlace}, and version 2 has neither. Version 1 has a batch after
+ * its third number.
  */
 public final class PartEntry {
   /**
