@@ -51,3 +51,18 @@ A range query whose own result is too large is refused without a second attempt.
 
 **A wrong guess.** The first version took it that any read could be streamed as an export is. But a node reported a region as finished while that region's share of an aggregate was still in its memory.
 Losing the node then gave a sum that was too low. A review of the scan found it before any release, and a streamed read now tells the node that it is one.
+
+## Measured
+
+These were recorded at bb4b313d.
+
+    tools/bench/joins bin/skerry 2000000    # or victoria-metrics; 4 minutes
+
+This gives each meter 16 readings and a series of metadata, joins them by meter and site with default memory and no cached results, and checks the answers.
+Figures are median milliseconds, as a range over two or three runs on six cores of a busy machine.
+
+| Query | 100,000 meters | VictoriaMetrics 1.79.5 | 2M meters |
+| --- | --: | --: | --: |
+| One site, instant | 12–20 | 3 | 10–14 |
+| The fleet by tariff, instant | 129–145 | 1,081–1,382 | 1,631–2,126 |
+| The fleet by tariff, 120 steps | 237–289 | 1,519–2,016 | 4,228–5,392 |

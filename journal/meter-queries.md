@@ -3,7 +3,7 @@
 On 200M points of meters and a busy machine, ten billing and dashboard queries were reported to take 1.1 to 4 times as
 long as in VictoriaMetrics 1.79.5. Our [own comparison](query-latency.md) had one day of evenly spaced points, so it
 could not show that. `tools/bench/meter-queries` is our version of the report's workload; the
-[manual](../docs/querying.md#speed) describes it. All timings here are from one quiet virtual machine with 8 AMD EPYC cores.
+[last section](#the-workload-and-its-figures) describes it. All timings here are from one quiet virtual machine with 8 AMD EPYC cores.
 
 ## Two gaps
 
@@ -103,3 +103,39 @@ Two threads were worse in two pairs of three, by 5 and 8 ms. The clusters were s
 
 The two lists of label values were 1 to 5% slower than 0.4.0's in all three rounds, which is at most 0.25 ms. In the
 comparison on the same files they fell on both sides of it.
+
+## The workload and its figures
+
+These were recorded at d3a36301.
+
+    tools/bench/meter-queries .    # 6 minutes; needs NumPy and victoria-metrics
+
+This imports a month of 22,000 meters (66,000 series, 206M points) into `skerry up --partition-by site` and into
+VictoriaMetrics 1.79.5 with its result cache off, and flushes both. Most meters report every 15 minutes, and the rest
+every 1, 5 or 60. Readings are up to 3 s late, and 1% are lost. After a warm-up it asks the stores the same queries in
+turn, one at a time. The answers agree to 14 digits, but for `increase`, which the stores define differently: within 0.3%.
+
+Figures are median milliseconds, as a range over three rounds of 2 s a query, so the slowest have three samples a round.
+Both stores and the client shared an otherwise idle virtual machine with 8 AMD EPYC cores.
+
+| Query | Skerry | VictoriaMetrics | Ratio |
+| --- | --: | --: | --: |
+| One meter's last value | 3.0–4.2 | 1.4–1.7 | **2.22–2.50** |
+| One meter's month, hourly means | 3.5–4.3 | 2.2–2.9 | **1.50–1.60** |
+| A site's bills: each meter's `increase` over the month | 7.8–10.3 | 8.0–10.3 | 0.97–1.00 |
+| A site's `sum` over a week, hourly | 6.2–6.5 | 6.3–7.0 | 0.92–0.99 |
+| The fleet's `sum` of last values | 21–23 | 90–94 | 0.22–0.25 |
+| The fleet by zone over a day, hourly | 29–33 | 100–118 | 0.25–0.29 |
+| The fleet's `increase` over the month, by tariff | 275–360 | 642–815 | 0.43–0.44 |
+| The fleet's `increase` for each day of the month | 323–364 | 702–744 | 0.45–0.52 |
+| `topk` of the week's peaks | 80–88 | 374–435 | 0.18–0.22 |
+| The values of `site` | 3.3–4.6 | 5.1–6.1 | 0.65–0.76 |
+| The values of `meter` at one site | 3.0–4.6 | 2.5–3.3 | **1.18–1.40** |
+
+Skerry is slower on the smallest queries. Every read crosses to the storage nodes and waits for a quorum of the log,
+which is most of their time. They also take up to twice as long in a cluster's first few thousand queries, while its JVMs
+compile.
+
+`testing/system-tests/query-latency` compares the stores on a day of data, in buffers and in files. Its
+`--exports` and `--cold` time [exports](export-speed.md) and [reads from S3](cold-reads.md). An
+export of long strings that a later file overwrites is slow.

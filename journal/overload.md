@@ -88,6 +88,45 @@ There 402794a2, with the ahead-of-time caches, alternated with 0.6.0. The storm 
 
 In the first 15 s from cold, the new build refused 14 to 26% of the wide rules.
 
+## The rules at eedb8e23
+
+A rank gets 15 of every 16 turns that it shares with lower ranks, in gateways and on storage nodes. Within a rank the tokens take turns, and
+within a token the senders. A sender is one `User-Agent` at one address, so all the users of one Grafana are one sender.
+
+A gateway lets a few reads begin at once, and the others wait. It keeps one such *window* for reads of up to eight regions, and one for the costlier reads of many. So a site's query
+does not wait behind queries of the whole fleet. A read leaves its window when nine tenths of its nodes have answered it or found it [long](#sharing). A retry takes a turn again, and
+all retries together get the turns of one token.
+
+Each answer says how long work waits on its node. A window narrows while the mean of those waits is over 10 ms, or that of one node or the gateway itself is over 80 ms, and widens
+otherwise. The first holds 8 to 256 reads, with 24 more places for rules and high priority. The second holds 2 to 64, with 2 more, and `skerry_gateway_read_window` and
+`skerry_gateway_read_delay_seconds` show its width and wait. A node that is only distant, dead or silent does not narrow a window.
+
+A burst is not refused: a board's panels, a group of rules or hundreds of heavy queries wait and are answered. Reads are refused once more have
+arrived than were served for 2 s and 50 reads on end. Their queue is then cut to between half a second's worth and two seconds', and to no fewer than 10. The sender with the most waiting loses
+first, and each rank is judged by itself. `skerry_gateway_reads_waiting` shows the queues, and `skerry_gateway_read_failures_total{type="unavailable"}` counts refusals among other failures.
+
+### Sharing
+
+A scan's size on a node is counted in points, with 16 more for each series and 8 for each key that it selects or tests.
+A regular expression adds one for every eight steps that it takes.
+
+| Size | Up to | Runs |
+| --- | --- | --- |
+| A *glance*, as of one device. Every scan starts as one | 16,000 | At once, ahead of all others |
+| *Short* | 500,000, and a 32nd of `--scan-memory` | On `--query-parallelism` threads, at least two. It never waits for a long one |
+| *Long* | | By turns on as many other threads. Over more than about five hours, several can share one region |
+
+Scan threads run at nice 10 and yield their cores every millisecond, so that they give way to writes. Only a rule's scan of one or two regions runs at normal priority, on
+`--query-parallelism` threads of its own, until it proves long. In every queue, a sender's reads that name a site take turns with its other reads.
+
+Of the short and of the long, six more are admitted than there are threads, and fewer long ones if memory is short. The rest queue by
+[rank](../docs/querying.md#overload), and hold nothing meanwhile. A scan that outranks all those admitted begins at once. A scan whose first keys show that it will be long is treated as long from then on, but is
+first tried up to the short size in a queue of its own. Files that are not cached are fetched 64 at a time and by rank, while other scans run. A query
+stops on every node when it times out or its client leaves.
+
+A large PromQL query that others crowd out of a gateway's `--query-memory` lets go of what it holds and queues. Such queries begin
+again one at a time, and other queries leave room for the one whose turn it is.
+
 ## The incident
 
 `tools/bench/day STORE 0.16 --incident --duration 20s`, from 45 s after the first read, alternating. The newer builds also start from the JVM's ahead-of-time caches. The third round ran beside heavy other work.

@@ -82,7 +82,10 @@ All on cores of their own, on a machine that was busy otherwise. The history has
 | The top ten, daily | 153 to 168 | 20 to 24 |
 | The 95th percentile, every 6 h | 191 to 221 | 49 to 52 |
 
-The last two miss 20 ms. Picks are ranked again as regions merge, and the gateway gets and sorts every value of a quantile. [The manual](../docs/querying.md#the-result-cache) has the thirty people.
+The last two miss 20 ms. Picks are ranked again as regions merge, and the gateway gets and sorts every value of a quantile.
+
+`tools/bench/year-boards` has thirty people refresh four panels of [1,000 meters' history](../docs/benchmarks.md#years-of-history) every 30 s, beside live and late writes. In one run on six cores a refresh took a median of 29 ms
+and the cluster 0.4 cores, against 1.5 s and 2.0 cores without the cache. When all opened the board at once, the last had it after 0.7 s, against 14 s.
 
 ### Tidewire's day, and what is worth keeping
 
