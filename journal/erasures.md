@@ -61,6 +61,19 @@ manifests and the settings. The real cluster had 24 regions with a follower each
 
 The first such search found it in one more place: the controller's output, which named a removed retention rule. The test had passed over `.log` files. Rules are now printed with the audit's digests.
 
+## The steps of a purge in 0.7.0
+
+| Step | Begins | Ends |
+| --- | --- | --- |
+| Files that hold deleted points are rewritten, which for one device is about one file of each month. If a retention rule was removed within the grace, that includes the points that were past their grace under it | Within an hour of the delete | `--deletion-delay` after the rewrite, when a listing shows the old objects gone |
+| The settings drop the selectors, those of removed retention rules, and their own old versions | Then | At once |
+| Storage nodes drop cached copies, and log nodes delete every file from before | Then, and on a log node once it has all that was committed by then | Within about 30 minutes, after which regions are made to flush |
+| Regions delete what their former leaders have stored since, and a directory store loses its broken uploads | When every node has answered, which it does once those uploads have ended | At once, or `--deletion-delay` after a find |
+| On a versioned bucket, the old versions from before are waited for | Then | When your lifecycle rule or you have removed them. It looks once an hour |
+
+A purge that is under way finishes first, and those asked for meanwhile share the next. It gets every other rewrite of a region, however
+short of memory the node is. Without `--purge`, a read can hold a replaced file for 12 deletion delays, and a backup until it has copied the region.
+
 ## Versioned buckets
 
 Skerry could delete old versions itself, but whoever turns versioning on wants exactly that protection from it. So it waits. It cannot wait for no old versions at

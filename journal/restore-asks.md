@@ -10,6 +10,15 @@ What no sweep would reach is refused: a file of a region that the backup lacks, 
 
 **Cost.** A restore of one cluster can no longer take over the target of another's unfinished one, nor can a backup from before a split take over from one after it. Both need an empty store. Leftovers stay for a `--deletion-delay`.
 
+## When a second run can go on
+
+A restore never deletes or replaces an object, so one that stalls and wakes later cannot harm the new cluster. It first copies the data files.
+Until it has them all, another run takes over and the first stops. The new cluster sweeps away the files that it does not need.
+Then come the manifests and settings, and from there only a run that would store the very same ones can go on.
+
+A run that cannot go on says so, and needs an empty store. That happens if the earlier run left another cluster's files, or files of a region that this backup lacks.
+It also happens in the second part, if the run has learnt of another erasure or its source is a cluster that has flushed since.
+
 ## It asks where only clocks decide
 
 Another cluster's erasures share no order with a backup. 0.6.0 compared that cluster's clock with the clock of the machine that ran `backup`, and skipped in silence what seemed older. With the second clock 10 minutes fast, an erased customer came back.

@@ -54,13 +54,30 @@ The simulator's `ROLLUPS` compares five functions with the raw points through ch
 
 ## Cost
 
-[The figures](../docs/rollups.md#cost) are single runs at e9ae090b. Hourly buckets of minutely readings take a seventh of the bytes, and a quarter to two fifths of the query time.
+[The figures](#measured) are single runs at e9ae090b. Hourly buckets of minutely readings take a seventh of the bytes, and a quarter to two fifths of the query time.
 
 Buckets of 15 readings are no quicker to query than those readings, and points that a rollup keeps as they are take twice the time of raw ones. I had expected both to be cheaper.
 By reading, marked keys take the slow path of HA pairs, which lists every column's chunks and copied points one by one, and each bucket becomes an object. The copies have since become block
 copies. That was not timed, and no profile was taken.
 
 Keeping up to four points as they are was not in the plan. At 16 to 18 bytes a bucket and 1.4 a point, an hourly rollup of 15-minute meters would have tripled their size.
+
+### Measured
+
+    tools/bench/rollups 200 60    # 3 minutes; needs NumPy
+
+This stores 60 days of a counter and a gauge for 200 meters that report each minute, 34.6M points, and rolls them up twice. `2000 900` gives the last two rows, with 23M points.
+Each is one run on four AMD EPYC cores, with median times and the result cache bypassed.
+
+| Stored as | MB | CPU-seconds to make | The fleet's daily `increase` | Hourly means by zone | A site's daily peaks |
+| --- | --: | --: | --: | --: | --: |
+| A point a minute | 39.2 | | 83 ms | 94 ms | 14 ms |
+| Rolled up to 15m | 18.1 | 5.3 | 106 ms | 104 ms | 12 ms |
+| And then to 1h | 5.2 | 2.6 | 21 ms | 37 ms | 4 ms |
+| A point each 15 minutes | 33.1 | | 58 ms | 87 ms | 13 ms |
+| Rolled up to 15m | 32.1 | 6.0 | 142 ms | 174 ms | 17 ms |
+
+A bucket takes the room of about seven points, and the query time of about twenty. So choose a resolution of at least twenty readings: neither 15m nor 1h saves anything on meters that report each 15 minutes.
 
 ## Extreme values
 
