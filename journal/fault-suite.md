@@ -14,6 +14,49 @@ so all reads can be checked, not a sample. Each batch has two new points, to sho
 overwrite, to show revival. A writer picks a gateway at random for each request, since a resend by one
 gateway overtaking a write through another is the reorder that the design fears.
 
+## The scenarios and the rules
+
+Eight writers send numbered requests, with new points and overwrites, and never resend. Half of them hang up early.
+Twenty-four readers ask leaders, followers and PromQL. Beside them `skerry bench` writes 200,000 points/s of line protocol with three moves a second,
+and 20,000 samples/s of remote write, whose keys gateways number.
+
+| Scenario | Fault | Longest pause |
+| --- | --- | --- |
+| `moves`, `splits`, `terminate-*` | Moves, splits, SIGTERM | 10 s, and no error |
+| `move-freeze-leader` | The old leader stops for 15 s mid-move | 2 s |
+| `move-*`, `split-*` | Other nodes die or stop mid-move or mid-split | 10 s |
+| `{kill,freeze,wipe,roll-back,corrupt}-ROLE` | `kill -9`, SIGSTOP; an empty, old or damaged directory | 10 s, on the gateways that are not frozen |
+| `dead-log-and-*` | One log node is dead, and another restarts on any disk | 5 s, its start included |
+| `isolate-*`, `mute-*`, `deafen-*`, `cut-from-*`, `minority-*` | Partitions, one-way too | 10 s, on the gateways that are not cut off |
+| `link-*` | One link between any two roles is cut for 12 s, in each direction and in both | 10 s |
+| `twin-*`, `wrong-flags`, `wrong-clock-*` | A second process under one id; a short `--retention`; a clock ten years ahead | 10 s |
+| `power-loss-*` | Unsynced writes are dropped | 10 s for one node |
+| `lone-copy*`, `kill-all-log`, `kill-everything` | A quorum is lost | |
+| `stall-*` | Writes are held up past their 504, and then delivered | |
+| `stutter-*`, `lossy-*` | A storage node or log leader is stopped for nine tenths of each 0.7 s, or loses 10% of its packets. It alone must be set aside, within 10 s | 10 s, for reads too, and no error |
+| `deep-*` | A third of the storage nodes, a log leader, or both with the active controller | The same |
+| `fill-memory` | The store vanishes under a flood | No 504 |
+| `storm` | 30 s of overlapping faults | |
+| `delete-FAULT`, `split-FAULT` | Eight of the above, amid deletes and splits | As above |
+| `restore-from-store` | At the end, a new cluster is made from the store alone | |
+
+| Promise | Rule |
+| --- | --- |
+| P1 | Every acknowledged write is in the last read, once, with its value |
+| P1 | In the main suite, after each scenario, each scrape that either replica of an HA pair had acknowledged shows once |
+| P1, P2 | An overwritten value never comes back |
+| P2, P6 | What any read has shown, every later leader read shows |
+| P3 | A leader read has every write acknowledged before it began. A batch shows whole. A follower skips nothing |
+| P4 | Nothing of a 503 ever shows, and every answer comes within 30 s, less the time for which its gateway was frozen |
+| P5 | No writer pauses for longer than the scenario allows |
+| P5, P6 | No read fails between scenarios, or in one that allows writers no error, except beside a bad neighbour, a slow machine or a missing store |
+| P6 | A write never lands after one that was sent after its 504, or 30 s after itself. A delete takes what came before it, and nothing else |
+| P7 | Everything reads back after each twin, flag and clock, and after the restore |
+| P8 | Beside a bad neighbour no write fails, and no client's writes or reads pause for 10 s |
+
+`HistoryCheckerTest` and `BenchTest` show that the rules can fail. The suite cannot aim at a window of
+milliseconds or tear a write: that is left to the simulator.
+
 ## Partitions on one machine
 
 | Option | Verdict |
@@ -386,7 +429,7 @@ matches of rules and erasures. The checker wrote none of that. It read most of t
 | Found by | Fault | Outcome |
 | --- | --- | --- |
 | Seed 14001918 of `DEATH_MID_SPLIT`, the one failure among 26,667 new seeds before the last commit | A split sealed its parent while the new topic's third founder was still recovering. Another founder died, and the region took no writes until that one was back | Fixed in 89a0f27, with `NewTopicTest` |
-| Reading | No write waits for the HA horizon's note, so an outage of the store and then a restart of every gateway can lose both copies of a sample | Not reproduced. [Named](../docs/writing.md#ha-pairs) |
+| Reading | No write waits for the HA horizon's note, so an outage of the store and then a restart of every gateway can lose both copies of a sample | Not reproduced. [Named](../docs/ha-pairs.md) |
 
 One suspicion was wrong. Delayed acknowledgements do put a busy process's time into TCP's round trip, but on loopback it was 39 ms at most, and the limit is 100.
 

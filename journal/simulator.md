@@ -15,6 +15,28 @@ where a test on real processes cannot aim.
 | All faults in every run? | Yes; a random subset | A subset. With everything on, the cluster is mostly down and little is written |
 | Blocking calls | An asynchronous disk and store; blocking calls inside jobs | Blocking, which keeps production code plain. The price: a job runs whole, so races between a job and its loop are not simulated. A power loss can still strike between two calls of a job |
 
+## What the seeds of 0.7.0 hold
+
+Schemas come and go, and in half the seeds the regions' tables start again within seconds. A seventh of the seeds of chaos and moves finalize an upgrade midway.
+
+One seed in eight is `CROSSED_CHORES`. These take in turn the 49 ordered pairs of delete, retention, backup, restore, split, move
+and a slow store, and begin the second at a random step of the first. The operator's calls are held up in a paused gateway, a paused
+controller, the network or the store, and are given up and then repeated or undone. Some deletes come 130 at a time, and the controller dies before it answers them. Every backup is restored. A run that removes
+points ends by erasing a label, and searches every object and disk for it.
+
+In half the seeds of chaos, moves, cuts, late frames and deaths, an HA pair writes too, at times with equal timestamps. Each replica has queues that stall apart, and dies now and then, maybe in mid-scrape. At the end each replica's own copy is read too.
+Every region must acknowledge some of it. `EachScrapeShowsOnce` demands that a leader's read shows each scrape that either had acknowledged, and that no read shows one twice.
+
+Panels are refreshed throughout, from leaders and followers. Each goes in one request with a twin that no cache has seen, so both read the same snapshots, and
+`CachesChangeNoAnswer` demands equal answers.
+
+`ROLLUPS` has old readings rolled up, in half its runs twice, during chaos or a restore. Queries of whole buckets must give what the raw points would.
+
+A write's deadline leaves out only the time for which its own gateway was paused or dead.
+What a failed read had shown must have been written, and not refused. Where no more than a failover is at stake, `NoReadFails` allows only an export that its storage node cut short, and reads of a held region.
+
+`IndexesChangeNoAnswer` exports and lists new series by their labels as they are acknowledged, and compares that with an export that leaves an index nothing to rule out.
+
 ## What it found
 
 The first 4,000 seeds had 50 failures, of five kinds.
