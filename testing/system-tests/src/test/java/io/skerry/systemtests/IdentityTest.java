@@ -128,10 +128,17 @@ class IdentityTest {
   @Test
   void aCopyOfTheClusterStaysApartAndSoDoItsDirectories() throws Exception {
     writeAndReadAll("before-the-copy");
-    cluster.killAll();
+    // The nodes must return to the addresses in the copy's store. Another `up` may pick new ports.
+    cluster.nodes().forEach(NodeProcess::sendKill);
+    for (NodeProcess node : cluster.nodes()) {
+      node.kill();
+    }
     Path copy = dir.resolve("copy");
     Programs.run("cp", "-a", cluster.dataDir().toString(), copy.toString());
-    cluster.reopen();
+    for (NodeProcess node : cluster.nodes()) {
+      node.start();
+    }
+    cluster.awaitHealthy();
 
     Path store = copy.resolve("store");
     Second storage = startSecond("s1", store, copy.resolve("s1"));
