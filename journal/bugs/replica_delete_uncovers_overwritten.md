@@ -45,5 +45,18 @@ The first try kept only a series' last chunk, which `PairReadsTest` caught.
 
 **Test.** `PairsTest.aDeleteByReplicaUncoversNothingThatWasOverwritten` writes three copies at four times, with flushes, merges and deletes between, and compares every copy with a model after each step. All 8 seeds failed without the fix.
 
-**Still open:** `restore_uncovers_what_erased_replica_overwrote`. A restore applies a later erasure to an older backup as a bare tombstone, since it never writes to the backup, and `restore --match` has no place for rewritten files.
-It so shows the backup as if the erased replica had never written. Mending that takes the lazy fix.
+## In a restore
+
+A restore applies later erasures to an older backup. It did so with a bare tombstone, and showed the backup as if the erased replica had never written (`restore_uncovers_what_erased_replica_overwrote`).
+A forced recovery that makes up for a lost manifest did the same. We first thought that only the lazy fix could mend it, since a restore never writes to the backup. It needs only some place for a rewritten file.
+
+| Option | Verdict |
+| --- | --- |
+| Leave the delete to the new cluster's leaders | On paper. It would take that cluster's first writes too |
+| A tombstone for each point beneath | On paper. A selector cannot say that a series has no other labels |
+| Hide the points in memory for `restore --match`, and rewrite for the others | On paper. Two mechanisms, and the first is bounded by the heap |
+| **Run the leader's own search and rewrite** | Chosen. `MissedDeletes` serves all three callers. `restore --match` puts the new files in its temporary folder |
+
+A restore that is run again must make the same manifests, byte for byte. So a new file's name comes from a digest of the manifest and the delete, and its size does not follow the upload's speed.
+It has epoch 0, which lets the first leader sweep away what an abandoned run has left. The fix is about 250 lines.
+`PairCopiesTest.noRestoreShowsWhatAnErasedReplicaHadOverwritten` tries both kinds of restore. No test takes a delete by replica through a forced recovery.

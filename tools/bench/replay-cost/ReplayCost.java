@@ -81,7 +81,8 @@ public final class ReplayCost implements Loop, LogStore.Listener {
     disk = new Reading(directory);
     var formats = new FormatLevel(level);
     var context =
-        new NodeContext(null, 0, cluster, this, null, null, disk, null, formats, MUTE, () -> 0);
+        new NodeContext(
+            null, 0, cluster, this, null, null, disk, null, formats, Metrics.NONE, () -> 0);
     LogSettings settings = LogSettings.defaults();
     store = new LogStore(context, settings, DiskContents.load(disk, cluster, settings), this);
   }
@@ -313,27 +314,6 @@ public final class ReplayCost implements Loop, LogStore.Listener {
 
         @Override
         public void onFlushed(int place, long sequence) {}
-      };
-
-  private static final Metrics MUTE =
-      new Metrics() {
-        @Override
-        public Counter counter(String name, String help, String... labels) {
-          return _ -> {};
-        }
-
-        @Override
-        public Gauge gauge(String name, String help, String... labels) {
-          return _ -> {};
-        }
-
-        @Override
-        public void removeGauge(String name, String... labels) {}
-
-        @Override
-        public Durations durations(String name, String help, String... labels) {
-          return _ -> {};
-        }
       };
 
   /**

@@ -75,6 +75,15 @@ public final class FileStore {
     mergeHeapBytes = settings.mergeHeapBytes();
   }
 
+  /**
+   * For one job outside a node. It needs no disk, and times no upload, so the same merges always
+   * write the same files.
+   */
+  public static FileStore forOneJob(ObjectStore store) {
+    LsmSettings small = LsmSettings.defaults().withMemoryCacheBytes(16 << 20).withDiskCacheBytes(0);
+    return new FileStore(store, new NoDisk(), Metrics.NONE, small, () -> 0);
+  }
+
   private static Metrics.Gauge size(Metrics metrics, String cache) {
     return metrics.gauge("skerry_file_cache_bytes", "Bytes of cached files.", "cache", cache);
   }

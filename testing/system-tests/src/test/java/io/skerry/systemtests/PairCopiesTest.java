@@ -75,6 +75,35 @@ class PairCopiesTest {
   }
 
   @Test
+  void noRestoreShowsWhatAnErasedReplicaHadOverwritten() throws Exception {
+    for (int value : List.of(1, 7)) {
+      String line =
+          "covered,job=j,zone=z v=%d %d000000000".formatted(value, START_SECONDS + 60L * value);
+      assertThat(cluster.write(line).statusCode()).isEqualTo(204);
+    }
+    cluster.client().post("/admin/flush");
+    write("covered", "a", 60 * 7, 8);
+    String from = "--from=" + dir.resolve("covering-backups");
+    skerry("backup", from.replace("--from", "--to"));
+    skerry("delete", "--yes", "--purge", "--match=covered_v{replica='a'}");
+    delete("covered_v");
+
+    skerry("restore", from, "--match=covered_v");
+    assertThat(export("covered_v")).isEqualTo(Map.of("", List.of(1)));
+
+    // The next backup tells the store of backups of the erasure.
+    skerry("backup", from.replace("--from", "--to"));
+    String store = "--store=" + dir.resolve("covered-store");
+    Programs.run(Programs.skerry(), "restore", from, store, "--backup=1");
+    try (var restored = LocalCluster.start(dir.resolve("covered"), "--small --storage 1 " + store);
+        var lines = restored.export("covered_v")) {
+      assertThat(lines.next()).isTrue();
+      assertThat(lines.size()).isEqualTo(1);
+      assertThat(lines.value(0)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void aDeleteSparesOneReplicaAndARestoreKeepsToThat() throws Exception {
     scrape("erased");
     scrape("mistaken");

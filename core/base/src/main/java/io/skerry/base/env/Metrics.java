@@ -5,6 +5,28 @@ package io.skerry.base.env;
  * labels gives the same instrument, and instruments may be used from any thread.
  */
 public interface Metrics {
+  /** For work outside a node, which nobody scrapes. */
+  Metrics NONE =
+      new Metrics() {
+        @Override
+        public Counter counter(String name, String help, String... labels) {
+          return _ -> {};
+        }
+
+        @Override
+        public Gauge gauge(String name, String help, String... labels) {
+          return _ -> {};
+        }
+
+        @Override
+        public void removeGauge(String name, String... labels) {}
+
+        @Override
+        public Durations durations(String name, String help, String... labels) {
+          return _ -> {};
+        }
+      };
+
   /** A count, with a name such as {@code skerry_log_fenced_total}. */
   Counter counter(String name, String help, String... labels);
 

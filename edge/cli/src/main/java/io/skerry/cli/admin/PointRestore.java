@@ -1,10 +1,11 @@
 package io.skerry.cli.admin;
 
 import io.skerry.api.read.ExactLines;
+import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LsmSettings;
-import io.skerry.runtime.PrometheusMetrics;
+import io.skerry.runtime.store.DirectoryStore;
 import io.skerry.runtime.store.LocalDisk;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
@@ -35,10 +36,11 @@ final class PointRestore implements Closeable {
 
   BackupScan open(ObjectStore backups, OptionalLong number) throws IOException {
     LsmSettings caches = LsmSettings.defaults().withDiskCacheBytes(DISK_CACHE_BYTES);
+    LocalDisk disk = new LocalDisk(cache);
     return new BackupScan(
         backups,
-        new FileStore(
-            backups, new LocalDisk(cache), new PrometheusMetrics(), caches, System::nanoTime),
+        new DirectoryStore(Files.createDirectories(cache.resolve("rewritten"))),
+        store -> new FileStore(store, disk, Metrics.NONE, caches, System::nanoTime),
         number);
   }
 
@@ -52,10 +54,14 @@ final class PointRestore implements Closeable {
 
   @Override
   public void close() {
-    for (File part : Objects.requireNonNullElse(cache.toFile().listFiles(), new File[0])) {
-      var _ = part.delete();
+    delete(cache.toFile());
+  }
+
+  private static void delete(File tree) {
+    for (File part : Objects.requireNonNullElse(tree.listFiles(), new File[0])) {
+      delete(part);
     }
-    var _ = cache.toFile().delete();
+    var _ = tree.delete();
   }
 
   private static final class Batches implements BackupScan.Sink {

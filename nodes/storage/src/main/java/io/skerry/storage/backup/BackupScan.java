@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Reads some of a backup's points, as a cluster that was restored from it would show them. */
@@ -48,6 +49,7 @@ public final class BackupScan {
   private static final ScanGuard IN_PARTS = ScanGuard.inParts(PART_POINTS);
 
   private final ObjectStore store;
+  private final ObjectStore rewritable;
   private final FileStore files;
   private final Catalog catalog;
   private final LaterErasures erasures;
@@ -58,12 +60,19 @@ public final class BackupScan {
   /**
    * Chooses the backup.
    *
-   * @param files reads from {@code store}
+   * @param scratch takes the files that later deletes rewrite, since a backup is only read
+   * @param files opens the way to a store's files
    * @param number the latest by default
    */
-  public BackupScan(ObjectStore store, FileStore files, OptionalLong number) throws IOException {
+  public BackupScan(
+      ObjectStore store,
+      ObjectStore scratch,
+      Function<ObjectStore, FileStore> files,
+      OptionalLong number)
+      throws IOException {
     this.store = store;
-    this.files = files;
+    rewritable = new Overlay(store, scratch);
+    this.files = files.apply(rewritable);
     catalog = Catalog.load(store, new Backups(store).choose(number));
     var _ = LevelStore.requireReadable(catalog.formatLevel());
     erasures = LaterErasures.since(catalog, store);
@@ -99,12 +108,13 @@ public final class BackupScan {
     Collection<Deletes.Delete> deletes =
         RestoredDeletes.late(
             listed, erasures.deletesFor(catalog.cluster(), listed, store, manifests, workforce));
+    MissedDeletes missed = new MissedDeletes(catalog.cluster(), catalog.settings());
     AtomicLong series = new AtomicLong();
     workforce.map(
         List.copyOf(regions.entrySet()),
         region -> {
           StoredManifest manifest =
-              StoredManifest.load(store, region.getValue()).followedBy(deletes);
+              missed.apply(deletes, StoredManifest.load(store, region.getValue()), rewritable);
           Erasures hidden =
               new Erasures(
                   visible,

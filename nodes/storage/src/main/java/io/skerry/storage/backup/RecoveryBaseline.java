@@ -45,6 +45,7 @@ public final class RecoveryBaseline {
   private final ObjectStore store;
   private final RegionLayout layout;
   private final Deletes listed;
+  private final MissedDeletes missed;
   private final List<AuditLine> unlisted;
 
   private RecoveryBaseline(ObjectStore store, ClusterSpec cluster) throws IOException {
@@ -52,6 +53,7 @@ public final class RecoveryBaseline {
     ClusterSettings settings = SettingsStore.load(store);
     var _ = new LevelStore(store).readableLevel();
     layout = RegionLayout.of(cluster, settings);
+    missed = new MissedDeletes(cluster, settings);
     listed = settings.get(Deletes.SETTING);
     unlisted =
         AuditLog.load(store, listed.purgedThrough()).stream()
@@ -145,8 +147,8 @@ public final class RecoveryBaseline {
     ManifestKey key = ManifestKey.of(layout.cluster(), region, epoch, 1, version, sequence);
     long latest = lacking.stream().mapToLong(Delete::id).max().orElseThrow();
     Origin origin = Origin.ofForcedRecovery(latest);
-    manifest
-        .followedBy(lacking)
+    missed
+        .apply(lacking, manifest, store)
         .pastDelete(listed.appliedThrough())
         .skippingTo(sequence)
         .save(store, key.key(), origin);

@@ -161,6 +161,8 @@ public final class Restore {
     ClusterSettings placed =
         RestoredDeletes.place(
             draft,
+            copier,
+            cluster,
             manifests,
             settings,
             erasures.deletesFor(cluster, listed, draft, manifests, copier.workforce()));

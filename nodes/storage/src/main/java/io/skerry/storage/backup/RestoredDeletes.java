@@ -1,7 +1,7 @@
 package io.skerry.storage.backup;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.env.ObjectStore;
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
@@ -29,7 +29,9 @@ final class RestoredDeletes {
    * @param others deletes that the settings may not list, or list without their selectors
    */
   static ClusterSettings place(
-      ObjectStore target,
+      Draft draft,
+      Copier copier,
+      ClusterSpec cluster,
       List<ManifestKey> manifests,
       ClusterSettings settings,
       List<Delete> others)
@@ -37,17 +39,22 @@ final class RestoredDeletes {
     Deletes deletes = settings.get(Deletes.SETTING);
     Collection<Delete> late = late(deletes, others);
     long lastId = Math.max(deletes.lastId(), others.isEmpty() ? 0 : others.getLast().id());
-    long oldestStored = Long.MAX_VALUE;
-    for (ManifestKey key : manifests) {
-      StoredManifest manifest = StoredManifest.load(target, key);
-      StoredManifest placed = manifest.followedBy(late);
-      if (lastId > manifest.tombstones().appliedThrough()) {
-        placed.pastDelete(lastId).save(target, key.key());
-      }
-      if (!placed.tombstones().list().isEmpty()) {
-        oldestStored = Math.min(oldestStored, placed.tombstones().list().getFirst().id());
-      }
-    }
+    MissedDeletes missed = new MissedDeletes(cluster, settings);
+    List<Long> oldestOfEach =
+        copier
+            .workforce()
+            .map(
+                manifests,
+                key -> {
+                  StoredManifest manifest = StoredManifest.load(draft, key);
+                  StoredManifest placed = missed.apply(late, manifest, copier.target());
+                  if (lastId > manifest.tombstones().appliedThrough()) {
+                    placed.pastDelete(lastId).save(draft, key.key());
+                  }
+                  var stored = placed.tombstones().list();
+                  return stored.isEmpty() ? Long.MAX_VALUE : stored.getFirst().id();
+                });
+    long oldestStored = oldestOfEach.stream().reduce(Long.MAX_VALUE, Math::min);
     return lastId == 0
         ? settings
         : settings

@@ -109,7 +109,11 @@ public final class ObjectKeys {
 
   /** Names a file with this {@link FileInfo#lapsesBefore}. */
   public String nextData(int lapsesBefore) {
-    return prefix(region) + epoch + "-" + ++counter + FileInfo.stampFor(lapsesBefore) + DATA;
+    return data(region, epoch, ++counter, lapsesBefore);
+  }
+
+  public static String data(int region, long epoch, long counter, int lapsesBefore) {
+    return prefix(region) + epoch + "-" + counter + FileInfo.stampFor(lapsesBefore) + DATA;
   }
 
   public String next(Kind kind) {

@@ -4,11 +4,11 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.logclient.Origin;
+import io.skerry.lsm.Compaction;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.series.retention.Deletes.Delete;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +32,10 @@ public final class StoredManifest {
   /** That of a region which holds nothing. */
   public static StoredManifest empty(int region) {
     return new StoredManifest(Manifest.empty(region));
+  }
+
+  public int region() {
+    return manifest.region();
   }
 
   public List<FileInfo> files() {
@@ -72,17 +76,23 @@ public final class StoredManifest {
     return manifest.tombstones();
   }
 
-  /** Has those of the deletes, oldest first, that it has not applied cover all its files. */
-  public StoredManifest followedBy(Collection<Delete> deletes) {
+  /** Whether a delete reaches the region, and has yet to be applied. */
+  public boolean lacks(Delete delete) {
+    return delete.id() > tombstones().appliedThrough()
+        && delete.reach().includes(manifest.region())
+        && !delete.deletion().isEmpty();
+  }
+
+  /** Adds a tombstone that covers all its files. */
+  public StoredManifest withTombstone(Delete delete) {
     FileSet set = manifest.fileSet();
-    for (Delete delete : deletes) {
-      if (delete.id() > set.tombstones().appliedThrough()
-          && delete.reach().includes(manifest.region())
-          && !delete.deletion().isEmpty()) {
-        set = set.withDelete(delete.id(), delete.deletion(), set.serialsEnd());
-      }
-    }
-    return new StoredManifest(manifest.with(set));
+    return new StoredManifest(
+        manifest.with(set.withDelete(delete.id(), delete.deletion(), set.serialsEnd())));
+  }
+
+  /** After compactions of different files, each of which has its list of outputs. */
+  public StoredManifest replace(List<Compaction> compactions, List<List<FileInfo>> outputs) {
+    return new StoredManifest(manifest.with(manifest.fileSet().replace(compactions, outputs)));
   }
 
   /** Records that no delete up to an id is left to apply, so that none takes later writes. */
