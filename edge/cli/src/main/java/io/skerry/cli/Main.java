@@ -77,7 +77,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RestoreCommand.class,
       ForceRecoveryCommand.class,
       UnflushedCommand.class,
-      BenchCommand.class
+      BenchCommand.class,
+      CommandLine.HelpCommand.class
     })
 public final class Main {
   /** Read by {@link Settings} before parsing, since it supplies the other options' defaults. */
