@@ -281,11 +281,11 @@ class LimitsTest {
   void pointsTooFarAheadAreRefused() throws Exception {
     long now = Instant.now().getEpochSecond();
     String lines = "ahead v=1 %d\nahead v=2 %d".formatted(now + 60, now + 86_400);
-    assertThat(limits("--max-future=1h")).contains("timestamps may be 1h ahead");
+    assertThat(limits("--max-future=1h")).contains("Points more than 1h in the future are refused");
     HttpResponse<String> partial = write(1, "root", lines);
     assertThat(partial.statusCode()).isEqualTo(400);
     assertThat(partial.body()).contains("line 2", "too far ahead", "\"stored\":1");
-    limits("--max-future=none");
+    assertThat(limits("--max-future=none")).contains("however far in the future");
     assertThat(write(1, "root", lines).statusCode()).isEqualTo(204);
   }
 

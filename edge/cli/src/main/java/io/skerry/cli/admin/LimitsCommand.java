@@ -55,19 +55,25 @@ public final class LimitsCommand extends AdminCommand {
     ClusterClient.addParameter(query, "max_future", maxFuture);
     String url = admin + "/limits";
     JsonNode limits = query.length() == 0 ? client.get(url) : client.post(url + "?" + query);
-    JsonNode future = limits.path("max_future_ms");
     return new Result(
         limits,
-        Table.of(
+        "Writes by token. POINTS_PER_SECOND and NEW_SERIES_PER_HOUR are limits, and - means none.\n"
+            + Table.of(
                 "token",
                 limits.path("tokens"),
                 "name db points_last_minute points_per_second new_series_last_hour"
                     + " new_series_per_hour refused_writes_last_hour")
             + growth(limits.path("tokens"))
+            + "Reads by token. CONCURRENT_QUERIES is the limit on each gateway.\n"
             + Table.of("reader", limits.path("readers"), "name priority concurrent_queries")
-            + "timestamps may be "
-            + (future.isNumber() ? new TimeSpan(Duration.ofMillis(future.asLong())) : "any time")
-            + " ahead");
+            + describeMaxFuture(limits.path("max_future_ms")));
+  }
+
+  private static String describeMaxFuture(JsonNode millis) {
+    return millis.isNumber()
+        ? "Points more than %s in the future are refused (--max-future)."
+            .formatted(new TimeSpan(Duration.ofMillis(millis.asLong())))
+        : "Points are accepted however far in the future they lie. Set a limit with --max-future.";
   }
 
   private static String growth(JsonNode tokens) {
