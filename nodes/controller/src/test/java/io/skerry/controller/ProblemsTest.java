@@ -96,6 +96,14 @@ final class ProblemsTest {
   }
 
   @Test
+  void theRemedyNamesTheOneNodeThatIsDown() {
+    assertThat(told(List.of(WELL), List.of(), node("s2", "down", 0, "")))
+        .singleElement()
+        .asString()
+        .contains("Start s2 again.", "/admin/nodes/s2/forget");
+  }
+
+  @Test
   void thousandsOfRegionsMakeOneShortProblem() {
     List<RegionView> regions =
         IntStream.range(0, 12_000)
@@ -106,6 +114,6 @@ final class ProblemsTest {
     assertThat(told).hasSize(3);
     assertThat(told.get(0)).contains("8 and 11991 more wait for a leader", "No storage node is up");
     assertThat(told.get(1)).contains("Reads of region 0 fail", "its leaders died");
-    assertThat(told.get(2)).contains("without nodes s1, s2");
+    assertThat(told.get(2)).contains("without nodes s1, s2", "Start s1, s2 again.", "/ID/forget");
   }
 }

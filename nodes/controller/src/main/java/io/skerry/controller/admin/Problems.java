@@ -352,13 +352,14 @@ public final class Problems {
             node -> node.state().equals("down") && !replicas.contains(node.id()),
             NodeView::id);
     if (!down.isEmpty()) {
+      boolean one = down.size() == 1;
       found.add(
           new Problem(
               false,
               "The cluster runs without " + named("node", down) + ".",
               "The controller cannot hear from, or the cluster cannot reach, " + names(down) + ".",
-              "Start each again. Take one that is gone for good off the list with POST"
-                  + " /admin/nodes/ID/forget."));
+              "Start %s again. If %s is gone for good, take it off the list with POST /admin/nodes/%s/forget."
+                  .formatted(names(down), one ? "it" : "one", one ? down.getFirst() : "ID")));
     }
   }
 
