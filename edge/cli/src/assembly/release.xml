@@ -29,6 +29,9 @@
         <include>docs/**</include>
         <include>journal/**</include>
       </includes>
+      <excludes>
+        <exclude>journal/bugs/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
 </assembly>

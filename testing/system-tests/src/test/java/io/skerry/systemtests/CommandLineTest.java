@@ -170,6 +170,8 @@ class CommandLineTest {
         "-C",
         home.toString(),
         "--strip-components=1");
+    assertThat(home.resolve("journal/README.md")).exists();
+    assertThat(home.resolve("journal/bugs")).doesNotExist();
     assertThat(
             Programs.run(
                 home.resolve("bin/skerry").toString(),
