@@ -11,9 +11,11 @@ import java.lang.annotation.Target;
  *
  * <p>On a component, it is the level at which the record gained that field. The field stays zero or
  * empty below that level, so the record's bytes are then those of the earlier release.
+ *
+ * <p>On an enum constant, it is the level below which the constant is neither sent nor stored.
  */
 @Retention(RetentionPolicy.RUNTIME)
-@Target({ElementType.TYPE, ElementType.RECORD_COMPONENT})
+@Target({ElementType.TYPE, ElementType.RECORD_COMPONENT, ElementType.FIELD})
 public @interface Since {
   int value();
 }

@@ -93,7 +93,8 @@ final class Compatibility {
               }
               if (stored && is.sort() == Sort.KINDS) {
                 requireNewLevel(type);
-              } else if (stored && !isNewLevel(is.gained().getOrDefault(member, 1))) {
+              } else if ((stored || is.sort() == Sort.CONSTANTS)
+                  && !isNewLevel(is.gained().getOrDefault(member, 1))) {
                 breaks.add(place + needsNewLevel());
               } else if (is.sort() == Sort.FIELDS && current.types().containsKey(type)) {
                 breaks.add(place + " is missing from older records, so it must be Optional");
@@ -112,7 +113,7 @@ final class Compatibility {
   }
 
   private String needsNewLevel() {
-    return " is newly stored: it needs @Since(%d), and Levels.OF_THIS_RELEASE must reach that"
+    return " cannot be read by the last release: it needs @Since(%d), and Levels.OF_THIS_RELEASE must reach that"
         .formatted(released.level() + 1);
   }
 }

@@ -50,6 +50,27 @@ final class CompatibilityTest {
   @Since(2)
   record Careful() implements Marked {}
 
+  enum Color {
+    RED
+  }
+
+  enum MoreColors {
+    RED,
+    BLUE
+  }
+
+  enum MoreColorsAtALevel {
+    RED,
+    @Since(2)
+    BLUE
+  }
+
+  record Painted(Color color) {}
+
+  record Repainted(MoreColors color) {}
+
+  record RepaintedAtALevel(MoreColorsAtALevel color) {}
+
   private static List<String> asMessage(Class<?> before, Class<?> after) {
     return Compatibility.breaks(
         Schema.of(1, Map.of("m", before), Map.of()), Schema.of(1, Map.of("m", after), Map.of()));
@@ -79,6 +100,22 @@ final class CompatibilityTest {
         .singleElement()
         .asString()
         .contains("was int and is String");
+  }
+
+  @Test
+  void enumsGainConstantsOnlyAtANewLevel() {
+    assertThat(asMessage(Painted.class, Repainted.class))
+        .singleElement()
+        .asString()
+        .contains("BLUE", "@Since(2)");
+    assertThat(asMessage(Painted.class, RepaintedAtALevel.class)).hasSize(1);
+    assertThat(
+            Compatibility.breaks(
+                Schema.of(1, Map.of("m", Painted.class), Map.of()),
+                Schema.of(2, Map.of("m", RepaintedAtALevel.class), Map.of())))
+        .isEmpty();
+    assertThat(asStored(Painted.class, 2, Map.of("v1", Repainted.class))).hasSize(1);
+    assertThat(asStored(Painted.class, 2, Map.of("v1", RepaintedAtALevel.class))).isEmpty();
   }
 
   @Test

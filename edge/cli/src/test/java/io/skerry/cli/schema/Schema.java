@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import io.skerry.base.codec.RecordShape;
 import io.skerry.base.format.Since;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -32,7 +34,7 @@ record Schema(
    * A named type.
    *
    * @param members maps "1 slot", a tag or a constant to a type, such as {@code List<long>}
-   * @param gained the format level of each field that a stored record has gained
+   * @param gained the format level of each field or constant that the type has gained
    */
   record Shape(Sort sort, int since, Map<String, String> members, Map<String, Integer> gained) {}
 
@@ -74,20 +76,27 @@ record Schema(
           RecordShape.kindsOf(type)
               .forEach((tag, kind) -> members.put("tag " + tag, describe(kind)));
       case CONSTANTS -> {
-        for (Object constant : type.getEnumConstants()) {
-          members.put(((Enum<?>) constant).name(), "");
+        for (Field constant : type.getFields()) {
+          if (constant.isEnumConstant()) {
+            members.put(constant.getName(), "");
+            noteLevel(shape, constant.getName(), constant);
+          }
         }
       }
       case FIELDS -> {
         for (RecordComponent field : type.getRecordComponents()) {
           String member = (members.size() + 1) + " " + field.getName();
           members.put(member, describe(field.getGenericType()));
-          Since since = field.getAnnotation(Since.class);
-          if (since != null) {
-            shape.gained.put(member, since.value());
-          }
+          noteLevel(shape, member, field);
         }
       }
+    }
+  }
+
+  private static void noteLevel(Shape shape, String member, AnnotatedElement declaration) {
+    Since since = declaration.getAnnotation(Since.class);
+    if (since != null) {
+      shape.gained.put(member, since.value());
     }
   }
 }
