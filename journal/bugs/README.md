@@ -401,6 +401,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A salvage dropped the writes after a flush and a move](salvage_drops_writes_after_flush_and_move.md)
 - [A salvage dropped a region's writes after a restore or an upgrade, if it ever had a delete](salvage_drops_writes_after_restore_and_old_delete.md)
 - [A salvage dropped the writes after two flushes and a move](salvage_drops_writes_after_two_flushes_and_move.md)
+- [After a salvage a flush never ended, if the lost entry had defined two keys](salvage_flush_never_ends.md)
 - [After a salvage the cluster never started, if two regions had lost an entry](salvage_hangs_after_two_lost_entries.md)
 - [A salvage replayed another history's entries over a purged delete](salvage_replays_over_purged_delete.md)
 - [The log's scrub read the page cache, not the disk](scrub_misses_bad_sectors.md)

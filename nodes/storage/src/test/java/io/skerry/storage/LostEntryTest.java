@@ -40,6 +40,27 @@ class LostEntryTest {
   }
 
   @Test
+  void theRegionFlushesIfItDefinedSeveralKeysAndALaterEntryDefinesMore() throws IOException {
+    rig.write(0, 2, 0);
+    loseTheNextEntry();
+    Sender other = anotherSender();
+    var batch =
+        new BatchBuilder()
+            .point("left", Map.of("by", "a"), 1, 1L)
+            .point("left", Map.of("by", "b"), 1, 1L);
+    rig.host(other.name()).post(() -> other.write(0, batch.build()));
+    rig.await("an acknowledgement", () -> other.acknowledged(0) == 1);
+    write(other, 1);
+    waiveThrough(4);
+    takeOver();
+
+    rig.await("a flush past the gap", () -> rig.log.state(0).checkpoint().sequence() >= 4);
+    rig.lead("s3", 0);
+    assertThat(values("left", rig.sender)).containsExactly(1, 2);
+    assertThat(values("left", other)).containsExactly(2);
+  }
+
+  @Test
   void theTablesOlderKeysOutlastTheFirstEntryOfALeader() throws IOException {
     rig.write(0, 2, 0);
     rig.lead("s1", 0);

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.Deque;
 
 /**
- * Distinct byte strings, end to end.
+ * Byte strings, end to end.
  *
  * @param starts string {@code n} is {@code bytes[starts[n]..starts[n + 1])}
  */
@@ -61,7 +61,10 @@ public record PackedKeys(byte[] bytes, int[] starts) {
       for (int at = from, first = from; at < to; at++) {
         order[at] = (int) (words[at] & ((1L << numberBits) - 1));
         if (at + 1 == to || words[at + 1] >>> numberBits != words[at] >>> numberBits) {
-          addTie(ties, first, at + 1, depth + digitBytes);
+          // Strings that end within the digit are equal.
+          if (((words[at] >>> numberBits) & ((1 << LENGTH_BITS) - 1)) == digitBytes) {
+            addTie(ties, first, at + 1, depth + digitBytes);
+          }
           first = at + 1;
         }
       }
