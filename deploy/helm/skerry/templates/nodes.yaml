@@ -1,4 +1,5 @@
 {{- if lt (int .Values.log.replicas) 3 }}{{ fail "log.replicas must be at least 3" }}{{ end }}
+{{- if not (regexMatch "^[0-9]+$" (toString .Values.gateway.stopDelaySeconds)) }}{{ fail "gateway.stopDelaySeconds must be a whole number, 0 or more" }}{{ end }}
 {{- range $role := list "log" "storage" "controller" "gateway" }}
 {{- $own := get $.Values $role }}
 {{- $labels := set (include "skerry.labels" $ | fromYaml) "app.kubernetes.io/component" $role | toJson }}

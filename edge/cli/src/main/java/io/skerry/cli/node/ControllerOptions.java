@@ -52,6 +52,7 @@ public final class ControllerOptions implements RoleOptions {
 
   @Option(
       names = "--move-cooldown",
+      converter = TimeSpan.OrZero.class,
       paramLabel = "TIME",
       description = "How long the balancer leaves a moved region (default: ${DEFAULT-VALUE}).")
   TimeSpan moveCooldown = new TimeSpan(DEFAULTS.moveCooldown());

@@ -59,6 +59,7 @@ public final class GatewayOptions implements RoleOptions {
 
   @Option(
       names = "--stop-delay",
+      converter = TimeSpan.OrZero.class,
       paramLabel = "TIME",
       description =
           "How long a gateway serves on after SIGTERM, so that a load balancer sees /ready fail"

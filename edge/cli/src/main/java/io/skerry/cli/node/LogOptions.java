@@ -32,6 +32,7 @@ public final class LogOptions implements RoleOptions {
 
   @Option(
       names = "--sync-interval",
+      converter = TimeSpan.OrZero.class,
       paramLabel = "TIME",
       description = "The least mean time between a log node's syncs (default: ${DEFAULT-VALUE}).")
   TimeSpan syncInterval = new TimeSpan(DEFAULTS.syncInterval());

@@ -27,6 +27,7 @@ public final class StorageOptions implements RoleOptions {
 
   @Option(
       names = "--cache",
+      converter = ByteSize.OrZero.class,
       paramLabel = "SIZE",
       description = "A storage node's disk for cached files (default: ${DEFAULT-VALUE}).")
   ByteSize cache = new ByteSize(DEFAULTS.lsm().diskCacheBytes());

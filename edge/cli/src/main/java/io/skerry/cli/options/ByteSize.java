@@ -32,7 +32,8 @@ public record ByteSize(long bytes) {
         return new ByteSize(bytes.longValue());
       }
     }
-    throw new TypeConversionException("'" + text + "' is not a size such as 64MiB or 2GiB");
+    throw new TypeConversionException(
+        "'" + text + "' is not a size above zero, such as 64MiB or 2GiB");
   }
 
   @Override

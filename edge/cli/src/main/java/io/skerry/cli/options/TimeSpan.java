@@ -4,9 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** A positive length of time as Prometheus writes one, such as {@code 30d} or {@code 1h30m}. */
+/** A length of time as Prometheus writes one, such as {@code 30d} or {@code 1h30m}. */
 public record TimeSpan(Duration duration) {
   private record Unit(String suffix, long millis) {}
 
@@ -25,7 +26,26 @@ public record TimeSpan(Duration duration) {
   /** Any longer span would overflow a count of nanoseconds. */
   private static final long MAX_MILLIS = 200 * 365 * DAY;
 
+  /** For a wait that 0 turns off. */
+  public static final class OrZero implements ITypeConverter<TimeSpan> {
+    @Override
+    public TimeSpan convert(String text) {
+      return parseOrZero(text);
+    }
+  }
+
   static TimeSpan parse(String text) {
+    TimeSpan span = parseOrZero(text);
+    if (span.duration.isZero()) {
+      throw new TypeConversionException("'" + text + "' is not a time above zero");
+    }
+    return span;
+  }
+
+  private static TimeSpan parseOrZero(String text) {
+    if (text.equals("0")) {
+      return new TimeSpan(Duration.ZERO);
+    }
     double millis = 0;
     int end = 0;
     for (Matcher part = PART.matcher(text); part.find(); end = part.end()) {
@@ -35,7 +55,7 @@ public record TimeSpan(Duration duration) {
         }
       }
     }
-    if (end < text.length() || millis == 0 || millis > MAX_MILLIS) {
+    if (text.isEmpty() || end < text.length() || millis > MAX_MILLIS) {
       throw new TypeConversionException("'" + text + "' is not a time such as 30s, 12h or 90d");
     }
     return new TimeSpan(Duration.ofMillis((long) millis));
@@ -46,6 +66,6 @@ public record TimeSpan(Duration duration) {
     long millis = duration.toMillis();
     Unit unit =
         UNITS.stream().filter(each -> millis % each.millis() == 0).findFirst().orElseThrow();
-    return millis / unit.millis() + unit.suffix();
+    return millis == 0 ? "0s" : millis / unit.millis() + unit.suffix();
   }
 }

@@ -3,6 +3,9 @@ package io.skerry.cli.options;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.cli.node.ControllerOptions;
+import io.skerry.cli.node.GatewayOptions;
+import io.skerry.cli.node.LogOptions;
 import io.skerry.cli.node.StorageOptions;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -102,5 +105,27 @@ class SettingsTest {
       assertThatThrownBy(() -> ByteSize.parse(bad)).hasMessageContaining("not a size");
       assertThatThrownBy(() -> TimeSpan.parse(bad)).hasMessageContaining("not a time");
     }
+  }
+
+  private static List<String> parsed(Object options, List<String> flags) {
+    Settings.registerTypes(new CommandLine(options)).parseArgs(flags.toArray(String[]::new));
+    return Settings.asFlags(options);
+  }
+
+  @Test
+  void zeroTurnsOffAWaitOrACache() {
+    for (String zero : List.of("0", "0s", "0ms", "0h0m0s")) {
+      List<String> passedOn = parsed(new GatewayOptions(), List.of("--stop-delay", zero));
+      assertThat(parsed(new GatewayOptions(), passedOn)).containsSequence("--stop-delay", "0s");
+    }
+    assertThat(parsed(new ControllerOptions(), List.of("--move-cooldown=0"))).contains("0s");
+    assertThat(parsed(new LogOptions(), List.of("--sync-interval=0"))).contains("0s");
+    assertThat(parsed(new StorageOptions(), List.of("--cache=0"))).contains("0TiB");
+    assertThatThrownBy(() -> parsed(new GatewayOptions(), List.of("--stop-delay", "")))
+        .hasMessageContaining("not a time such as");
+    assertThatThrownBy(() -> parsed(new ControllerOptions(), List.of("--failure-timeout=0s")))
+        .hasMessageContaining("above zero");
+    assertThatThrownBy(() -> parsed(new LogOptions(), List.of("--disk-reserve=0")))
+        .hasMessageContaining("above zero");
   }
 }
