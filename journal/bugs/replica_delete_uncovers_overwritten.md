@@ -41,6 +41,7 @@ The first version kept what it found for all series at once, and an independent 
 So the time grows with the square past about a million such series: 1.5M took 57 s with a killed node, and 6M had not ended after 150 s.
 
 Ordinary merges of those files then ran out of heap instead, since `Overwritten` kept 260 bytes for each series. A row's fields now share their key and times there, and a node with the default heap lived through 10M such series. On a busy machine their delete had not ended after 5 minutes. That memory is smaller, but still has no bound.
+Two tries at a script for it failed: a `--small` node lived through 200,000 such series with keys of 1 KB, and for 90 s through 12M with short ones.
 The first try kept only a series' last chunk, which `PairReadsTest` caught.
 
 **Test.** `PairsTest.aDeleteByReplicaUncoversNothingThatWasOverwritten` writes three copies at four times, with flushes, merges and deletes between, and compares every copy with a model after each step. All 8 seeds failed without the fix.
