@@ -23,6 +23,9 @@ final class AppendQueue {
   private static final int KEPT_BYTES = 256 << 10;
   private static final long GAP_RESEND_NANOS = 20_000_000;
 
+  /** A smaller append costs the log more as a message than for its bytes. */
+  private static final int SMALL_BYTES = 4 << 10;
+
   private static final class Append {
     final LogMessage.Append message;
 
@@ -87,13 +90,37 @@ final class AppendQueue {
     }
     var message = new LogMessage.Append(topic, nodes.nextRequestId(), Slice.of(records.toArray()));
     unsent.add(new Append(message, writers.toArray(new Writer[0]), loop.nowNanos()));
+    startAfresh();
+  }
+
+  /** Has the writers add the entries that are not sealed again, now that they go in batches. */
+  void giveBackUnsealed() {
+    AppendRecords cursor = new AppendRecords();
+    cursor.reset(records.slice());
+    for (Writer writer : writers) {
+      cursor.next();
+      writer.appendAgain(cursor.sequence(), cursor.entry());
+    }
+    startAfresh();
+  }
+
+  private void startAfresh() {
     writers.clear();
     records = records.array().length > KEPT_BYTES ? new ByteWriter(KEPT_BYTES) : records;
     records.reset();
   }
 
   boolean isEmpty() {
-    return sent.isEmpty() && unsent.isEmpty() && writers.isEmpty();
+    return sealedCount() == 0 && writers.isEmpty();
+  }
+
+  /** Whether the append that is being filled is small, and at least so many are ahead of it. */
+  boolean isSmallBehind(int appends) {
+    return sealedCount() >= appends && records.size() < SMALL_BYTES;
+  }
+
+  int sealedCount() {
+    return sent.size() + unsent.size();
   }
 
   /** How long the oldest append has held up the queue; negative if there is none. */

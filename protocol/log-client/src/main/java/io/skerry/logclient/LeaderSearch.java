@@ -1,13 +1,17 @@
 package io.skerry.logclient;
 
 import io.skerry.base.env.Address;
+import io.skerry.base.env.Loop;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * Looks for a topic's leader with empty confirmations, which only a leader with a quorum answers.
- * They are tiny, so a slow log is not buried under copies of the appends that wait for it.
+ * They are tiny, so a slow log is not buried under copies of the appends that wait for it. Every
+ * client searches for every topic at once, so a node that is behind is asked less and less often.
  */
 final class LeaderSearch {
   private static final long FIRST_GAP_NANOS = 25_000_000;
@@ -19,7 +23,14 @@ final class LeaderSearch {
   /** These take about a third of a second. */
   private static final int ROUNDS_UNTIL_IN_VAIN = 4;
 
+  /** A node that has not answered is asked again at doubling intervals, up to this. */
+  private static final long LONGEST_PATIENCE_NANOS = 1_000_000_000;
+
+  private record Unanswered(long firstNanos, long nextNanos) {}
+
+  private final Map<Address, Unanswered> unanswered = new HashMap<>();
   private final int topic;
+  private final Loop loop;
   private final LogNodes nodes;
   private final Set<Address> askedThisRound = new LinkedHashSet<>();
   private List<Address> replicas = List.of();
@@ -27,13 +38,15 @@ final class LeaderSearch {
   private long nextRoundNanos;
   private int rounds;
 
-  LeaderSearch(int topic, LogNodes nodes) {
+  LeaderSearch(int topic, Loop loop, LogNodes nodes) {
+    this.loop = loop;
     this.topic = topic;
     this.nodes = nodes;
   }
 
   /** Starts a search, or its next round if that is due. */
-  void proceed(long nowNanos) {
+  void proceed() {
+    long nowNanos = loop.nowNanos();
     if (rounds == 0) {
       probeId = nodes.nextRequestId();
     } else if (nowNanos - nextRoundNanos < 0) {
@@ -75,12 +88,23 @@ final class LeaderSearch {
     }
   }
 
+  /** The node has said that it does not lead, or its connection has broken. */
+  void expectNoAnswerFrom(Address node) {
+    unanswered.remove(node);
+  }
+
   void end() {
+    unanswered.clear();
     rounds = 0;
   }
 
   private void ask(Address node) {
-    if (askedThisRound.add(node)) {
+    long nowNanos = loop.nowNanos();
+    Unanswered last = unanswered.getOrDefault(node, new Unanswered(nowNanos, nowNanos));
+    if (askedThisRound.add(node) && nowNanos - last.nextNanos >= 0) {
+      long patienceNanos =
+          Math.clamp(nowNanos - last.firstNanos, LONGEST_GAP_NANOS, LONGEST_PATIENCE_NANOS);
+      unanswered.put(node, new Unanswered(last.firstNanos, nowNanos + patienceNanos));
       nodes.send(node, new LogMessage.Confirm(topic, probeId, new int[0]));
     }
   }

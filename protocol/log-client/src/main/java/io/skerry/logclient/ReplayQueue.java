@@ -99,7 +99,7 @@ final class ReplayQueue {
       Source source = leader == null ? null : busy.get(leader);
       if (leader == null || (source != null && source.quietTicks >= TICKS_UNTIL_SILENT)) {
         // The search also finds out whether the topic has moved to other nodes.
-        page.link.search().proceed(loop.nowNanos());
+        page.link.search().proceed();
       }
     }
     dispatchSoon();

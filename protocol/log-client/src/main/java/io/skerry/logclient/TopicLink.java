@@ -28,6 +28,9 @@ final class TopicLink {
   /** After a spill the topic stays out of batches for this long, since each spill resends. */
   private static final long UNBATCHED_NANOS = 300_000_000;
 
+  /** Behind this many appends a small one waits, so that a slow log gets fewer messages. */
+  private static final int MAX_AHEAD_OF_SMALL = 4;
+
   private static final class Pending {
     final LogMessage.Request request;
     final Consumer<LogMessage.Reply> onReply;
@@ -52,6 +55,12 @@ final class TopicLink {
   /** Where new entries go while the topic's own queue is empty and all is well. */
   private @Nullable BatchQueue batches;
 
+  /**
+   * Whether a few new entries wait for the appends before them, to go in a batch. Otherwise a log
+   * that takes longer than a tick would always have an append open, and never be rid of their cost.
+   */
+  private boolean returning;
+
   private long unbatchedUntilNanos;
   private long pressureUntilNanos;
   private long leaderSeenNanos;
@@ -66,7 +75,7 @@ final class TopicLink {
     this.loop = loop;
     this.nodes = nodes;
     this.onBusy = onBusy;
-    search = new LeaderSearch(topic, nodes);
+    search = new LeaderSearch(topic, loop, nodes);
     appends = new AppendQueue(topic, loop, nodes);
     unbatchedUntilNanos = loop.nowNanos();
     leaderSeenNanos = loop.nowNanos();
@@ -118,16 +127,27 @@ final class TopicLink {
 
   private void onAppended(Address from, LogMessage.Appended answer) {
     appends.onAnswer(answer.id(), answer.refusals());
+    returning =
+        batches == null
+            && answer.takesBatches()
+            && from.equals(leader)
+            && loop.nowNanos() - unbatchedUntilNanos >= 0;
+    if (returning && appends.sealedCount() == 0) {
+      returning = false;
+      batches = sender.batchesTo(from);
+      batches.join(this);
+      appends.giveBackUnsealed();
+    }
+    sealUnlessWaiting();
     if (leader != null) {
       appends.sendNew(leader);
     }
-    if (batches == null
-        && answer.takesBatches()
-        && from.equals(leader)
-        && appends.isEmpty()
-        && loop.nowNanos() - unbatchedUntilNanos >= 0) {
-      batches = sender.batchesTo(from);
-      batches.join(this);
+  }
+
+  /** Under pressure no append waits to grow, since a small one may still fit. */
+  private void sealUnlessWaiting() {
+    if (pressed || !appends.isSmallBehind(returning ? 1 : MAX_AHEAD_OF_SMALL)) {
+      appends.seal();
     }
   }
 
@@ -154,7 +174,7 @@ final class TopicLink {
                 ? read.waitMillis() * 1_000_000L
                 : 0);
     if (leader == null) {
-      search.proceed(now);
+      search.proceed();
     } else {
       nodes.send(leader, pending.request);
     }
@@ -162,11 +182,11 @@ final class TopicLink {
 
   void sendAppends() {
     unsent = false;
-    appends.seal();
+    sealUnlessWaiting();
     if (leader != null) {
       appends.sendNew(leader);
     } else if (!appends.isEmpty()) {
-      search.proceed(loop.nowNanos());
+      search.proceed();
     }
     onBusy.run();
   }
@@ -195,7 +215,7 @@ final class TopicLink {
     }
     if (leader == null
         || (lateNanos > SEARCH_AFTER_NANOS && now - leaderSeenNanos > SEARCH_AFTER_NANOS)) {
-      search.proceed(now);
+      search.proceed();
     }
     if (leader == null || now - leaderSeenNanos > RESEND_NANOS) {
       return;
@@ -297,6 +317,8 @@ final class TopicLink {
     if (!node.equals(leader)) {
       spill();
       leader = node;
+      returning = false;
+      appends.seal();
       appends.rewind();
       appends.sendNew(node);
       onBusy.run();
@@ -305,12 +327,13 @@ final class TopicLink {
   }
 
   void onLeaderLost(Address node) {
+    search.expectNoAnswerFrom(node);
     if (node.equals(leader)) {
       leader = null;
       spill();
       if (busy()) {
         onBusy.run();
-        search.proceed(loop.nowNanos());
+        search.proceed();
       }
     }
   }
