@@ -162,7 +162,8 @@ public final class SlowNodes {
   /** Sets a node aside or keeps it there, and says whether it could. */
   boolean setAside(Member node, String evidence, boolean inNetwork) {
     boolean wasSlow = node.pace.slow();
-    if (!node.up() || (!wasSlow && (excused(node, inNetwork) || !makeRoom(node.role())))) {
+    boolean excused = inheritedTheLoad(node) || excused(node, inNetwork);
+    if (!node.up() || (!wasSlow && (excused || !makeRoom(node.role())))) {
       suspects.add(node);
       return false;
     }
@@ -187,7 +188,24 @@ public final class SlowNodes {
   private boolean isOverloaded(Member node) {
     return node.saturation.holds(around.ticks().now())
         && firstSaturated != null
-        && (node.zone().isEmpty() || !node.zone().equals(firstSaturated.zone()));
+        && areApart(node, firstSaturated);
+  }
+
+  /** A queue in the network shows on no socket. It shows in that the lateness follows the lead. */
+  private boolean inheritedTheLoad(Member node) {
+    long now = around.ticks().now();
+    List<Member> relieved =
+        present(Role.LOG).stream()
+            .filter(
+                other -> node.role() == Role.LOG && !other.equals(node) && areApart(node, other))
+            .filter(other -> other.pace.wasOnlyLoaded(now))
+            .toList();
+    relieved.forEach(other -> other.pace.onLoadElsewhere(now));
+    return !relieved.isEmpty();
+  }
+
+  private static boolean areApart(Member node, Member other) {
+    return node.zone().isEmpty() || !node.zone().equals(other.zone());
   }
 
   /**
@@ -251,7 +269,7 @@ public final class SlowNodes {
     long now = around.ticks().now();
     Optional<Member> resting =
         aside.stream()
-            .filter(node -> node.pace.wellTicks(now) > 2 * Ticks.PER_SECOND)
+            .filter(node -> node.pace.resting(now))
             .max(Comparator.comparingLong(node -> node.pace.wellTicks(now)));
     resting.ifPresent(this::takeBack);
     return resting.isPresent() && aside.size() == most;

@@ -9,11 +9,13 @@ import io.skerry.log.store.LogSettings;
 import io.skerry.logclient.LogMessage;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** For 30 s, senders offer three times what the links between the log nodes carry. */
 final class StarvedLogTest {
@@ -24,6 +26,7 @@ final class StarvedLogTest {
   private static final int WRITES = 300;
 
   private long appendedBytes;
+  private String loaded = "";
   private int stored;
   private int refused;
   private int answered;
@@ -46,7 +49,7 @@ final class StarvedLogTest {
     long startNanos = world.nowNanos();
     storedNanos = startNanos;
     for (int write = 0; write < WRITES; write++) {
-      write(cluster, write);
+      write(cluster, write, TEXT);
       world.runFor(Duration.ofMillis(100));
     }
     world.await("the answers", PATIENCE, () -> answered == WRITES);
@@ -72,6 +75,40 @@ final class StarvedLogTest {
     assertThat(linkShare).isGreaterThan(0.75);
   }
 
+  /** Paced back-fill queues in the network before the leader, and no socket looks busy. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void latenessThatFollowsTheLeadIsNoFault(int logNodes) {
+    var shape = new Shape(logNodes, 3, 1, 1, 6, 1, 0, 256 << 20, 0);
+    var cluster = new SimCluster(1, shape, LogSettings.defaults());
+    SimWorld world = cluster.world();
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    world.runFor(Duration.ofSeconds(15));
+    long electionsBefore = cluster.count("skerry_log_elections_total");
+    world.network().addFilter((_, to, message) -> queueBeforeLeader(world, to, message));
+
+    for (int write = 0; write < 200; write++) {
+      write(cluster, write, "x");
+      world.runFor(Duration.ofMillis(250));
+    }
+
+    world.await("every write to be stored", PATIENCE, () -> stored == 200);
+    assertThat(cluster.count("skerry_log_elections_total") - electionsBefore)
+        .as("a takeover or two show that no one node is at fault")
+        .isBetween(1L, 2L);
+  }
+
+  private boolean queueBeforeLeader(SimWorld world, String to, Object message) {
+    boolean appends = message instanceof LogMessage.Batch || message instanceof LogMessage.Appends;
+    if (appends && !to.equals(loaded)) {
+      loaded = to;
+      world.network().heal();
+      world.network().slow(to, new SimNetwork.Drag(Duration.ofMillis(200), 0, false));
+    }
+    return true;
+  }
+
   private void starve(SimWorld world) {
     for (SimHost from : world.hosts(Role.LOG)) {
       for (SimHost to : world.hosts(Role.LOG)) {
@@ -94,10 +131,10 @@ final class StarvedLogTest {
             });
   }
 
-  private void write(SimCluster cluster, int number) {
+  private void write(SimCluster cluster, int number, String text) {
     BatchBuilder points = new BatchBuilder();
     for (int device = 0; device < ROWS; device++) {
-      points.point("event", Map.of("d", "d" + device), Writers.NOW_NANOS + number, TEXT);
+      points.point("event", Map.of("d", "d" + device), Writers.NOW_NANOS + number, text);
     }
     Slice batch = points.build();
     SimCluster.Gateway gateway = cluster.anyGateway().orElseThrow();
