@@ -60,6 +60,11 @@ public interface SeriesSnapshot extends AutoCloseable {
     default double cacheShare() {
       return 0;
     }
+
+    /** The size of the file, if it fetches one whole. Of equal such jobs, one will do. */
+    default long wholeBytes() {
+      return 0;
+    }
   }
 
   /** Jobs, to be run side by side, after which these scans seldom wait for the object store. */

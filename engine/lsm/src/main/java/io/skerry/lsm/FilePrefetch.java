@@ -27,7 +27,12 @@ record FilePrefetch(OpenFiles opener, FileInfo file, List<Selection> selections)
     return files.stream()
         .filter(file -> selections.stream().anyMatch(selection -> touches(selection, file)))
         .filter(file -> !opener.isLocal(file))
-        .<SeriesSnapshot.Prefetch>map(file -> new FilePrefetch(opener, file, selections))
+        .map(
+            file ->
+                opener
+                    .whole(file)
+                    .filter(_ -> !opener.isOpen(file))
+                    .orElseGet(() -> new FilePrefetch(opener, file, selections)))
         .toList();
   }
 

@@ -31,6 +31,9 @@ import java.util.stream.IntStream;
  * deletes from the object store: which files count is its caller's business.
  */
 public final class FileStore {
+  /** The most that {@link #prefetchesSince} fetches. */
+  private static final long NEWEST_BYTES_MAX = 16 << 20;
+
   private final CachedObjects objects;
   private final OpenFiles files;
   private final OpenVolumes volumes;
@@ -176,6 +179,26 @@ public final class FileStore {
         Merge.uncachedFiles(objects, mergeHeapBytes),
         mergeHeapBytes,
         (name, image) -> store(name, image, rolledUp));
+  }
+
+  /** Jobs that fetch the newest of a region's young files with points from a time on. */
+  public List<SeriesSnapshot.Prefetch> prefetchesSince(List<FileInfo> regionFiles, long minNanos) {
+    List<SeriesSnapshot.Prefetch> jobs = new ArrayList<>();
+    long bytes = 0;
+    for (FileInfo file : regionFiles.reversed()) {
+      long more = bytes + file.bytes();
+      if (file.provisional()
+          && file.maxNanos() >= minNanos
+          && more <= NEWEST_BYTES_MAX
+          && objects.hasRoomFor(more)) {
+        bytes = more;
+        for (int start = 0; start < file.bytes(); start += CachedObjects.WHOLE_BYTES_MAX) {
+          int end = Math.min((int) file.bytes(), start + CachedObjects.WHOLE_BYTES_MAX);
+          jobs.add(new RangePrefetch(objects, file.name(), start, end));
+        }
+      }
+    }
+    return jobs;
   }
 
   /** Drops the local copies of files that neither this call nor the last one names. Blocks. */

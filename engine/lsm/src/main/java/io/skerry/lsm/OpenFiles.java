@@ -123,12 +123,26 @@ final class OpenFiles {
   }
 
   /**
+   * The job that fetches a file, if it comes whole. A provisional file is young, and rules and
+   * dashboards soon read all over it. See journal/moves-and-the-store.md.
+   */
+  Optional<Prefetch> whole(FileInfo file) {
+    return comesWhole(file) ? Optional.of(new WholePrefetch(objects, file)) : Optional.empty();
+  }
+
+  private boolean comesWhole(FileInfo file) {
+    return file.provisional() && objects.isWorthFetchingWhole(file.bytes());
+  }
+
+  /**
    * Jobs that fetch all that a scan of the file will read, if that is {@link NeededPages known}.
    */
   Optional<List<Prefetch>> rangesOf(
       FileInfo file, SourceScan scan, Selection selection, ScanGuard guard) {
     if (objects.capacityBytes() < file.bytes()) {
       return Optional.empty();
+    } else if (comesWhole(file)) {
+      return whole(file).map(List::of);
     }
     boolean allTimes =
         selection.need() == Selection.Need.ALL_POINTS
@@ -241,7 +255,9 @@ final class OpenFiles {
   private <T> T read(
       FileInfo file, int offset, int length, CachedObjects.Miss miss, Function<Slice, T> check) {
     try {
-      return objects.read(file.name(), (int) file.bytes(), offset, length, miss, check);
+      return comesWhole(file)
+          ? objects.readFromWhole(file.name(), (int) file.bytes(), offset, length, miss, check)
+          : objects.read(file.name(), (int) file.bytes(), offset, length, miss, check);
     } catch (MalformedException e) {
       throw damaged(file, String.valueOf(e.getMessage()));
     }

@@ -25,6 +25,8 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bad file fails the read, a bad cache costs only time, and the caches keep their bounds. */
 final class FileFaultsTest {
@@ -178,7 +180,7 @@ final class FileFaultsTest {
     for (int point = 0; point < 300_000; point++) {
       batch.point("m" + point % 3, Map.of("device", "d" + point % 100), point, random.nextLong());
     }
-    FileInfo file = fixtures.start(UNCACHED).flush(Fixtures.buffer(batch.build()), "a");
+    FileInfo file = lasting(fixtures.start(UNCACHED).flush(Fixtures.buffer(batch.build()), "a"));
     var view = fixtures.start(LsmSettings.defaults()).view(List.of(file), List.of(), 0, () -> {});
     Selection selection = Selection.of(Matcher.metric("m1"));
 
@@ -205,7 +207,7 @@ final class FileFaultsTest {
 
   @Test
   void aColdListOfLabelsFetchesNoChunks() throws IOException {
-    List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 400, 1000));
+    List<FileInfo> files = List.of(lasting(write(fixtures.start(UNCACHED), "a", 400, 1000)));
     var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
     Selection all = Selection.of().withNeed(Selection.Need.LABELS);
     assertThat(roundsToPrefetch(view, all)).isOne();
@@ -214,6 +216,35 @@ final class FileFaultsTest {
     assertThat(devices).hasSize(400);
     assertThat(fixtures.metrics.sum("skerry_file_fetched_bytes_total"))
         .isLessThan(files.getFirst().bytes() / 50.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aYoungFileComesInOneRequestForAllItsReaders(boolean readAhead) throws IOException {
+    List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 200, 1000));
+    var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
+
+    for (int device = 0; device < 200; device += 10) {
+      Selection selection = Selection.of(Matcher.equal("device", "d" + device));
+      if (readAhead) {
+        assertThat(roundsToPrefetch(view, selection)).isEqualTo(device == 0 ? 1 : 0);
+      }
+      assertThat(Model.read(view, selection)).hasSize(1);
+    }
+
+    assertThat(fetches()).isOne();
+  }
+
+  @Test
+  void aFileThatTheDiskCannotKeepIsNotFetchedWholeForEachPage() throws IOException {
+    List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 200, 1000));
+    var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
+    fixtures.diskFull = true;
+
+    assertThat(Model.read(view, Selection.of(Matcher.equal("device", "d7")))).hasSize(1);
+
+    assertThat(fixtures.metrics.sum("skerry_file_fetched_bytes_total"))
+        .isLessThan(1.5 * files.getFirst().bytes());
   }
 
   @Test
@@ -231,6 +262,21 @@ final class FileFaultsTest {
       jobs = jobs.stream().flatMap(job -> job.run(ScanGuard.NONE).stream()).toList();
     }
     return rounds;
+  }
+
+  /** The same file, as if a merge had written it to stay. */
+  private static FileInfo lasting(FileInfo file) {
+    return new FileInfo(
+        file.name(),
+        file.bytes(),
+        file.indexBytes(),
+        file.indexChecksum(),
+        file.points(),
+        file.series(),
+        0,
+        false,
+        file.medianNanos(),
+        file.spans());
   }
 
   private int fetches() {

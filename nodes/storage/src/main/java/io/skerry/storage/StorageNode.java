@@ -19,6 +19,7 @@ import io.skerry.storage.files.FileWorkers;
 import io.skerry.storage.files.Flusher;
 import io.skerry.storage.files.Janitor;
 import io.skerry.storage.memory.Governor;
+import io.skerry.storage.region.CacheWarmer;
 import io.skerry.storage.region.Failovers;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Peers;
@@ -108,7 +109,8 @@ public final class StorageNode implements Node {
             peers,
             link::report,
             new FileWorkers(new Flusher(services), new Compactor(services, link::adopt), janitor),
-            new Failovers(context, writes.gateways()));
+            new Failovers(context, writes.gateways()),
+            new CacheWarmer(services, store::troubled));
     deleter = new Deleter(services, workers, regions);
     link.onDeleteSurvey(deleter::survey);
     link.onSweepLate(deleter::sweepLate);

@@ -229,12 +229,16 @@ public final class SimStore implements ObjectStore {
 
     @Override
     public Optional<byte[]> get(String key) throws IOException {
+      beforeGet(key);
+      return SimStore.this.get(key);
+    }
+
+    private void beforeGet(String key) throws IOException {
       beforeRead();
       if (failingGets.test(key)) {
         throw new IOException("the simulated store cannot read " + key);
       }
       process.prolongJob(getNanos.applyAsLong(key));
-      return SimStore.this.get(key);
     }
 
     @Override
@@ -246,7 +250,7 @@ public final class SimStore implements ObjectStore {
 
     @Override
     public byte[] getRange(String key, long offset, int length) throws IOException {
-      beforeRead();
+      beforeGet(key);
       return SimStore.this.getRange(key, offset, length);
     }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -17,6 +18,15 @@ import java.util.function.Function;
 public final class CachedObjects {
   /** A request to S3 takes about as long for any size up to this. */
   public static final int SEGMENT_BYTES = 1 << 20;
+
+  /** A larger object costs more to fetch whole than the ranges that its readers want. */
+  public static final int WHOLE_BYTES_MAX = 4 << 20;
+
+  /** What readers' misses may be fetching whole at once. Further ones fetch only their ranges. */
+  private static final int WHOLE_BYTES_AT_ONCE = 32 << 20;
+
+  /** Bytes that no reader has asked for take at most this fraction of the cache at a time. */
+  private static final int UNASKED_DIVISOR = 16;
 
   /** A smaller object is always fetched whole. */
   private static final int SMALL_BYTES = 128 << 10;
@@ -39,6 +49,7 @@ public final class CachedObjects {
   private final ObjectStore store;
   private final DiskCache disk;
   private final KeyedLocks fetches = new KeyedLocks();
+  private final Semaphore wholeBytes = new Semaphore(WHOLE_BYTES_AT_ONCE);
   private final Metrics.Counter requests;
   private final Metrics.Counter fetchedBytes;
 
@@ -80,6 +91,38 @@ public final class CachedObjects {
                       readLocally(object, offset, bytes, check)
                           .orElseGet(() -> fetch(fetch, offset, bytes, check)));
             });
+  }
+
+  /** Like {@link #read}, but a miss brings the whole object, which others are about to read. */
+  public <T> T readFromWhole(
+      String object, int size, int offset, int length, Miss miss, Function<Slice, T> check) {
+    if (!isLocal(object, offset, (long) offset + length)) {
+      miss.wantsSegments();
+      Fetch whole = new Fetch(object, 0, size);
+      fetches.inTurn(whole, () -> isLocal(object, size) || fetchIfRoom(whole));
+    }
+    return read(object, size, offset, length, miss, check);
+  }
+
+  private boolean fetchIfRoom(Fetch whole) {
+    if (!wholeBytes.tryAcquire(whole.end)) {
+      return false;
+    }
+    try {
+      return fetch(whole, 0, new byte[0], _ -> true);
+    } finally {
+      wholeBytes.release(whole.end);
+    }
+  }
+
+  /** Whether so many bytes that are fetched unasked would still be here for their readers. */
+  public boolean hasRoomFor(long bytes) {
+    return bytes <= disk.capacityBytes() / UNASKED_DIVISOR && disk.isWritable();
+  }
+
+  /** Whether {@link #readFromWhole} gains anything for an object of this size. */
+  public boolean isWorthFetchingWhole(long size) {
+    return size > SMALL_BYTES && size <= WHOLE_BYTES_MAX && hasRoomFor(size);
   }
 
   private static Fetch around(String object, int size, int start, int end, boolean inSegments) {

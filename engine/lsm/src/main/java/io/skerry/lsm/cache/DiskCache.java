@@ -71,6 +71,7 @@ public final class DiskCache {
   private final Map<String, NavigableMap<Long, Range>> byObject = new HashMap<>();
   private long usedBytes;
   private boolean loaded;
+  private volatile boolean writable = true;
 
   /** How often a file may have stayed on the disk unlisted, and how many of those are cleared. */
   private final AtomicLong strays = new AtomicLong();
@@ -121,10 +122,12 @@ public final class DiskCache {
       calls.call(() -> writeFile(range, content));
     } catch (IOException e) {
       LOG.debug("cannot write {} to the disk cache", range, e);
+      writable = false;
       delete(range);
       account(-charge(range));
       return;
     }
+    writable = true;
     publish(range).forEach(this::delete);
   }
 
@@ -138,6 +141,11 @@ public final class DiskCache {
       at = range.end();
     }
     return true;
+  }
+
+  /** Whether the last write to the disk succeeded. */
+  boolean isWritable() {
+    return writable;
   }
 
   long capacityBytes() {

@@ -8,16 +8,26 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.SeriesSnapshot.Prefetch;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs scans' {@link Prefetch} jobs many at a time. Scans take turns by rank. Used on the loop. */
 final class Prefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(Prefetcher.class);
-  private static final int RUNNING_MAX = 64;
+  private static final int PLACES = 64;
+
+  /**
+   * A whole file takes a place for each so many bytes. So after a failover the fetches wait here,
+   * where rules go first, and not in the store.
+   */
+  private static final int WHOLE_BYTES_PER_PLACE = 256 << 10;
 
   /** Beyond this, a scan would push out what it has fetched before it has read it. */
   private static final double CACHE_SHARE_MAX = 0.5;
@@ -69,7 +79,11 @@ final class Prefetcher {
 
   private final Loop loop;
   private final FairQueue<Batch> batches = new FairQueue<>();
-  private int running;
+
+  /** The whole files that are being fetched, and the scans that wait for each. */
+  private final Map<Prefetch, List<Batch>> wholeFiles = new HashMap<>();
+
+  private int placesTaken;
   private long silentSinceNanos;
 
   Prefetcher(Loop loop) {
@@ -89,11 +103,11 @@ final class Prefetcher {
 
   /** For how long jobs have run and none has ended. */
   long silentNanos() {
-    return running == 0 ? 0 : loop.nowNanos() - silentSinceNanos;
+    return placesTaken == 0 ? 0 : loop.nowNanos() - silentSinceNanos;
   }
 
   private void fill() {
-    while (running < RUNNING_MAX && !batches.isEmpty()) {
+    while (placesTaken < PLACES && !batches.isEmpty()) {
       Batch batch = batches.removeNext();
       if (batch.hasNext()) {
         batches.addLast(batch.client, batch);
@@ -106,11 +120,19 @@ final class Prefetcher {
   }
 
   private void run(Batch batch, Prefetch job) {
-    if (running++ == 0) {
-      silentSinceNanos = loop.nowNanos();
-    }
     batch.cacheShare += job.cacheShare();
     batch.unfinished++;
+    if (job.wholeBytes() > 0) {
+      List<Batch> waiting = wholeFiles.computeIfAbsent(job, _ -> new ArrayList<>());
+      waiting.add(batch);
+      if (waiting.size() > 1) {
+        return;
+      }
+    }
+    if (placesTaken == 0) {
+      silentSinceNanos = loop.nowNanos();
+    }
+    placesTaken += placesOf(job);
     loop.offload(
         Loop.Pool.FETCH,
         () -> {
@@ -124,18 +146,26 @@ final class Prefetcher {
             batch.queued = true;
             batches.addLast(batch.client, batch);
           }
-          onEnd(batch);
+          onEnd(batch, job);
         },
         failure -> {
           LOG.debug("Cannot read ahead", failure);
-          onEnd(batch);
+          onEnd(batch, job);
         });
   }
 
-  private void onEnd(Batch batch) {
-    running--;
+  private static int placesOf(Prefetch job) {
+    return 1 + (int) (job.wholeBytes() / WHOLE_BYTES_PER_PLACE);
+  }
+
+  private void onEnd(Batch batch, Prefetch job) {
+    placesTaken -= placesOf(job);
     silentSinceNanos = loop.nowNanos();
-    batch.finishOne();
+    if (job.wholeBytes() > 0) {
+      Objects.requireNonNull(wholeFiles.remove(job)).forEach(Batch::finishOne);
+    } else {
+      batch.finishOne();
+    }
     fill();
   }
 }

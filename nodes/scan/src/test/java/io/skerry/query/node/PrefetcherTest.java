@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 final class PrefetcherTest {
@@ -35,7 +36,7 @@ final class PrefetcherTest {
             Rank rank = scan < PANELS ? Rank.DASHBOARD : Rank.RULE;
             prefetcher.start(
                 new ReadClient(rank, "", 0),
-                List.of(new ColdRegion()),
+                List.of(new ColdRegion(Collections.nCopies(5, _ -> List.of()))),
                 List.of(),
                 memory.newBudget(),
                 () -> done.add(rank));
@@ -46,10 +47,49 @@ final class PrefetcherTest {
     assertThat(done.indexOf(Rank.RULE)).isLessThan(PANELS / 10);
   }
 
-  private static final class ColdRegion implements SeriesSnapshot {
+  @Test
+  void scansThatWantTheSameWholeFilesShareTheirFetches() {
+    var world = new SimWorld(1, SimWorld.spec(1, 1, 3));
+    SimHost host = world.addHost(Role.STORAGE, "s1");
+    Prefetcher prefetcher = host.start(context -> new Prefetcher(context.loop()));
+    var memory = new QueryMemory(1 << 30);
+    var fetches = new AtomicInteger();
+    var region = new ColdRegion(List.of(new WholeFile("a", fetches), new WholeFile("b", fetches)));
+    List<Integer> fetchesWhenDone = new ArrayList<>();
+
+    host.post(
+        () -> {
+          for (int scan = 0; scan < PANELS; scan++) {
+            prefetcher.start(
+                ReadClient.UNKNOWN,
+                List.of(region),
+                List.of(),
+                memory.newBudget(),
+                () -> fetchesWhenDone.add(fetches.get()));
+          }
+        });
+    world.await("every scan", Duration.ofMinutes(1), () -> fetchesWhenDone.size() == PANELS);
+
+    assertThat(fetchesWhenDone).containsOnly(2);
+  }
+
+  private record WholeFile(String name, AtomicInteger fetches) implements SeriesSnapshot.Prefetch {
+    @Override
+    public List<SeriesSnapshot.Prefetch> run(ScanGuard guard) {
+      fetches.incrementAndGet();
+      return List.of();
+    }
+
+    @Override
+    public long wholeBytes() {
+      return 2 << 20;
+    }
+  }
+
+  private record ColdRegion(List<Prefetch> jobs) implements SeriesSnapshot {
     @Override
     public List<Prefetch> prefetches(List<Selection> selections) {
-      return Collections.nCopies(5, _ -> List.of());
+      return jobs;
     }
 
     @Override

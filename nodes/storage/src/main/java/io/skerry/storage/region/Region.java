@@ -49,6 +49,9 @@ public final class Region {
   private Standing standing = new Standing.Unknown();
   private @Nullable ClaimBack claimBack;
 
+  /** Only while it is catching up, from when it has a manifest. */
+  private CacheWarmer.@Nullable Warming warming;
+
   /** Kept from one order to the next, while the region is loading. */
   private Optional<Role.Voucher> voucher = Optional.empty();
 
@@ -291,6 +294,7 @@ public final class Region {
     } else if (role instanceof Role.Loading loading && described()) {
       takeOver(loading);
     } else if (role instanceof Role.CatchingUp catchingUp
+        && warmCache()
         && (level || (catchingUp.isOutrun() && mayReplay()))
         && !data.lacksTable()
         && takesWrites()) {
@@ -300,6 +304,14 @@ public final class Region {
     }
     standing = standing.reached(data.applied(), level);
     data.wakeWaiters();
+  }
+
+  /** Starts to fetch the recent files once it knows them. Says whether a claim need not wait. */
+  private boolean warmCache() {
+    if (warming == null && data.checkpoint().version() > 0) {
+      warming = workers.warmer().start(data.manifest().files(), this::onReplayed);
+    }
+    return warming == null || warming.isOver();
   }
 
   /** Replay waits for memory. A flush by the leader frees some, and shortens what is to replay. */
@@ -487,6 +499,10 @@ public final class Region {
     role = next;
     voucher = voucher.filter(_ -> next instanceof Role.Loading);
     last.end();
+    if (warming != null) {
+      warming.cancel();
+      warming = null;
+    }
     workers.failovers().onChange(last, next);
     if (last instanceof Leader) {
       workers.writes().route(id, null);

@@ -10,4 +10,5 @@ public record Workers(
     Peers peers,
     Consumer<RegionReport> controller,
     FileWorkers files,
-    Failovers failovers) {}
+    Failovers failovers,
+    CacheWarmer warmer) {}

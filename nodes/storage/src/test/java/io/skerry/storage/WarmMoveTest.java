@@ -1,0 +1,79 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.lsm.FileInfo;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.storage.services.StorageSettings;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each of two regions has an old file and three recent ones. */
+class WarmMoveTest {
+  private static final int RECENT_FILES = 3;
+
+  private final Rig rig =
+      new Rig(
+          1,
+          2,
+          StorageSettings.defaults()
+              .withLsm(StorageSettings.defaults().lsm().withDay(Rig.UNSETTLED.lsm().day())));
+
+  @BeforeEach
+  void flushFiles() {
+    long nowNanos = rig.node("s1").services().loop().wallMillis() * 1_000_000;
+    for (int region : new int[] {0, 1}) {
+      rig.write(region, 1, 0);
+      rig.flush(region);
+      for (int file = 0; file < RECENT_FILES; file++) {
+        var batch = new BatchBuilder().point("m", Map.of(), nowNanos + file, 1L).build();
+        long before = rig.sender.acknowledged(region);
+        rig.host("g1").post(() -> rig.sender.write(region, batch));
+        rig.await("an acknowledgement", () -> rig.sender.acknowledged(region) > before);
+        rig.flush(region);
+      }
+    }
+  }
+
+  @Test
+  void theTargetHasTheRecentFilesBeforeItClaimsAndWritesDoNotWaitForThem() {
+    rig.world.store().delayGets(this::isFile, Duration.ofMillis(300));
+    rig.keepWriting(2, () -> rig.sender.write(0));
+
+    assertThat(millisToMove(0)).isBetween(300L, 500L);
+
+    assertThat(rig.host("s2").metrics().sum("skerry_file_fetches_total")).isEqualTo(RECENT_FILES);
+    rig.stopWriting();
+    assertThat(rig.sender.longestWait(0)).isLessThan(Duration.ofMillis(70));
+  }
+
+  @Test
+  void aStoreThatHangsHoldsUpOneMoveBrieflyAndNoOther() {
+    rig.world.store().delayGets(this::isFile, Duration.ofSeconds(30));
+
+    assertThat(millisToMove(0)).isLessThan(1200);
+    assertThat(millisToMove(1)).isLessThan(200);
+  }
+
+  @Test
+  void aStoreThatFailsHoldsUpNoMove() {
+    rig.world.store().failGets(this::isFile);
+
+    assertThat(millisToMove(0)).isLessThan(200);
+  }
+
+  private boolean isFile(String key) {
+    return rig.node("s1").regions().all().stream()
+        .flatMap(region -> region.data().manifest().files().stream())
+        .map(FileInfo::name)
+        .anyMatch(key::equals);
+  }
+
+  private long millisToMove(int region) {
+    long startNanos = rig.world.nowNanos();
+    rig.move(region, "s2");
+    return (rig.world.nowNanos() - startNanos) / 1_000_000;
+  }
+}
