@@ -109,3 +109,13 @@ Two more things to try are to have a move's target fetch the newest files whole 
 
 **Seen and left.** Just before minute 20, with no fault injected, one storage machine answered late and was set aside. Writes waited for up to 2.4 s.
 A standby that is cut off with its zone still takes over as the zone returns, at no cost that we could see.
+
+## The third run
+
+[A move now costs the store a tenth of the requests](moves-and-the-store.md), but as many bytes. One machine cannot answer these, since its store is a loopback away and it holds a fiftieth of the day:
+
+1. Was the store's limit one of requests or of bytes? If of bytes, whole files make it worse once regions have a quarter of an hour behind them.
+2. Do rules get their files in time when a zone's 320 regions all start cold?
+3. How much of the writes' p99 is the moves' doing? On one quiet machine it is 5 ms.
+
+All three need the whole load, so it runs on the second run's machines, for a quarter of an hour.

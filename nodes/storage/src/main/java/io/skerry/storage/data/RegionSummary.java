@@ -23,6 +23,9 @@ public final class RegionSummary {
   private static final LabelSummary NO_LABELS = new LabelSummary();
   private static final long FORGOTTEN = -1;
 
+  /** Every gateway needs a new copy after a move. One this small is sent as it stands. */
+  private static final int WHOLE_COPY_BYTES_MAX = 256 << 10;
+
   private final RegionData data;
   private final FileStore files;
   private long epoch = FORGOTTEN;
@@ -98,7 +101,10 @@ public final class RegionSummary {
     return true;
   }
 
-  /** Up to so many further texts for a copy. Empty unless it remembers, and its table lasts. */
+  /**
+   * Further texts for a copy, of which it hashes up to so many. Empty unless it remembers, and its
+   * table lasts.
+   */
   public Optional<SummaryUpdate> updateFor(Position copy, int textsMax) {
     SeriesTable table = data.table();
     if (epoch == FORGOTTEN
@@ -113,14 +119,15 @@ public final class RegionSummary {
             table == null ? 0 : table.id(),
             table == null ? 0 : table.count());
     int from = copy.isInTableOf(end) ? Math.min(copy.count(), end.count()) : 0;
-    int to = Math.min(end.count(), from + textsMax);
+    boolean whole = from == 0 && labels.heapBytes() <= WHOLE_COPY_BYTES_MAX;
+    int to = whole ? end.count() : Math.min(end.count(), from + textsMax);
     return Optional.of(
         new SummaryUpdate(
             from,
             new Position(end.region(), epoch, end.table(), to),
             to == end.count() ? data.applied() : -1,
             describedAfterNanos,
-            (table == null ? NO_LABELS : table.labelsOf(from, to)).toArray()));
+            (whole || table == null ? labels : table.labelsOf(from, to)).toArray()));
   }
 
   private LabelSummary labelsOfTable() {
