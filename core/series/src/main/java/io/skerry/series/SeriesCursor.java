@@ -30,6 +30,11 @@ public interface SeriesCursor extends AutoCloseable {
   /** The current series' identity. Valid until the next call of {@link #next}. */
   SeriesKey key();
 
+  /** The current series' group. A store may know it from an earlier series, and read no key. */
+  default int group(Grouper grouper) {
+    return grouper.groupOf(key());
+  }
+
   /**
    * The current series' points in the time range: never empty, unless only labels were asked for or
    * it has {@link #buckets}. Valid until the next call of {@link #next}. The caller may modify

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
+import io.skerry.lsm.scan.LabelMemo;
 import io.skerry.rows.NumberedTexts;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelKeys;
@@ -56,24 +57,19 @@ final class LabelIndex {
     boolean anyKey =
         selection.keyMatcherCount() == (candidates != null && candidates.exact ? 1 : 0);
     streams.prepareFor(count, guard);
-    ByteWriter scratch = new ByteWriter();
-    int tested = 0;
     int kept = 0;
     long listBytes = (long) Integer.BYTES * Math.min(count, contents.keyCount);
     guard.reserve(listBytes);
     int[] selected = new int[Math.min(count, contents.keyCount)];
     for (int index = 0; index < count; index++) {
       int key = candidates == null ? index : candidates.keys.get(index);
-      if (contents.firstStream(key) < 0) {
-        continue;
-      }
-      if (streams.first(key) != SelectedStreams.NONE
-          && (anyKey || matches(selection, contents.texts.text(key, scratch)))) {
+      if (streams.first(key) != SelectedStreams.NONE) {
         selected[kept++] = key;
       }
-      if (++tested % KEYS_PER_REPORT == 0) {
-        guard.admitKeys(KEYS_PER_REPORT);
-      }
+    }
+    guard.admitKeys(selected.length / KEYS_PER_REPORT * KEYS_PER_REPORT);
+    if (!anyKey) {
+      kept = keepMatching(selected, kept, contents, selection, guard);
     }
     guard.reserve((long) Integer.BYTES * kept);
     int[] accepted = Arrays.copyOf(selected, kept);
@@ -81,17 +77,48 @@ final class LabelIndex {
     return accepted;
   }
 
-  private static boolean matches(Selection selection, Slice key) {
-    return selection.matchesKey(key.array(), key.offset(), key.length());
+  /** Moves those of the first keys that the matchers accept to the front, and counts them. */
+  private static int keepMatching(
+      int[] keys, int count, BufferContents contents, Selection selection, ScanGuard guard) {
+    List<byte[]> names = new ArrayList<>();
+    for (Matcher matcher : selection.matchers()) {
+      if (!matcher.onMetricName()) {
+        names.add(matcher.nameBytes());
+      }
+    }
+    LabelMemo memo =
+        selection.namesReplica() ? null : LabelMemo.of(contents.table, names, count, guard);
+    ByteWriter scratch = new ByteWriter();
+    int kept = 0;
+    for (int index = 0, tested = 0; index < count; index++) {
+      int key = keys[index];
+      int matches = memo == null ? LabelMemo.UNKNOWN : memo.get(key);
+      if (matches == LabelMemo.UNKNOWN) {
+        Slice text = contents.texts.text(key, scratch);
+        matches = selection.matchesKey(text.array(), text.offset(), text.length()) ? 1 : 0;
+        if (memo != null) {
+          memo.put(key, matches);
+        }
+        if (++tested % KEYS_PER_REPORT == 0) {
+          guard.check();
+        }
+      }
+      keys[kept] = key;
+      kept += matches;
+    }
+    if (memo != null) {
+      guard.release(memo.heapBytes());
+    }
+    return kept;
   }
 
-  /** A superset from the narrowest matcher that lists its values, or null if there is none. */
+  /** A superset from the narrowest matcher that lists its values. Null if that is most keys. */
   private synchronized @Nullable Candidates candidates(
       BufferContents contents, Selection selection, ScanGuard guard) {
     Postings narrowest = null;
     Matcher narrowestMatcher = null;
     int[] narrowestHashes = new int[0];
-    long fewest = contents.keyLimit;
+    long fewest = contents.keyLimit / 2 + 1;
     for (Matcher matcher : selection.matchers()) {
       List<String> values = matcher.onMetricName() ? null : matcher.requiredValues();
       Postings postings = values == null ? null : postings(matcher.nameBytes(), contents);

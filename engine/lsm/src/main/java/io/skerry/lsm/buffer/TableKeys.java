@@ -1,6 +1,7 @@
 package io.skerry.lsm.buffer;
 
 import io.skerry.lsm.scan.KeyTable;
+import io.skerry.lsm.scan.LabelColumns;
 import io.skerry.rows.NumberedTexts;
 
 /** A table's texts, and what its buffers have worked out about the keys among them. */
@@ -8,6 +9,7 @@ public final class TableKeys {
   final LabelIndex labels = new LabelIndex();
   final KeyOrder order;
   private final NumberedTexts texts;
+  private final LabelColumns columns = new LabelColumns();
   private final Object identity = new Object();
 
   public TableKeys(NumberedTexts texts) {
@@ -20,10 +22,10 @@ public final class TableKeys {
   }
 
   KeyTable now() {
-    return new KeyTable(identity, texts, texts.count());
+    return new KeyTable(identity, texts, texts.count(), columns);
   }
 
   public long heapBytes() {
-    return texts.heapBytes() + labels.heapBytes() + order.heapBytes();
+    return texts.heapBytes() + labels.heapBytes() + order.heapBytes() + columns.heapBytes();
   }
 }

@@ -1,5 +1,7 @@
 package io.skerry.lsm.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.ReplicaMarks;
@@ -53,6 +55,7 @@ final class KeyBatches {
   /** Whether there is one source, and none of its keys has a mark. */
   private final boolean alone;
 
+  private final int @Nullable [] tableNumbersAlone;
   private final boolean hasCopies;
 
   /** The marks in the batch, and the number among them for each of {@link #numbers}. */
@@ -66,6 +69,8 @@ final class KeyBatches {
   KeyBatches(List<SourceScan> scans, boolean hasCopies, ScanGuard guard) {
     this.hasCopies = hasCopies;
     alone = scans.size() == 1 && !hasCopies;
+    KeyTable table = scans.getLast().table();
+    tableNumbersAlone = alone && table != null ? scans.getLast().numbersIn(table) : null;
     this.scans = scans;
     this.guard = guard;
     keyMemory = new Reservation(guard);
@@ -254,6 +259,18 @@ final class KeyBatches {
     }
     int place = keyNumber - from[source];
     return alone ? place : numbers.get(firstNumber[source] + place);
+  }
+
+  /** The table that has all the keys, if they are known by its numbers. */
+  @Nullable KeyTable table() {
+    return alone || numbered != null ? scans.getLast().table() : null;
+  }
+
+  /** The {@link #table}'s number for a key of the batch. */
+  int tableNumber(int number) {
+    return numbered != null
+        ? numbered.tableNumber(number)
+        : requireNonNull(tableNumbersAlone)[from[0] + number];
   }
 
   /** The batch's number for the mark of one of a source's keys, in a scan that has copies. */

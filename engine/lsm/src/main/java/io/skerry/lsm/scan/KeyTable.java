@@ -9,4 +9,4 @@ import io.skerry.rows.NumberedTexts;
  * @param identity the same for every moment of one table. It refers to none of the table's memory
  * @param count how many texts it has
  */
-public record KeyTable(Object identity, NumberedTexts texts, int count) {}
+public record KeyTable(Object identity, NumberedTexts texts, int count, LabelColumns columns) {}

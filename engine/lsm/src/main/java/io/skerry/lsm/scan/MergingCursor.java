@@ -9,6 +9,7 @@ import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Values;
 import io.skerry.series.Bucket;
 import io.skerry.series.Floats;
+import io.skerry.series.Grouper;
 import io.skerry.series.Points;
 import io.skerry.series.Reservation;
 import io.skerry.series.RollupMark;
@@ -105,6 +106,11 @@ public final class MergingCursor implements SeriesCursor {
   private final Reservation markMemory;
   private final ReplicaChoice choice;
   private final Margins margins;
+
+  /** The last to be asked for, and the groups that it has found. */
+  private @Nullable Grouper grouper;
+
+  private @Nullable LabelMemo groups;
 
   /**
    * Opens a scan over sources given oldest first: a later source's point replaces an earlier's. It
@@ -643,6 +649,33 @@ public final class MergingCursor implements SeriesCursor {
       unspelled = NO_SERIES;
     }
     return key;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public int group(Grouper by) {
+    if (by != grouper) {
+      grouper = by;
+      if (groups != null) {
+        guard.release(groups.heapBytes());
+      }
+      KeyTable table = batches.table();
+      int keyCount = scans.getLast().keyCount();
+      groups =
+          table == null
+              ? null
+              : LabelMemo.of(table, by.labelNames(), Math.max(keyCount, batches.size()), guard);
+    }
+    if (groups == null || unspelled == NO_SERIES) {
+      return by.groupOf(key());
+    }
+    int number = batches.tableNumber(unspelled);
+    int group = groups.get(number);
+    if (group == LabelMemo.UNKNOWN) {
+      group = by.groupOf(key());
+      groups.put(number, group);
+    }
+    return group;
   }
 
   @Override

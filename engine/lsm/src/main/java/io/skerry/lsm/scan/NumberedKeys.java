@@ -82,6 +82,10 @@ final class NumberedKeys {
     return inBatch[tableNumbers[source][keyNumber]] - 1;
   }
 
+  int tableNumber(int number) {
+    return inTable[number];
+  }
+
   void key(int number, String metric, SeriesKey into) {
     spelled.reset();
     table.texts().appendText(inTable[number], spelled);

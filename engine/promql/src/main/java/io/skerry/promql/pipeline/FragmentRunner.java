@@ -30,7 +30,7 @@ public final class FragmentRunner {
   private final class Lane {
     final Pipeline pipeline;
     final boolean erasesName;
-    final boolean ignoresLabels;
+    final boolean groupsByLabels;
     final double[] sourceValues;
     final List<UnaryOperator<double[]>> stages = new ArrayList<>();
     final int stagesBeforeJoin;
@@ -47,7 +47,7 @@ public final class FragmentRunner {
     Lane(Pipeline pipeline) {
       this.pipeline = pipeline;
       erasesName = pipeline.erasesName();
-      ignoresLabels = pipeline.ignoresLabels();
+      groupsByLabels = pipeline.groupsByLabels();
       stagesBeforeJoin = pipeline.stagesBeforeJoin();
       sourceValues = budget.doubles(pipeline.source().times().count());
       for (Stage stage : pipeline.stages()) {
@@ -70,6 +70,17 @@ public final class FragmentRunner {
       }
     }
 
+    /** Takes the source's values all the way, and mostly reads no key. */
+    void addToGroup(SeriesCursor series) {
+      double[] values = sourceValues;
+      for (int stage = 0; stage < stages.size(); stage++) {
+        values = stages.get(stage).apply(values);
+      }
+      if (Row.anyPresent(values)) {
+        grouped().add(series, erasesName, values);
+      }
+    }
+
     GroupedSeries grouped() {
       if (grouped == null) {
         grouped =
@@ -87,7 +98,6 @@ public final class FragmentRunner {
   private final Window window = new Window();
   private final BucketWindows overBuckets = new BucketWindows();
   private final SeriesKey current = new SeriesKey();
-  private final SeriesKey noLabels = new SeriesKey();
 
   public FragmentRunner(List<Pipeline> pipelines, QueryBudget budget) {
     this(pipelines, budget, budget);
@@ -119,7 +129,6 @@ public final class FragmentRunner {
       endBatch(fragment, sink);
       lane.batch = series.batch();
     }
-    SeriesKey key = lane.ignoresLabels ? noLabels : series.key();
     RangeCall source = lane.pipeline.source();
     Floats floats = series.floats();
     Samples samples =
@@ -131,12 +140,19 @@ public final class FragmentRunner {
       return;
     }
     if (lane.pipeline.output() instanceof Pipeline.RawPoints) {
-      sink.accept(fragment, new Partial(key.toLabels(), samples.copyNanos(), samples.copyValues()));
+      sink.accept(
+          fragment,
+          new Partial(series.key().toLabels(), samples.copyNanos(), samples.copyValues()));
       return;
     }
-    current.set(lane.erasesName ? "" : key.metric(), key.bytes(), key.offset(), key.length());
     source.evaluate(samples, window, lane.sourceValues, guard);
     overBuckets.evaluate(source, samples, buckets, lane.sourceValues, window, guard);
+    if (lane.groupsByLabels) {
+      lane.addToGroup(series);
+      return;
+    }
+    SeriesKey key = series.key();
+    current.set(lane.erasesName ? "" : key.metric(), key.bytes(), key.offset(), key.length());
     run(fragment, 0, lane.stagesBeforeJoin, lane.sourceValues, sink);
   }
 

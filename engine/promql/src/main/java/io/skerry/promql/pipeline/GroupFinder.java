@@ -2,17 +2,20 @@ package io.skerry.promql.pipeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.promql.model.Grouping;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.series.ByteKeyTable;
+import io.skerry.series.Grouper;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.Labels;
 import io.skerry.series.SeriesKey;
 import java.util.Arrays;
+import java.util.List;
 
 /** Numbers the groups that stored series fall into, working on their key bytes alone. */
-final class GroupFinder {
+final class GroupFinder implements Grouper {
   private final boolean without;
   private final boolean keepsMetric;
   private final byte[][] names;
@@ -40,8 +43,20 @@ final class GroupFinder {
     return table.size();
   }
 
-  int find(SeriesKey key) {
-    if (names.length == 0 && !without && table.size() == 1) {
+  /** Whether all series fall into one group, which it has found. */
+  boolean hasItsOnlyGroup() {
+    return names.length == 0 && !without && table.size() == 1;
+  }
+
+  @Override
+  public List<byte[]> labelNames() {
+    Invariant.check(!without && !keepsMetric, "only the named labels decide a group");
+    return List.of(names);
+  }
+
+  @Override
+  public int groupOf(SeriesKey key) {
+    if (hasItsOnlyGroup()) {
       return 0;
     }
     encode(key);

@@ -3,6 +3,7 @@ package io.skerry.promql.pipeline;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.Row;
 import io.skerry.series.Labels;
+import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import java.util.function.Consumer;
 
@@ -24,11 +25,25 @@ final class GroupedSeries {
 
   /** Allocates nothing if the series falls into a known group of a reduction. */
   void add(SeriesKey key, double[] values) {
-    int group = finder.find(key);
+    int group = finder.groupOf(key);
     if (groups instanceof Groups.Folding folding) {
       folding.add(group, values);
     } else if (groups instanceof Picks picks && picks.wants(group, values)) {
       picks.add(group, new Row(key.toLabels(), false, values.clone()));
+    }
+  }
+
+  /** The same for a cursor's series, where groups go {@code by} labels other than the name. */
+  void add(SeriesCursor series, boolean erasesName, double[] values) {
+    int group = finder.hasItsOnlyGroup() ? 0 : series.group(finder);
+    if (groups instanceof Picks picks) {
+      if (picks.wants(group, values)) {
+        Labels labels = series.key().toLabels();
+        Labels kept = erasesName ? Labels.wrap("", labels.key()) : labels;
+        picks.add(group, new Row(kept, false, values.clone()));
+      }
+    } else {
+      ((Groups.Folding) groups).add(group, values);
     }
   }
 
@@ -37,7 +52,7 @@ final class GroupedSeries {
     byte[] bytes = partial.labels().key();
     SeriesKey key = new SeriesKey().set(partial.labels().metric(), bytes, 0, bytes.length);
     if (groups instanceof Groups.Folding folding) {
-      folding.merge(finder.find(key), partial.values());
+      folding.merge(finder.groupOf(key), partial.values());
     } else {
       add(key, partial.values());
     }

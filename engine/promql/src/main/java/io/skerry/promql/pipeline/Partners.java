@@ -51,8 +51,8 @@ public final class Partners {
   /** Keeps the row's values, and never changes them. */
   public void add(Row row) {
     SeriesKey key = keyOf(row);
-    int signature = signatures.find(key);
-    int number = copiedNumbers.find(key);
+    int signature = signatures.groupOf(key);
+    int number = copiedNumbers.groupOf(key);
     if (number == copied.size()) {
       copied.add(copiedNumbers.labels(number));
     }

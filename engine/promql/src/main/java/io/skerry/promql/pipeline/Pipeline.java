@@ -6,6 +6,7 @@ import io.skerry.promql.model.Aggregator;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Grouping;
 import io.skerry.promql.model.Scalars;
+import io.skerry.series.Labels;
 import io.skerry.series.Selection;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -77,17 +78,16 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
         : used;
   }
 
-  /** Whether it gives the same whatever labels the series have. */
-  boolean ignoresLabels() {
+  /** Whether all that it does with a series is to add it to the group of some named labels. */
+  boolean groupsByLabels() {
     for (Stage stage : stages) {
       if (stage.partner().isPresent() || stage instanceof Stage.Joined) {
         return false;
       }
     }
-    return output instanceof Aggregation(var aggregator, var grouping, _)
-        && !aggregator.picksSeries()
+    return output instanceof Aggregation(_, var grouping, _)
         && !grouping.without()
-        && grouping.names().isEmpty()
+        && !grouping.keeps(Labels.METRIC_NAME)
         && stagesBeforeJoin() == stages.size();
   }
 

@@ -3,6 +3,7 @@ package io.skerry.storage.data;
 import io.skerry.series.Bucket;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.Floats;
+import io.skerry.series.Grouper;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
@@ -120,6 +121,11 @@ final class RevocableSnapshot implements SeriesSnapshot {
     @Override
     public SeriesKey key() {
       return valid(cursor).key();
+    }
+
+    @Override
+    public int group(Grouper grouper) {
+      return valid(cursor).group(grouper);
     }
 
     @Override

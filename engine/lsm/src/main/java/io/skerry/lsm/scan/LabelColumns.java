@@ -1,0 +1,97 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.NumberedTexts;
+import io.skerry.series.ByteKeyTable;
+import io.skerry.series.LabelKeys;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each label that has few values in a table, the number of its value in every key. Readers
+ * build it, for the names they ask about, so writing pays nothing for it. Safe for any thread.
+ */
+public final class LabelColumns {
+  private static final int NAMES_MAX = 16;
+  private static final int NAME_BYTES_MAX = 128;
+  private static final int HEAP_PER_NAME = 160 + NAME_BYTES_MAX;
+
+  /** A label has no column if its distinct values take more than these two allow. */
+  private static final int VALUE_BYTES = 1 << 10;
+
+  private static final int VALUE_BYTES_PER_KEY = 4;
+
+  /** By the table's number, a number below {@code valueCount}. It may have room for more keys. */
+  record Values(char[] ofKey, int valueCount) {}
+
+  private final Map<Slice, Builder> byName = new HashMap<>();
+  private volatile long heapBytes;
+
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  /** A label's column for the first texts of the table, or null if it has none. */
+  synchronized @Nullable Values of(byte[] name, NumberedTexts texts, int count) {
+    Builder column = byName.get(Slice.of(name));
+    long others = heapBytes - (column == null ? 0 : column.heapBytes());
+    if (column == null) {
+      if (byName.size() == NAMES_MAX || name.length > NAME_BYTES_MAX) {
+        return null;
+      }
+      column = new Builder();
+      byName.put(Slice.of(name), column);
+    }
+    Values values = column.extendTo(count, name, texts);
+    heapBytes = others + column.heapBytes();
+    return values;
+  }
+
+  private static final class Builder {
+    private ByteKeyTable values = new ByteKeyTable();
+    private char[] ofKey = {};
+    private int size;
+
+    /** A young table has few keys for each value, so it is tried again once it has doubled. */
+    private int givenUpAt;
+
+    long heapBytes() {
+      return HEAP_PER_NAME + values.heapBytes() + (long) Character.BYTES * ofKey.length;
+    }
+
+    @Nullable Values extendTo(int count, byte[] name, NumberedTexts texts) {
+      if (count < 2L * givenUpAt) {
+        return null;
+      } else if (count > size && !addKeys(count, name, texts)) {
+        values = new ByteKeyTable();
+        ofKey = new char[0];
+        size = 0;
+        givenUpAt = count;
+        return null;
+      }
+      return new Values(ofKey, values.size());
+    }
+
+    private boolean addKeys(int count, byte[] name, NumberedTexts texts) {
+      if (count > ofKey.length) {
+        ofKey = Arrays.copyOf(ofKey, count + count / 8);
+      }
+      long bytesMax = VALUE_BYTES + (long) VALUE_BYTES_PER_KEY * count;
+      for (ByteWriter key = new ByteWriter(); size < count; size++) {
+        if (texts.mayBeKey(size)) {
+          byte[] bytes = texts.text(size, key).array();
+          long span = LabelKeys.find(bytes, 0, key.size(), name);
+          int value = values.intern(bytes, LabelKeys.start(span), LabelKeys.end(span));
+          if (value > Character.MAX_VALUE || values.heapBytes() > bytesMax) {
+            return false;
+          }
+          ofKey[size] = (char) value;
+        }
+      }
+      return true;
+    }
+  }
+}

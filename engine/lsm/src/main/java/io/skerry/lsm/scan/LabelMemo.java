@@ -1,0 +1,93 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.series.ScanGuard;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers, for one scan, a result that depends only on some of a key's labels. So of a table's
+ * keys that agree in those labels, mostly just the first is spelled out.
+ */
+public final class LabelMemo {
+  public static final int UNKNOWN = -1;
+
+  /** The columns cover the whole table, which a scan of fewer keys does not repay. */
+  private static final int KEYS_MIN = 32;
+
+  private static final int TEXTS_PER_KEY_MAX = 16;
+  private static final int SLOTS_MAX = 1 << 14;
+  private static final int HEAP_PER_SLOT = Long.BYTES + Integer.BYTES;
+
+  private final LabelColumns.Values[] columns;
+  private final int slotBits;
+
+  /** One more than the {@link #codeOf code} whose result each slot has, or zero. */
+  private final long[] codes;
+
+  private final int[] results;
+
+  /** For a scan of so many of a table's keys. Null if it would not pay. */
+  public static @Nullable LabelMemo of(
+      KeyTable table, List<byte[]> names, int keyCount, ScanGuard guard) {
+    if (keyCount < KEYS_MIN
+        || table.count() > (long) TEXTS_PER_KEY_MAX * keyCount
+        || !guard.indexesLabels()) {
+      return null;
+    }
+    var columns = new LabelColumns.Values[names.size()];
+    long combinations = 1;
+    for (int index = 0; index < columns.length; index++) {
+      guard.check();
+      var column = table.columns().of(names.get(index), table.texts(), table.count());
+      if (column == null || combinations > Long.MAX_VALUE / (column.valueCount() + 1)) {
+        return null;
+      }
+      columns[index] = column;
+      combinations *= column.valueCount();
+    }
+    int slots = Math.clamp(Math.min(combinations, keyCount), 1, SLOTS_MAX);
+    int slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(slots - 1);
+    guard.reserve((long) HEAP_PER_SLOT << slotBits);
+    return new LabelMemo(columns, slotBits);
+  }
+
+  private LabelMemo(LabelColumns.Values[] columns, int slotBits) {
+    this.columns = columns;
+    this.slotBits = slotBits;
+    codes = new long[1 << slotBits];
+    results = new int[1 << slotBits];
+  }
+
+  /** What it has reserved. */
+  public long heapBytes() {
+    return (long) HEAP_PER_SLOT << slotBits;
+  }
+
+  /** The result for a key of the table, or {@link #UNKNOWN}. */
+  public int get(int key) {
+    long code = codeOf(key);
+    int slot = slotOf(code);
+    return codes[slot] == code + 1 ? results[slot] : UNKNOWN;
+  }
+
+  public void put(int key, int result) {
+    long code = codeOf(key);
+    codes[slotOf(code)] = code + 1;
+    results[slotOf(code)] = result;
+  }
+
+  /** The same for two keys only if they agree in all the labels. */
+  private long codeOf(int key) {
+    long code = 0;
+    for (LabelColumns.Values column : columns) {
+      code = code * column.valueCount() + column.ofKey()[key];
+    }
+    return code;
+  }
+
+  /** While there are no more codes than slots, each has its own. */
+  private int slotOf(long code) {
+    long scatter = (code >>> slotBits) * 0x9E37_79B9_7F4A_7C15L >>> Integer.SIZE;
+    return (int) (code + scatter) & (codes.length - 1);
+  }
+}
