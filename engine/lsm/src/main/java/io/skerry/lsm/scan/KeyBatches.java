@@ -22,6 +22,9 @@ final class KeyBatches {
 
   private static final int BYTES_PER_KEY = 64;
 
+  /** What each source adds for a key that is known by its number. */
+  private static final int BYTES_PER_NUMBER = 24;
+
   private final List<SourceScan> scans;
   private final ScanGuard guard;
   private final Reservation keyMemory;
@@ -106,13 +109,16 @@ final class KeyBatches {
 
   /** Gathers a batch, or returns false if its keys prove too long for so many. */
   private boolean numberKeys() {
-    if (!sorted && !isAllInOneBatch()) {
-      scans.forEach(SourceScan::sortKeys);
-      sorted = true;
-    }
     if (!begun && !hasCopies) {
       begun = true;
       numbered = NumberedKeys.of(scans, guard);
+      if (numbered != null && gatherAll(numbered)) {
+        return true;
+      }
+    }
+    if (!sorted && !isRestInOneBatch()) {
+      scans.forEach(SourceScan::sortKeys);
+      sorted = true;
     }
     if (numbered != null) {
       gather(numbered);
@@ -131,6 +137,22 @@ final class KeyBatches {
     return true;
   }
 
+  /** Numbers take less room than keys, and if all fit in one batch they need no order. */
+  private boolean gatherAll(NumberedKeys into) {
+    long bytes = 0;
+    for (SourceScan scan : scans) {
+      bytes += (long) BYTES_PER_NUMBER * scan.keyCount();
+    }
+    if (bytes > batchBytes) {
+      return false;
+    }
+    for (int source = 0; source < scans.size(); source++) {
+      to[source] = scans.get(source).keyCount();
+      into.add(source, 0, to[source]);
+    }
+    return (long) BYTES_PER_KEY * into.size() <= batchBytes;
+  }
+
   private void gather(NumberedKeys into) {
     guard.check();
     into.clear();
@@ -141,9 +163,9 @@ final class KeyBatches {
     }
   }
 
-  private boolean isAllInOneBatch() {
-    for (SourceScan scan : scans) {
-      if (scan.keyCount() > keysPerSource) {
+  private boolean isRestInOneBatch() {
+    for (int source = 0; source < scans.size(); source++) {
+      if (scans.get(source).keyCount() - from[source] > keysPerSource) {
         return false;
       }
     }

@@ -24,7 +24,7 @@ final class NumberedKeys {
   private final ByteWriter spelled = new ByteWriter();
   private int size;
 
-  /** Null if the keys are to be matched up by their bytes. The scans must not be sorted later. */
+  /** Null if the keys are to be matched up by their bytes. */
   static @Nullable NumberedKeys of(List<SourceScan> scans, ScanGuard guard) {
     KeyTable table = scans.getLast().table();
     long keyCount = 0;

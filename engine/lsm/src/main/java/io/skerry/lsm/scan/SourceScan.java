@@ -32,7 +32,10 @@ public interface SourceScan {
     return null;
   }
 
-  /** A table's number for each selected key, in their present order. Null unless all are known. */
+  /**
+   * A table's number for each selected key, which {@link #sortKeys} keeps in step. Null unless all
+   * are known.
+   */
   default int @Nullable [] numbersIn(KeyTable table) {
     return null;
   }
