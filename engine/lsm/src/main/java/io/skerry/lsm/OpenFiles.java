@@ -10,6 +10,7 @@ import io.skerry.lsm.file.ChunkWalk;
 import io.skerry.lsm.file.FileIndex;
 import io.skerry.lsm.file.FileMerge;
 import io.skerry.lsm.file.FileScan;
+import io.skerry.lsm.file.MetricExtent;
 import io.skerry.lsm.file.NeededPages;
 import io.skerry.lsm.file.PageSource;
 import io.skerry.lsm.migration.OldFileIndexes;
@@ -32,6 +33,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads files through the caches. Every failure is an exception that names the file. */
@@ -78,7 +80,8 @@ final class OpenFiles {
                   opened.index,
                   opened.scannedPages(guard, readAhead),
                   cached == null,
-                  opened::tableNumbers);
+                  opened::tableNumbers,
+                  opened::extent);
             },
             selection,
             guard);
@@ -274,6 +277,7 @@ final class OpenFiles {
     private final FileInfo info;
     private final FileIndex index;
     private final AtomicReferenceArray<Slot<Slice>> pages;
+    private final Map<Integer, Slot<MetricExtent>> extents = new ConcurrentHashMap<>();
     private final Map<Integer, OversizedPage> oversized = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Slot<TableNumbers>> tableNumbers =
         new AtomicReference<>();
@@ -376,7 +380,17 @@ final class OpenFiles {
       return known.numbers;
     }
 
+    MetricExtent extent(int offset, Supplier<MetricExtent> reader) {
+      MetricExtent extent = cached(extents.get(offset));
+      if (extent == null) {
+        extent = reader.get();
+        memory.addTo(extents, offset, extent, extent.heapBytes());
+      }
+      return extent;
+    }
+
     void releaseAll() {
+      extents.values().forEach(this::release);
       release(tableNumbers.get());
       for (int number = 0; number < pages.length(); number++) {
         release(pages.get(number));

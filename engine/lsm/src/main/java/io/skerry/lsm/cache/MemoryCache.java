@@ -80,7 +80,7 @@ public final class MemoryCache {
   }
 
   /** Caches a value in a concurrent map, whose entry goes when the value does. */
-  public <T> void addTo(Map<String, Slot<T>> slots, String key, T value, long bytes) {
+  public <K, T> void addTo(Map<K, Slot<T>> slots, K key, T value, long bytes) {
     Runnable dropEntry =
         () -> slots.computeIfPresent(key, (_, slot) -> slot.isEmpty() ? null : slot);
     Slot<T> replaced = slots.put(key, add(value, bytes, dropEntry));

@@ -74,8 +74,11 @@ final class ChunkCursor {
     index.checkChunk(key, run);
   }
 
-  /** Moves to the first chunk of a later key, and steps over the blocks between. */
-  void nextKey() {
+  /**
+   * Moves to the first chunk of a later key, and steps over the blocks between. Returns the run of
+   * the last chunk that it passed.
+   */
+  int nextKey() {
     int passed = key;
     int last = block;
     while (last + 1 < blocks.count() && blocks.firstKey(last + 1) == passed) {
@@ -84,9 +87,17 @@ final class ChunkCursor {
     if (last > block) {
       enter(last);
     }
+    int lastRun;
     do {
+      lastRun = run;
       next();
     } while (key == passed);
+    return lastRun;
+  }
+
+  /** The same, but it returns the time of the passed key's last point. */
+  long passKey() {
+    return runs.at(nextKey()).maxNanos();
   }
 
   /**

@@ -50,7 +50,11 @@ public final class ChunkWalk {
     guard.reserve(Math.min(HEAP_BYTES, index.pageOffset(index.pageCount())));
     keyIndex = new KeyIndex(index, pages);
     chunks = new ChunkReader(index, pages, guard);
-    keys = keyIndex.select(selection, new MetricKeys(index, pages, selection, guard), guard);
+    keys =
+        keyIndex.select(
+            selection,
+            new MetricKeys(index, pages, MetricExtent.Cache.NONE, selection, guard),
+            guard);
     metrics = new SelectedMetrics(index, pages, selection, guard);
   }
 

@@ -197,7 +197,11 @@ public final class FileIndex {
       @Override
       public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
         return FileScan.open(
-            () -> new FileScan.Opened(FileIndex.this, pages, false, _ -> null), selection, guard);
+            () ->
+                new FileScan.Opened(
+                    FileIndex.this, pages, false, _ -> null, MetricExtent.Cache.NONE),
+            selection,
+            guard);
       }
 
       @Override

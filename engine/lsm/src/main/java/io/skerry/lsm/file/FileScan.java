@@ -58,7 +58,8 @@ public final class FileScan implements SourceScan {
       FileIndex index,
       PageSource pages,
       boolean loaded,
-      Function<KeyTable, int @Nullable []> tableNumbers) {}
+      Function<KeyTable, int @Nullable []> tableNumbers,
+      MetricExtent.Cache extents) {}
 
   private final Supplier<Opened> opener;
   private final ScanGuard guard;
@@ -91,7 +92,9 @@ public final class FileScan implements SourceScan {
       return Optional.empty();
     }
     KeyIndex keyIndex = new KeyIndex(index, pages);
-    int[] keys = keyIndex.select(selection, new MetricKeys(index, pages, selection, guard), guard);
+    int[] keys =
+        keyIndex.select(
+            selection, new MetricKeys(index, pages, file.extents, selection, guard), guard);
     if (keys != null && keys.length == 0) {
       return Optional.empty();
     }
