@@ -38,6 +38,20 @@ public final class ValueReader {
     return tag;
   }
 
+  /** The same for one field of the row whose values start at an offset. */
+  public int read(byte[] source, int valuesOffset, int field) {
+    reset(source, valuesOffset);
+    for (int skipped = 0; skipped < field; skipped++) {
+      int head = source[position] & 0xFF;
+      if (head >>> 3 <= Values.INTEGER) {
+        position += 1 + (head & 7);
+      } else {
+        next();
+      }
+    }
+    return next();
+  }
+
   /** By tag: the mantissa, the integer, the float's bits or the string's length. */
   public long number() {
     return number;

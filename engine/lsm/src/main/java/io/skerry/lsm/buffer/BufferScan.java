@@ -7,6 +7,7 @@ import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
+import io.skerry.rows.ValueReader;
 import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -64,6 +65,7 @@ final class BufferScan implements SourceScan {
 
   private SortedFields fields;
   private int firstKey;
+  private int batchKeys;
   private int[] firstMemberOfKey = new int[0];
 
   /** The current metric's range of places in {@link #fields}, and the members of its series. */
@@ -168,10 +170,7 @@ final class BufferScan implements SourceScan {
       }
     }
     firstKey = from;
-    if (selected.size() > 0 && firstMemberOfKey.length < to - from) {
-      firstMemberOfKey = new int[to - from];
-      Arrays.fill(firstMemberOfKey, NO_MEMBER);
-    }
+    batchKeys = to - from;
     sortFields(fieldCount);
   }
 
@@ -245,6 +244,10 @@ final class BufferScan implements SourceScan {
 
   @Override
   public void listPieces(PieceSink sink) {
+    if (firstMemberOfKey.length < batchKeys) {
+      firstMemberOfKey = new int[batchKeys];
+      Arrays.fill(firstMemberOfKey, NO_MEMBER);
+    }
     members.clearFor(selected.size() / SELECTED_STRIDE * MEMBER_STRIDE);
     lastExpected = NO_MEMBER;
     walkedLanes = 0;
@@ -270,6 +273,45 @@ final class BufferScan implements SourceScan {
         sink.accept(number, member, alone ? latest : Long.MAX_VALUE);
       }
     }
+  }
+
+  @Override
+  public void offerLatest(LatestSink sink) {
+    walkedLanes = 0;
+    for (int place = metricStart; place < metricEnd; place++) {
+      int at = lastSelectedOfSchema[fields.schema(place)] - 1;
+      while (at >= 0) {
+        at = offerLatest(at, fields.field(place), sink);
+      }
+    }
+  }
+
+  /** Walks some of a schema's {@link #selected} streams side by side, and returns the next. */
+  private int offerLatest(int first, int field, LatestSink sink) {
+    walks.start(minNanos, maxNanos, Long.MAX_VALUE);
+    int lanes = 0;
+    int at = first;
+    for (; at >= 0 && walks.hasRoom(); at = selected.get(at + EARLIER) - 1) {
+      int stream = selected.get(at + STREAM);
+      long latest = Math.min(maxNanos, Streams.maxNanos(contents.records, stream));
+      if (sink.wants(selected.get(at), latest)) {
+        walked[lanes++] = at;
+        walks.add(stream, field);
+      }
+    }
+    int finished = walks.walk(Integer.MAX_VALUE);
+    byte[][] pages = contents.rows.pages();
+    ValueReader value = new ValueReader();
+    for (int lane = 0; lane < finished; lane++) {
+      int row = walks.latestRow(lane);
+      if (row != RowLog.NO_ROW) {
+        byte[] page = pages[RowLog.page(row)];
+        int tag = value.read(page, RowLog.offset(row) + RowLog.HEADER_BYTES, field);
+        long nanos = RowLog.timestamp(page, RowLog.offset(row));
+        sink.offer(selected.get(walked[lane]), nanos, row, tag, value.number());
+      }
+    }
+    return finished < lanes ? walked[finished] : at;
   }
 
   @Override

@@ -120,6 +120,20 @@ final class StreamWalks {
     }
   }
 
+  /** The address of the last write to a lane's latest time, or {@link RowLog#NO_ROW}. */
+  int latestRow(int lane) {
+    int latest = RowLog.NO_ROW;
+    long latestNanos = Long.MIN_VALUE;
+    for (int left = counts[lane], at = lastPlaces[lane]; left > 0; left--, at = rows[at + 1]) {
+      long nanos = RowLog.timestamp(pages[RowLog.page(rows[at])], RowLog.offset(rows[at]));
+      if (nanos >= latestNanos) {
+        latest = rows[at];
+        latestNanos = nanos;
+      }
+    }
+    return latest;
+  }
+
   /** The first lane's rows are paid for as the points of the series at hand. */
   private void grow() {
     guard.admitPoints(counts[0]);

@@ -119,11 +119,7 @@ public final class Column {
   public int setValue(int index, byte[] source, int offset, int field) {
     // The compiler keeps a reader this short-lived in registers.
     ValueReader reader = new ValueReader();
-    reader.reset(source, offset);
-    for (int skipped = 0; skipped < field; skipped++) {
-      reader.next();
-    }
-    int tag = reader.next();
+    int tag = reader.read(source, offset, field);
     long number = reader.number();
     if (tag == Values.STRING) {
       number = addText(source, reader.position() - (int) number, keepsText ? (int) number : 0);

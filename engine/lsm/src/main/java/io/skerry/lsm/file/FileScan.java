@@ -39,6 +39,9 @@ public final class FileScan implements SourceScan {
   /** With more keys than this to a block, one walk over its headers beats a search for each. */
   private static final int KEYS_PER_BLOCK_MAX = 4;
 
+  /** A scan of this many keys for each of a metric's blocks would read most of the blocks. */
+  private static final int WIDE_KEYS_PER_BLOCK = ColumnWriter.BLOCK_CHUNKS_MAX / 2;
+
   private static final int TAIL_HEAP_BYTES = 48;
 
   /** The readers' own arrays, and the pages that they hold on to. */
@@ -237,15 +240,12 @@ public final class FileScan implements SourceScan {
     Readers open = readers();
     open.listed = open.metrics().blocks();
     tails.clear();
-    // A search for the latest point skips pieces by their times, so it wants each chunk apart.
-    int chunksMax =
-        selection.need() == Selection.Need.LATEST_NUMBER ? Integer.MAX_VALUE : CHUNKS_BEFORE_TAIL;
     ChunkCursor cursor = open.listedChunks(name);
     for (int number = batchStart; number < batchEnd; number = firstFrom(number + 1, cursor.key())) {
       int key = storedNumber(number);
       cursor.seek(key, selection.minNanos());
       for (int listed = 0; isAt(cursor, key, selection.maxNanos()); listed++) {
-        if (listed == chunksMax) {
+        if (listed == CHUNKS_BEFORE_TAIL) {
           listTail(number, cursor.times().minNanos(), sink);
           break;
         }
@@ -260,7 +260,7 @@ public final class FileScan implements SourceScan {
   public void listLikelyPieces(PieceSink sink) {
     Readers open = readers();
     Blocks blocks = open.metrics().blocks();
-    if ((long) KEYS_PER_BLOCK_MAX * blocks.count() < storedKeyCount) {
+    if (hasShortSeries(blocks)) {
       listPieces(sink);
       return;
     }
@@ -269,6 +269,59 @@ public final class FileScan implements SourceScan {
     for (int number = batchStart; number < batchEnd; number++) {
       listTail(number, selection.minNanos(), sink);
     }
+  }
+
+  private boolean hasShortSeries(Blocks blocks) {
+    return (long) KEYS_PER_BLOCK_MAX * blocks.count() < storedKeyCount;
+  }
+
+  @Override
+  public void offerLatest(LatestSink sink) {
+    Readers open = readers();
+    Blocks blocks = open.metrics().blocks();
+    long minNanos = selection.minNanos();
+    long maxNanos = Math.min(selection.maxNanos(), latestNanos(open.file, blocks));
+    if (maxNanos < minNanos) {
+      return;
+    }
+    ChunkCursor cursor = open.chunks.cursor(blocks);
+    Column chunk = new Column(false);
+    for (int number = batchStart; number < batchEnd; number = firstFrom(number + 1, cursor.key())) {
+      if (sink.wants(number, maxNanos)) {
+        offerLatest(number, cursor, chunk, sink);
+      }
+    }
+  }
+
+  /** The point is in the last chunk that begins by the end of the range. */
+  private void offerLatest(int number, ChunkCursor cursor, Column chunk, LatestSink sink) {
+    int key = storedNumber(number);
+    long handle = -1;
+    long lastNanos = 0;
+    cursor.seek(key, selection.minNanos());
+    for (; isAt(cursor, key, selection.maxNanos()); cursor.nextUpTo(key)) {
+      handle = handle(cursor);
+      lastNanos = Math.min(cursor.times().maxNanos(), selection.maxNanos());
+    }
+    if (handle >= 0 && sink.wants(number, lastNanos)) {
+      chunk.clear();
+      readChunk(handle, Long.MIN_VALUE, lastNanos, Integer.MAX_VALUE, chunk);
+      int last = chunk.size() - 1;
+      if (last >= 0 && chunk.times()[last] >= selection.minNanos()) {
+        sink.offer(number, chunk.times()[last], 0, chunk.tags()[last], chunk.numbers()[last]);
+      }
+    }
+  }
+
+  /** No point of the metric is later. A scan of few of its series does not read all to know. */
+  private long latestNanos(Opened file, Blocks blocks) {
+    return MetricExtent.suits(blocks, file.index)
+            && hasShortSeries(blocks)
+            && keyCount() >= (long) WIDE_KEYS_PER_BLOCK * blocks.count()
+        ? new MetricKeys(file.index, file.pages, file.extents, selection, guard)
+            .extentOf(blocks)
+            .maxNanos()
+        : Long.MAX_VALUE;
   }
 
   private void listTail(int number, long minNanos, PieceSink sink) {

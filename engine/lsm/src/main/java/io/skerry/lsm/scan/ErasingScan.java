@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.rows.Values;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -170,6 +171,26 @@ final class ErasingScan implements SourceScan {
         sink.accept(piece.keyNumber, piece.handle, piece.maxNanos);
       }
     }
+  }
+
+  /** A point that is gone may hide an earlier one, as a string does, and so is offered as one. */
+  @Override
+  public void offerLatest(LatestSink sink) {
+    lastKeyNumber = -1;
+    scan.offerLatest(
+        new LatestSink() {
+          @Override
+          public boolean wants(int keyNumber, long maxNanos) {
+            return sink.wants(keyNumber, maxNanos)
+                && !goneOf(keyNumber).covers(selection.minNanos(), maxNanos);
+          }
+
+          @Override
+          public void offer(int keyNumber, long nanos, int order, int tag, long number) {
+            boolean gone = goneOf(keyNumber).contains(nanos);
+            sink.offer(keyNumber, nanos, order, gone ? Values.STRING : tag, number);
+          }
+        });
   }
 
   private TimeRanges judge(int keyNumber) {

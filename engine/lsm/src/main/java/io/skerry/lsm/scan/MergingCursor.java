@@ -71,6 +71,11 @@ public final class MergingCursor implements SeriesCursor {
   private final @Nullable Slice[] nextMetrics;
 
   private final Pieces pieces;
+  private final LatestPoints latest;
+
+  /** The batch's series of the current metric. */
+  private IntList listed = new IntList();
+
   private final IntList chain = new IntList();
   private final Column column;
   private final SeriesKey key = new SeriesKey();
@@ -178,8 +183,8 @@ public final class MergingCursor implements SeriesCursor {
   /** Moves to the next series whose marks pass a test, without reading it. Null at the end. */
   @Nullable Copies nextCopies(Predicate<SortedSet<Slice>> wanted) {
     do {
-      while (nextSeries < pieces.series().size()) {
-        int series = pieces.series().get(nextSeries++);
+      while (nextSeries < listed.size()) {
+        int series = listed.get(nextSeries++);
         if (wanted.test(marksOf(series))) {
           Copies copies = copiesOf(series);
           batches.key(series, metric, key);
@@ -232,6 +237,7 @@ public final class MergingCursor implements SeriesCursor {
     batches = new KeyBatches(scans, hasCopies, guard);
     nextMetrics = new Slice[scans.size()];
     pieces = new Pieces(guard);
+    latest = new LatestPoints(batches, guard);
   }
 
   @Override
@@ -252,11 +258,11 @@ public final class MergingCursor implements SeriesCursor {
           && wanted == null
           && !hasCopies
           && apart == null
-          && need != Selection.Need.LABELS) {
+          && need == Selection.Need.ALL_POINTS) {
         announcePieces();
       }
-      while (nextSeries < pieces.series().size()) {
-        int series = pieces.series().get(nextSeries);
+      while (nextSeries < listed.size()) {
+        int series = listed.get(nextSeries);
         if (wanted != null) {
           batches.key(series, metric, key);
           if (!wanted.test(key)) {
@@ -322,14 +328,33 @@ public final class MergingCursor implements SeriesCursor {
     Slice name = Slice.of(lowest.toArray());
     metric = new String(name.array(), UTF_8);
     nextSeries = 0;
-    pieces.clear(batches.size());
+    boolean readsLatest = need == Selection.Need.LATEST_NUMBER && !hasCopies;
+    if (readsLatest) {
+      readLatest(name);
+    }
+    boolean listsPieces = !readsLatest || apart != null || latest.mayHideNumbers();
+    pieces.clear(listsPieces ? batches.size() : 0);
     pieceMarks.clear();
+    listed = listsPieces ? pieces.series() : latest.series();
     for (int source = 0; source < scans.size(); source++) {
       if (name.equals(nextMetrics[source])) {
-        listPieces(source);
+        if (listsPieces) {
+          listPieces(source);
+        }
+        nextMetrics[source] = scans.get(source).nextMetric();
       }
     }
     return true;
+  }
+
+  private void readLatest(Slice name) {
+    latest.clear();
+    for (int source = scans.size() - 1; source >= 0; source--) {
+      if (name.equals(nextMetrics[source])) {
+        guard.check();
+        latest.read(source, scans.get(source));
+      }
+    }
   }
 
   private void listPieces(int source) {
@@ -350,7 +375,6 @@ public final class MergingCursor implements SeriesCursor {
     } else {
       scan.listPieces(sink);
     }
-    nextMetrics[source] = scan.nextMetric();
   }
 
   /** Fills in the points, and says whether the series is to be yielded. */
@@ -537,17 +561,12 @@ public final class MergingCursor implements SeriesCursor {
       return;
     }
     for (int index = 0; skips && index < column.size(); index++) {
-      if (hidesNumber(index)) {
+      if (Overwritten.hidesNumber(column.tags()[index], column.numbers()[index])) {
         loadAll(series, Long.MIN_VALUE, weightMax);
         return;
       }
     }
     emit(0, column.size(), false, points);
-  }
-
-  /** Whether the number in force at a point's time is an earlier one. */
-  private boolean hidesNumber(int index) {
-    return column.tags()[index] == Values.STRING || Overwritten.isVoid(column, index);
   }
 
   private void loadInParts() {
@@ -572,28 +591,14 @@ public final class MergingCursor implements SeriesCursor {
     }
   }
 
-  /**
-   * Reads pieces from the newest write back, and skips those that cannot hold a later point. A
-   * string or a void on top may hide a number in any older piece, so it sends the series the long
-   * way.
-   */
+  /** A string or a void on top may hide a number in any piece, so that series goes the long way. */
   private void loadLatest(int series) {
-    for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
-      boolean found = points.size() > 0;
-      if (found && pieces.maxNanos(piece) <= points.timestamps()[0]) {
-        continue;
-      }
+    if (latest.hidesNumber(series)) {
+      loadAll(series, Long.MIN_VALUE, Integer.MAX_VALUE);
+    } else {
       column.clear();
-      scans.get(pieces.source(piece)).readFrom(pieces.handle(piece), Long.MAX_VALUE, column);
-      column.resolve();
-      int last = column.size() - 1;
-      if (last >= 0 && (!found || column.times()[last] > points.timestamps()[0])) {
-        if (hidesNumber(last)) {
-          loadAll(series, Long.MIN_VALUE, Integer.MAX_VALUE);
-          return;
-        }
-        emit(last, 1, false, points);
-      }
+      latest.appendTo(column, series);
+      emit(0, column.size(), false, points);
     }
   }
 

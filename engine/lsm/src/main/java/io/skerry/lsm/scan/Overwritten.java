@@ -179,6 +179,11 @@ public final class Overwritten {
     return copy.values()[at] == VOID_BITS && copy.kinds()[at] == Points.FLOAT;
   }
 
+  /** Whether the number in force at the time of a {@link Column}'s value is an earlier one. */
+  static boolean hidesNumber(int tag, long number) {
+    return tag == Values.STRING || (tag == Values.DOUBLE && number == VOID_BITS);
+  }
+
   static boolean isVoid(Column copy, int at) {
     return copy.numbers()[at] == VOID_BITS && copy.tags()[at] == Values.DOUBLE;
   }

@@ -84,6 +84,14 @@ public interface SourceScan {
   }
 
   /**
+   * Offers the latest point in the time range of each of the batch's series of the current metric
+   * that the sink wants. It may offer earlier points too.
+   */
+  default void offerLatest(LatestSink sink) {
+    throw new UnsupportedOperationException();
+  }
+
+  /**
    * Appends a piece's points in the time range, so that of equal times the last write is last.
    * Returns false if it left some out, which it does to keep the column near this {@link
    * Column#weight}.
@@ -126,6 +134,19 @@ public interface SourceScan {
      * to it was. It is at the place that a binary search finds.
      */
     int[] lastWrites(long[] times);
+  }
+
+  /** Gathers each series' latest point, from the newest source to the oldest. */
+  interface LatestSink {
+    /** False if no point up to this time can be the series' latest. */
+    boolean wants(int keyNumber, long maxNanos);
+
+    /**
+     * Takes a value as a {@link Column} has it. If it is a string, the series is read again whole.
+     *
+     * @param order of one source's points with the same time, the last write has the highest
+     */
+    void offer(int keyNumber, long nanos, int order, int tag, long number);
   }
 
   /** Receives pieces. */
