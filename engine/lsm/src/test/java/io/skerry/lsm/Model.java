@@ -84,6 +84,8 @@ final class Model {
     }
     var latest = read(snapshot, selection.withNeed(Selection.Need.LATEST_NUMBER));
     assertThat(latestNumbers(latest)).as("%s", selection).isEqualTo(latestNumbers(expected));
+    latest = read(snapshot, selection.withNeed(Selection.Need.LATEST_NUMBER), ScanGuard.NONE);
+    assertThat(latestNumbers(latest)).as("%s", selection).isEqualTo(latestNumbers(expected));
     checkFromInstant(snapshot, selection, expected);
 
     var named = read(snapshot, selection.withNeed(Selection.Need.LABELS)).keySet();

@@ -34,9 +34,14 @@ final class RandomWrites {
   private long latest;
 
   RandomWrites(Random random) {
+    this(random, List.of(1, 2, 5, 40, 150), List.of(1, 4, 40, 300));
+  }
+
+  /** It picks one count of devices, and one limit on a batch's rows. */
+  RandomWrites(Random random, List<Integer> deviceCounts, List<Integer> rowLimits) {
     this.random = random;
-    devices = pick(List.of(1, 2, 5, 40, 150));
-    rowsMax = pick(List.of(1, 4, 40, 300));
+    devices = pick(deviceCounts);
+    rowsMax = pick(rowLimits);
     tick = pick(List.of(1L, 1_000_000L, 1_000_000_000L));
     disorderPercent = pick(List.of(0, 2, 40));
     oddValuePercent = pick(List.of(0, 2, 50));

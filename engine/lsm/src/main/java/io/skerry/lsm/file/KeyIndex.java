@@ -13,6 +13,7 @@ import io.skerry.series.Matcher;
 import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,12 @@ final class KeyIndex {
   private static final class Hits {
     final IntList ranges = new IntList();
     final IntList terms = new IntList();
+    final Matcher matcher;
     long keyCount;
+
+    Hits(Matcher matcher) {
+      this.matcher = matcher;
+    }
   }
 
   /**
@@ -42,6 +48,9 @@ final class KeyIndex {
 
   /** So few candidates are not worth narrowing by metric. */
   private static final int FEW_KEYS = 64;
+
+  /** Listing this many keys from postings costs as much as reading one. */
+  private static final int POSTINGS_PER_KEY = 16;
 
   private static final int UNTESTED_PER_TESTED = 2;
 
@@ -97,21 +106,23 @@ final class KeyIndex {
     int[] ofMetrics =
         narrowest == null || bound > FEW_KEYS ? metricKeys.ifFewerThan(worthwhile) : null;
     if (ofMetrics != null) {
-      return labelMatchers == 0 ? ofMetrics : filter(ofMetrics, selection, guard);
+      return labelMatchers == 0 ? ofMetrics : filter(ofMetrics, null, selection, guard);
     }
     if (needsLabel != null && (narrowest == null || narrowest.keyCount > keys.count() / 2)) {
       narrowest = test(needsLabel, guard);
       labelMatchers -= narrowest.keyCount == keys.count() ? 1 : 0;
     }
     if (narrowest == null || narrowest.keyCount == keys.count()) {
-      return labelMatchers == 0 ? null : filter(all(guard), selection, guard);
+      return labelMatchers == 0 ? null : filter(all(guard), null, selection, guard);
     }
     int[] candidates = list(narrowest, guard);
-    return labelMatchers == 1 ? candidates : filter(candidates, selection, guard);
+    return labelMatchers == 1
+        ? candidates
+        : filter(candidates, narrowest.matcher, selection, guard);
   }
 
   private Hits lookUp(Matcher matcher, List<String> values) {
-    Hits hits = new Hits();
+    Hits hits = new Hits(matcher);
     Name name = name(matcher.nameBytes());
     ByteWriter term = new ByteWriter();
     for (int at = 0; name != null && at < values.size(); at++) {
@@ -132,13 +143,17 @@ final class KeyIndex {
     return hits;
   }
 
-  /** Tests each distinct value of the matcher's label. */
+  /**
+   * Tests each value of the matcher's label. If it accepts a missing label, the hits are the keys
+   * that it rejects.
+   */
   private Hits test(Matcher matcher, ScanGuard guard) {
-    Hits hits = new Hits();
+    Hits hits = new Hits(matcher);
     Name name = name(matcher.nameBytes());
     if (name != null) {
       Reservation memory = new Reservation(guard);
       boolean[] accepted = {false};
+      boolean inverts = matcher.matchesEmpty();
       for (StringCursor table : tablesOf(name)) {
         forEach(
             table,
@@ -147,7 +162,8 @@ final class KeyIndex {
             (number, bytes, value, valueIsNew) -> {
               int start = LabelKeys.start(value);
               if (valueIsNew) {
-                accepted[0] = matcher.matches(bytes, start, LabelKeys.end(value) - start);
+                accepted[0] =
+                    matcher.matches(bytes, start, LabelKeys.end(value) - start) != inverts;
               }
               memory.growTo(IntList.heapBytesToHold(hits.ranges.size() + hits.terms.size() + 2L));
               if (accepted[0] && table == keys) {
@@ -210,9 +226,7 @@ final class KeyIndex {
 
   /** Visits the table's strings that start with this name. Values of one length are together. */
   private static void forEach(StringCursor table, Name name, ScanGuard guard, Visitor visitor) {
-    ByteWriter sized = new ByteWriter();
-    sized.writeSized(name.text());
-    Slice prefix = sized.slice();
+    Slice prefix = prefixOf(name);
     ByteWriter previous = new ByteWriter();
     int visited = 0;
     for (int number = table.firstFrom(prefix); table.startsWith(number, prefix); ) {
@@ -235,6 +249,12 @@ final class KeyIndex {
         guard.admitKeys(KEYS_PER_REPORT);
       }
     }
+  }
+
+  private static Slice prefixOf(Name name) {
+    ByteWriter sized = new ByteWriter();
+    sized.writeSized(name.text());
+    return sized.slice();
   }
 
   private @Nullable Name name(byte[] wanted) {
@@ -275,6 +295,14 @@ final class KeyIndex {
 
   /** The keys of the hits, ascending. */
   private int[] list(Hits hits, ScanGuard guard) {
+    int[] found = listUnsorted(hits, guard);
+    if (hits.ranges.size() / 2 + hits.terms.size() > 1) {
+      Arrays.sort(found);
+    }
+    return found;
+  }
+
+  private int[] listUnsorted(Hits hits, ScanGuard guard) {
     if (hits.keyCount > keys.count()) {
       throw new MalformedException("a label has more keys than the file");
     }
@@ -291,17 +319,79 @@ final class KeyIndex {
     for (int at = 0; at < hits.terms.size(); at++) {
       postings.addKeys(hits.terms.get(at), found);
     }
-    int[] sorted = found.toArray();
-    if (hits.ranges.size() / 2 + hits.terms.size() > 1) {
-      Arrays.sort(sorted);
-    }
+    int[] all = found.toArray();
     guard.release(listBytes);
-    return sorted;
+    return all;
   }
 
-  private int[] filter(int[] candidates, Selection selection, ScanGuard guard) {
+  /** The candidates that the matchers accept, of which one may be known to accept them all. */
+  private int[] filter(
+      int[] candidates, @Nullable Matcher known, Selection selection, ScanGuard guard) {
+    int kept = candidates.length;
+    List<Matcher> untested = new ArrayList<>();
+    for (Matcher matcher : selection.matchers()) {
+      if (!matcher.onMetricName() && !matcher.equals(known)) {
+        Hits hits = ifCheaperThanKeys(matcher, kept, guard);
+        if (hits == null) {
+          untested.add(matcher);
+        } else {
+          kept = keepByPostings(candidates, kept, hits, guard);
+        }
+      }
+    }
+    if (!untested.isEmpty()) {
+      kept = keepByKeys(candidates, kept, selection.withMatchers(untested), guard);
+    }
+    guard.reserve((long) Integer.BYTES * kept);
+    int[] accepted = Arrays.copyOf(candidates, kept);
+    guard.release((long) Integer.BYTES * candidates.length);
+    return accepted;
+  }
+
+  /** A matcher's hits, or null unless they cost less to find than so many keys do to read. */
+  private @Nullable Hits ifCheaperThanKeys(Matcher matcher, int keyCount, ScanGuard guard) {
+    if (keyCount <= FEW_KEYS
+        || (long) POSTINGS_PER_KEY * keyCount < keys.count()
+        || matcher.onReplica()) {
+      return null;
+    }
+    List<String> values = matcher.requiredValues();
+    if (values != null) {
+      return values.size() < keyCount / POSTINGS_PER_KEY ? lookUp(matcher, values) : null;
+    }
+    Name name = name(matcher.nameBytes());
+    long strings = 0;
+    if (name != null) {
+      for (StringCursor table : tablesOf(name)) {
+        strings += table.firstAfter(prefixOf(name)) - table.firstFrom(prefixOf(name));
+      }
+    }
+    return strings < keyCount / UNTESTED_PER_TESTED ? test(matcher, guard) : null;
+  }
+
+  /** These two move those of the first candidates that pass to the front, and count them. */
+  private int keepByPostings(int[] candidates, int count, Hits hits, ScanGuard guard) {
+    guard.admitKeys(count / POSTINGS_PER_KEY);
+    int[] listed = listUnsorted(hits, guard);
+    guard.reserve(keys.count());
+    boolean[] isHit = new boolean[keys.count()];
+    for (int key : listed) {
+      isHit[key] = true;
+    }
+    boolean rejectsHits = hits.matcher.matchesEmpty();
     int kept = 0;
-    for (int at = 0; at < candidates.length; at++) {
+    for (int at = 0; at < count; at++) {
+      if (isHit[candidates[at]] != rejectsHits) {
+        candidates[kept++] = candidates[at];
+      }
+    }
+    guard.release((long) Integer.BYTES * listed.length + keys.count());
+    return kept;
+  }
+
+  private int keepByKeys(int[] candidates, int count, Selection selection, ScanGuard guard) {
+    int kept = 0;
+    for (int at = 0; at < count; at++) {
       StringCursor key = key(candidates[at]);
       if (selection.matchesKey(key.bytes(), 0, key.length())) {
         candidates[kept++] = candidates[at];
@@ -310,9 +400,6 @@ final class KeyIndex {
         guard.admitKeys(KEYS_PER_REPORT);
       }
     }
-    guard.reserve((long) Integer.BYTES * kept);
-    int[] accepted = Arrays.copyOf(candidates, kept);
-    guard.release((long) Integer.BYTES * candidates.length);
-    return accepted;
+    return kept;
   }
 }

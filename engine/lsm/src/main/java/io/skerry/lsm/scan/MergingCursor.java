@@ -61,6 +61,9 @@ public final class MergingCursor implements SeriesCursor {
   /** {@link Claims} are looked up slice by slice, and a buffer walks a whole stretch for each. */
   private static final int CLAIMED_STRETCH_POINTS_MAX = 1 << 13;
 
+  /** More pieces than this are not read on the chance that they suffice, and then maybe again. */
+  private static final int TRIED_PIECES_MAX = 2;
+
   private final List<SourceScan> scans;
 
   private final Selection.Need need;
@@ -540,22 +543,14 @@ public final class MergingCursor implements SeriesCursor {
   private void loadAll(int series, long instantNanos, int weightMax) {
     boolean skips = instantNanos > asked.minNanos() && weightMax == Integer.MAX_VALUE;
     listChain(series);
-    column.clear();
-    for (int index = chain.size() - 1; index >= 0; index--) {
-      int piece = chain.get(index);
-      SourceScan scan = scans.get(pieces.source(piece));
-      if (skips) {
-        scan.readFrom(pieces.handle(piece), instantNanos, column);
-      } else if (!scan.read(pieces.handle(piece), weightMax, column)) {
-        loadInParts();
-        return;
-      }
-      guard.admitPoints(column.weight());
-      if ((index & 63) == 63) {
-        guard.check();
-      }
+    int newest = skips ? piecesFrom(instantNanos) : chain.size();
+    if (!readChain(newest, skips, instantNanos, weightMax)) {
+      loadInParts();
+      return;
     }
-    column.resolve();
+    if (newest < chain.size() && !supersedesPiecesFrom(newest, instantNanos)) {
+      readChain(chain.size(), skips, instantNanos, weightMax);
+    }
     onlyInColumn = column.hasOnlyDecimals();
     if (onlyInColumn) {
       return;
@@ -567,6 +562,48 @@ public final class MergingCursor implements SeriesCursor {
       }
     }
     emit(0, column.size(), false, points);
+  }
+
+  /** Fills the column from the chain's newest pieces, or returns false if they are too heavy. */
+  private boolean readChain(int count, boolean skips, long instantNanos, int weightMax) {
+    column.clear();
+    for (int index = count - 1; index >= 0; index--) {
+      int piece = chain.get(index);
+      SourceScan scan = scans.get(pieces.source(piece));
+      if (skips) {
+        scan.readFrom(pieces.handle(piece), instantNanos, column);
+      } else if (!scan.read(pieces.handle(piece), weightMax, column)) {
+        return false;
+      }
+      guard.admitPoints(column.weight());
+      if ((index & 63) == 63) {
+        guard.check();
+      }
+    }
+    column.resolve();
+    return true;
+  }
+
+  /** How many of the chain's newest pieces to try first: those with all points after an instant. */
+  private int piecesFrom(long instantNanos) {
+    int count = chain.size();
+    while (count > 1 && pieces.maxNanos(chain.get(count - 1)) <= instantNanos) {
+      count--;
+    }
+    return count <= TRIED_PIECES_MAX ? count : chain.size();
+  }
+
+  /** Whether the column has a point by the instant that none of the older pieces comes after. */
+  private boolean supersedesPiecesFrom(int first, long instantNanos) {
+    long olderNanos = Long.MIN_VALUE;
+    for (int index = first; index < chain.size(); index++) {
+      olderNanos = Math.max(olderNanos, pieces.maxNanos(chain.get(index)));
+    }
+    int at = 0;
+    while (at < column.size() && column.times()[at] < olderNanos) {
+      at++;
+    }
+    return at < column.size() && column.times()[at] <= instantNanos;
   }
 
   private void loadInParts() {
