@@ -77,7 +77,7 @@ final class BufferScan implements SourceScan {
   private int lastExpected = NO_MEMBER;
 
   /** The member in each lane of {@link #walks}, the next to be read, and how many there are. */
-  private final int[] walked = new int[StreamWalks.LANES];
+  private final int[] walked;
 
   private int nextLane;
   private int walkedLanes;
@@ -112,7 +112,10 @@ final class BufferScan implements SourceScan {
     this.selectedFields = selectedFields;
     this.streams = streams;
     this.keys = keys;
-    walks = new StreamWalks(contents, guard);
+    boolean latest = selection.need() == Selection.Need.LATEST_NUMBER;
+    walked =
+        new int[Math.min(keys.length, latest ? StreamWalks.LANES_FOR_LATEST : StreamWalks.LANES)];
+    walks = new StreamWalks(contents, walked.length, guard);
     labelsOnly = selection.need() == Selection.Need.LABELS;
     found = new FoundRows(guard);
     longRows = new LongRows(contents.rows.pages(), found, guard);

@@ -15,7 +15,11 @@ import java.util.Arrays;
  * take too much memory.
  */
 final class StreamWalks {
+  /** The rows of so many are still in the cache when their values are read. */
   static final int LANES = 16;
+
+  /** The same where most lanes end at their first row. */
+  static final int LANES_FOR_LATEST = 128;
 
   /** A row that was found is its address, and the place of the one that its lane found before. */
   private static final int ROW_STRIDE = 2;
@@ -30,17 +34,17 @@ final class StreamWalks {
   private final int rowsAheadMax;
 
   /** For each lane, the next row of each chain. They are sorted so that chains take turns. */
-  private final int[] heads = new int[LANES * CHAINS];
+  private final int[] heads;
 
-  private final int[] streams = new int[LANES];
-  private final int[] fields = new int[LANES];
-  private final int[] counts = new int[LANES];
-  private final int[] lastPlaces = new int[LANES];
-  private final int[] unfinished = new int[LANES];
-  private int[] rows = new int[2 * LANES * ROW_STRIDE];
+  private final int[] streams;
+  private final int[] fields;
+  private final int[] counts;
+  private final int[] lastPlaces;
+  private final int[] unfinished;
+  private int[] rows;
   private int size;
   private int lanes;
-  private int lanesMax = LANES;
+  private int lanesMax;
 
   private long fromNanos;
   private long toNanos;
@@ -52,7 +56,15 @@ final class StreamWalks {
   @SuppressWarnings("unused")
   private int touched;
 
-  StreamWalks(BufferContents contents, ScanGuard guard) {
+  StreamWalks(BufferContents contents, int laneCount, ScanGuard guard) {
+    heads = new int[laneCount * CHAINS];
+    streams = new int[laneCount];
+    fields = new int[laneCount];
+    counts = new int[laneCount];
+    lastPlaces = new int[laneCount];
+    unfinished = new int[laneCount];
+    rows = new int[2 * laneCount * ROW_STRIDE];
+    lanesMax = laneCount;
     this.contents = contents;
     this.guard = guard;
     pages = contents.rows.pages();
@@ -75,7 +87,6 @@ final class StreamWalks {
 
   void add(int stream, int field) {
     streams[lanes] = stream;
-    touched += Streams.touch(contents.records, stream);
     fields[lanes] = field;
     counts[lanes] = 0;
     unfinished[lanes] = lanes;
@@ -106,7 +117,7 @@ final class StreamWalks {
       }
       left = kept;
     }
-    lanesMax = Math.clamp(rowsAheadMax / (counts[0] + counts[0] / 8 + 1L), 1, LANES);
+    lanesMax = Math.clamp(rowsAheadMax / (counts[0] + counts[0] / 8 + 1L), 1, streams.length);
     return lanes;
   }
 
@@ -179,15 +190,17 @@ final class StreamWalks {
     return true;
   }
 
-  /** Sorts the chains' newest rows, newest first. */
+  /** Sorts the four chains' newest rows, newest first, with no branch to mispredict. */
   private void findHeads(int stream, int first) {
-    for (int chain = 0; chain < CHAINS; chain++) {
-      int address = contents.head(stream, chain);
-      int place = first + chain;
-      for (; place > first && heads[place - 1] < address; place--) {
-        heads[place] = heads[place - 1];
-      }
-      heads[place] = address;
-    }
+    int a = contents.head(stream, 0);
+    int b = contents.head(stream, 1);
+    int c = contents.head(stream, 2);
+    int d = contents.head(stream, 3);
+    int lowerOfHighs = Math.min(Math.max(a, b), Math.max(c, d));
+    int higherOfLows = Math.max(Math.min(a, b), Math.min(c, d));
+    heads[first] = Math.max(Math.max(a, b), Math.max(c, d));
+    heads[first + 1] = Math.max(lowerOfHighs, higherOfLows);
+    heads[first + 2] = Math.min(lowerOfHighs, higherOfLows);
+    heads[first + 3] = Math.min(Math.min(a, b), Math.min(c, d));
   }
 }
