@@ -38,6 +38,6 @@ public record MetricExtent(BitSet keys, long maxNanos) {
 
   /** With its place in a cache. */
   public long heapBytes() {
-    return 192 + keys.size() / Byte.SIZE;
+    return 192L + keys.size() / Byte.SIZE;
   }
 }
