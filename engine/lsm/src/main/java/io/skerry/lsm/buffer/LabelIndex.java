@@ -118,7 +118,7 @@ final class LabelIndex {
     Postings narrowest = null;
     Matcher narrowestMatcher = null;
     int[] narrowestHashes = new int[0];
-    long fewest = contents.keyLimit / 2 + 1;
+    long fewest = contents.keyLimit / 2 + 1L;
     for (Matcher matcher : selection.matchers()) {
       List<String> values = matcher.onMetricName() ? null : matcher.requiredValues();
       Postings postings = values == null ? null : postings(matcher.nameBytes(), contents);
