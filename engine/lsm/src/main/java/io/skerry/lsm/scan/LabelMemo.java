@@ -87,7 +87,7 @@ public final class LabelMemo {
 
   /** While there are no more codes than slots, each has its own. */
   private int slotOf(long code) {
-    long scatter = (code >>> slotBits) * 0x9E37_79B9_7F4A_7C15L >>> Integer.SIZE;
+    long scatter = ((code >>> slotBits) * 0x9E37_79B9_7F4A_7C15L) >>> Integer.SIZE;
     return (int) (code + scatter) & (codes.length - 1);
   }
 }
