@@ -76,9 +76,10 @@ class RetentionGapsTest {
         "--yes",
         "--url=" + cluster.url()
       };
-      assertThat(Programs.run(command)).containsPattern("needs a new id. That is (0|no) point");
+      assertThat(Programs.run(command))
+          .containsPattern("needs a new id. What is left is (0|no) point");
       assertThat(cluster.write(scrapes("backfill", old, 1)).statusCode()).isEqualTo(204);
-      assertThat(Programs.run(command)).contains("needs a new id. That is 1 point");
+      assertThat(Programs.run(command)).contains("needs a new id. What is left is 1 point");
     }
   }
 

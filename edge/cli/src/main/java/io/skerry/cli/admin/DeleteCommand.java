@@ -62,7 +62,8 @@ public final class DeleteCommand extends AdminCommand {
     } else if (!selectors.isEmpty()) {
       String unless = requestId == null ? "" : ", unless it has already run with this id";
       confirmation.ask(
-          "This deletes for good %s%s. %s.".formatted(scope(), unless, preview(client, admin)));
+          "This deletes for good %s%s. %s."
+              .formatted(scope(), unless, preview("That is", client, admin)));
       withProgress(
           () -> client.post(tsdb + "/delete_series", form()), () -> newest(client.get(listing)));
     }
@@ -83,7 +84,7 @@ public final class DeleteCommand extends AdminCommand {
   /** It may have been a repeat, which takes nothing and is not the newest in the list. */
   private String afterNamedDelete(ClusterClient client, String admin) throws IOException {
     return "the delete with the id %s is done. It leaves what was written after it first ran, which needs a new id. %s."
-        .formatted(requestId, preview(client, admin));
+        .formatted(requestId, preview("What is left is", client, admin));
   }
 
   private String scope() {
@@ -97,10 +98,10 @@ public final class DeleteCommand extends AdminCommand {
   }
 
   /** A count that fails does not bar a delete, which may be what the cluster needs to recover. */
-  private String preview(ClusterClient client, String admin) throws IOException {
+  private String preview(String opening, ClusterClient client, String admin) throws IOException {
     try {
       JsonNode count = count(client, admin, form() + "&timeout=" + COUNT_TIME);
-      return "That is " + count.path("text").asString();
+      return opening + " " + count.path("text").asString();
     } catch (ClusterClient.Refused refusal) {
       if (refusal.status == 400 || refusal.status == 401 || refusal.status == 403) {
         throw refusal;
