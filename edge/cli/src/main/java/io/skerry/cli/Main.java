@@ -78,7 +78,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ForceRecoveryCommand.class,
       UnflushedCommand.class,
       BenchCommand.class,
-      CommandLine.HelpCommand.class
+      HelpCommand.class
     })
 public final class Main {
   /** Read by {@link Settings} before parsing, since it supplies the other options' defaults. */

@@ -20,10 +20,17 @@ class HelpTest {
   void theCommandPrintsWhatTheFlagDoes() {
     assertThat(run(0, "help")).contains("force-recovery").isEqualTo(run(0, "--help"));
     assertThat(run(0, "help init")).contains("--log-nodes").isEqualTo(run(0, "init --help"));
+    assertThat(run(0, "help bench day")).isEqualTo(run(0, "bench day --help"));
+  }
+
+  @Test
+  void everyKindOfTokenIsNamed() {
+    assertThat(run(0, "help gateway")).contains("write|read|backup|admin");
   }
 
   @Test
   void anUnknownCommandIsNamed() {
     assertThat(run(2, "help nothing")).hasLineCount(1).contains("'nothing'");
+    assertThat(run(2, "help bench nothing")).hasLineCount(1).contains("'nothing'");
   }
 }

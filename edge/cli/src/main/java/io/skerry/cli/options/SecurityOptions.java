@@ -20,7 +20,8 @@ public final class SecurityOptions {
   @Option(
       names = "--tokens-file",
       paramLabel = "FILE",
-      description = "Clients' tokens, as lines of 'write|read|admin TOKEN [name=NAME] [db=DB]'.")
+      description =
+          "Clients' tokens, as lines of 'write|read|backup|admin TOKEN [name=NAME] [db=DB]'.")
   @Nullable Path tokensFile;
 
   @Option(
