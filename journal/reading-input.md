@@ -54,6 +54,8 @@ wrong: without the exemplar check, or without the count of unpartitioned rows, i
 
 Refusing every unknown name would be simpler, but browsers, proxies and Grafana add their own.
 
+Remote write in zstd gets 415. Releases of vmagent that try zstd first take that as their cue to use Snappy.
+
 Several `extra_filters[]` are alternatives, and a query's selector can only be a conjunction. The gateway splits
 them into disjoint conjunctions and runs the query's fragments once for each. Partial results unite as those of
 different nodes do, so nodes needed no change.

@@ -17,9 +17,10 @@ import java.util.function.IntPredicate;
  *
  * <p>The lowest bit of {@code flags} says that the schema is that of the row before, and then each
  * value is a change to the one in its place there. A difference keeps that value's tag. The next
- * two bits give the form of the step in time, and the rest is the difference in the key's number.
- * The lowest bit of {@code schema} says that the values' length follows. Otherwise there is one
- * value, whose head gives its length. Differences and steps are zigzag. No rows take no bytes.
+ * two bits say whether the step in time is absent, in milliseconds, in nanoseconds, or eight bytes.
+ * The rest is the difference in the key's number. The lowest bit of {@code schema} says that the
+ * values' length follows. Otherwise there is one value, whose head gives its length. Differences
+ * and steps are zigzag. No rows take no bytes.
  *
  * <p>A <i>number</i> has up to 56 bits, in one to eight bytes, low byte first. They begin with a
  * zero bit for each byte after the first, and then a one. So it is read with no branch, unlike a
