@@ -35,6 +35,25 @@ Median ms of one run, the forms in turn. Two storage nodes, the log, a gateway a
 | 14M | 1,000 | 731 | 690 |
 | 20M | 422, after 330 | 422, after 350 | 422, after 381 |
 
+### Why Prometheus 2 and a gateway can differ
+
+An independent test saw three of six queries differ between Prometheus 2.42 over remote read and a gateway. To find whose fault that was, a second Prometheus was given the same samples as Skerry.
+They had gaps, resets, stale markers, NaN and infinities, in files and in buffers. Of HA pairs it got the merged series, from an export.
+Three seeds each asked 443 expressions as 2,530 instant and range queries, half with samples on their windows' edges and half 3 ms later.
+
+| Compared with the Prometheus that holds the samples | Queries |
+| --- | --: |
+| **Prometheus over remote read** gives the same digits | 7,584 |
+| It differs in the last digits of a sum over a join, as the first does from itself when asked again | 6 |
+| **A gateway** agrees to nine digits | 6,097 |
+| It does once its windows and lookback are 1 ms longer, since release 2 closes their left ends | 1,067 |
+| A separate calculation gives Prometheus' rate by release 2's rules, and the gateway's by release 3's | 345 |
+| It does once the merged pair is stored as a plain series | 81 |
+| Unexplained | 0 |
+
+So closed windows were the main cause, but not the only one. Release 3 caps the gap before a window's first sample before it looks for a counter's zero, and release 2 afterwards.
+And the last 81 are `rate` and its kin over a pair of random gauges, where a gateway [passes over a fall at a change of replica](../docs/ha-pairs.md#limits). The test had asked just that. Pairs of rising counters agreed.
+
 ## Top queries
 
 A ring of single reads would hold ten minutes of 220 reads a second only in about 35 MB. Rules repeat, so sums for each query and minute are kept instead.
@@ -49,6 +68,8 @@ A read's time leaves out its known waits in queues: the slow log had listed vict
 | Kill a storage node, a gateway, and one vmalert with its balancer and Alertmanager | 101 alerts fire; 0 of 22,520 evaluations failed |
 | Start them again | 101 of 101 fire with their old times. Without `-remoteRead.url`, 0 |
 | Kill the other machine | 102 fire; 0 of 15,128 failed. Each was delivered once, and none resolved |
+
+A repeat at 3686afdd gave the same, with 0 of 22,680 and 0 of 15,020.
 
 The first run failed, with 20 false alerts of missing feeders. Their `ALERTS` series showed that they fired 2.4 s after the first write and before any fault.
 vmalert rounds its query's time down to the interval, which was before any data. The script now writes a point a minute back first, and checks the same things.

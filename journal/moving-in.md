@@ -14,6 +14,12 @@ Such a batch now takes 125 to 234 ms on four cores, and 16 at once were all stor
 
 `skerry import` keeps bodies under 1 MiB, because a proxy may close the connection rather than answer. It also halves on 413, by points and not by bytes, so that it always ends.
 
+## Series that vmctl never sends
+
+One move of 480,000 samples by vmctl 1.79.5 stored 479,520, which looked like a loss of ours. So a proxy counted what it sent, in 24 runs on a busy machine, half with default batches and half with small ones.
+In 13 it sent one to six series too few. Every request got 204, and each run stored exactly what was sent.
+Later sources of vmctl empty a queue of series as they close, which would explain it. No later release was at hand to run.
+
 ## Deltas
 
 Adding deltas up into a counter needs state for each series that all gateways share, and a memory of which requests were counted. Stored as sent, at the end of their interval, they need neither:

@@ -25,6 +25,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Founders that die between the placing and the opening of a split's children stop flushes](placed_children_stop_flushes.md)
 - [Open: the wait for a place uses up a read's minute, and old rows pass the limit](queued_read_frees_old_rows.md)
 - [Open: `refused_manifests_stop_shuffled_writes`](refused_manifests_stop_shuffled_writes.md)
+- [Open: `restore --match` cannot bring rollups back](restore_match_refused_for_rollups.md)
 - [Open: old rows pass the limit on new series after a read that failed slowly](slow_failure_frees_old_rows.md)
 - [Open: a store that takes 12 to 15 s for each read fails every export of uncached files](slow_store_fails_every_export.md)
 - [Open: `stuttering_heir_not_set_aside`](stuttering_heir_not_set_aside.md)

@@ -129,6 +129,24 @@ class EvaluatorsTest {
         .containsExactlyElementsOf(points(cluster.client().get(path)));
   }
 
+  /** Each step is at a sample, so each window has one at both ends. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "kwh",
+        "count_over_time(kwh[45s])",
+        "increase(kwh[5m])",
+        "delta(kwh[1m] offset 30s)"
+      })
+  void atTheEdgesOfWindowsPrometheusAnswersAsFromItsOwnSamples(String query) throws IOException {
+    String path =
+        "/api/v1/query_range?step=45&start=%d.007&end=%d.007&query=%s"
+            .formatted(START / 1000 + 120, START / 1000 + 1830, StoreClient.escape(query));
+    assertThat(points(client(reader).get(path)))
+        .isNotEmpty()
+        .isEqualTo(points(client(twin).get(path)));
+  }
+
   @Test
   void aRemoteReadKeepsToItsDb() throws Exception {
     cluster.write("shared,db=a v=1 1\nshared,db=b v=2 1");
