@@ -155,7 +155,8 @@ public final class Merge {
     ChunkEncoder encoder =
         switch (compaction.coding()) {
           case QUICK -> ChunkEncoder.quick();
-          case THRIFTY -> ChunkEncoder.thrifty();
+          case THRIFTY ->
+              pass.window.isPresent() ? ChunkEncoder.forHistory() : ChunkEncoder.thrifty();
           case DENSE -> ChunkEncoder.dense();
         };
     Span kept = pass.window.orElse(ALL_TIME);

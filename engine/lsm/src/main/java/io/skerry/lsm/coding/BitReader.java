@@ -105,14 +105,34 @@ public final class BitReader {
       }
       return;
     }
+    int fours = 4 * width <= STEP_BITS ? (to - from) / 4 : 0;
+    unpackFours(array, position, values, from, fours, base, width);
     byte[] source = array;
     long mask = mask(width);
-    long at = position;
-    for (int index = from; index < to; index++) {
+    long at = position + 4L * fours * width;
+    for (int index = from + 4 * fours; index < to; index++) {
       values[index] = base + (Bytes.getLong(source, (int) (at >>> 3)) >>> (at & 7) & mask);
       at += width;
     }
     position = end;
+  }
+
+  /** Takes four values from each word that it loads. */
+  private static void unpackFours(
+      byte[] source, long firstBit, long[] values, int from, int fours, long base, int width) {
+    long mask = mask(width);
+    long bit = firstBit;
+    for (int four = 0; four < fours; four++) {
+      long word = Bytes.getLong(source, (int) (bit >>> 3)) >>> (bit & 7);
+      int index = from + 4 * four;
+      values[index] = base + (word & mask);
+      word >>>= width;
+      values[index + 1] = base + (word & mask);
+      word >>>= width;
+      values[index + 2] = base + (word & mask);
+      values[index + 3] = base + (word >>> width & mask);
+      bit += 4L * width;
+    }
   }
 
   /** The next {@link BitWriter#STEP_BITS} bits or more, with zeros for those past the end. */

@@ -8,7 +8,15 @@ public sealed interface ChunkEncoder permits ValueEncoder, ThriftyEncoder, Dense
 
   /** Dense where that saves a bit a value, and otherwise quick. */
   static ChunkEncoder thrifty() {
-    return new ThriftyEncoder();
+    return new ThriftyEncoder(quick(), 0);
+  }
+
+  /**
+   * For settled files, which are read a year at a time: thrifty, but with {@link Patches}, and
+   * dense only where that saves a quarter. From format level 4.
+   */
+  static ChunkEncoder forHistory() {
+    return new ThriftyEncoder(new ValueEncoder(new IntegerCodec(new Patches())::write), 0.25);
   }
 
   /** It writes less, and takes several times the CPU. */

@@ -5,6 +5,7 @@ import static io.skerry.lsm.coding.BitWriter.width;
 
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Codes up to {@link Column#CHUNK_POINTS} integers in whichever of four forms looks smallest. All
@@ -23,6 +24,7 @@ public final class IntegerCodec {
   /** Only the differences that are not the usual one: states, and clocks with gaps. */
   private static final int SPARSE = 3;
 
+  private static final int NO_FORM = -1;
   private static final int FORM_BITS = 2;
   private static final int SLOPE_FRACTION_BITS = 8;
 
@@ -32,17 +34,50 @@ public final class IntegerCodec {
   private static final int RICE_ESCAPE = 12;
   private static final int RICE_SHIFT_MAX = 40;
 
+  /** Added to the width of a packed form that {@link Patches} follow. */
+  private static final int PATCHED = Long.SIZE + 1;
+
+  /** Patches are so much quicker to read than Rice codes that they may take this fraction more. */
+  private static final int SPARE_BITS_DIVISOR = 8;
+
+  /**
+   * A form that is as quick gives way only if it has over this many bits a value, and one is saved.
+   */
+  private static final int NARROW_BITS = 6;
+
   /** In a long sequence, the choice of form looks at one difference in this many. */
   private static final int SAMPLE_STRIDE = 7;
 
   private final long[] residuals = new long[Column.CHUNK_POINTS];
 
+  /** Null unless it may write them. */
+  private final @Nullable Patches patches;
+
+  public IntegerCodec() {
+    this(null);
+  }
+
+  IntegerCodec(@Nullable Patches patches) {
+    this.patches = patches;
+  }
+
   public void write(long[] values, int from, int count, BitWriter out) {
-    long first = values[from];
     if (count == 1) {
-      out.writeSigned(first);
+      out.writeSigned(values[from]);
       return;
     }
+    long mark = out.bitCount();
+    int form = writeUnpatched(values, from, count, out);
+    long bits = out.bitCount() - mark;
+    if (count >= FITTED_COUNT_MIN && (form == RICE || bits > (long) NARROW_BITS * count)) {
+      long bitsMax = form == RICE ? bits + bits / SPARE_BITS_DIVISOR : bits - count;
+      tryPatched(values, from, count, mark, bitsMax, out);
+    }
+  }
+
+  /** Returns the form. */
+  private int writeUnpatched(long[] values, int from, int count, BitWriter out) {
+    long first = values[from];
     long min = first;
     long max = first;
     long deltaMin = Long.MAX_VALUE;
@@ -61,22 +96,26 @@ public final class IntegerCodec {
     int deltaBits = (count - 1) * deltaWidth + numberBits(Bytes.zigzag(deltaMin));
     if (count >= FITTED_COUNT_MIN && deltaWidth > 0) {
       int packedBits = Math.min(levelBits, deltaBits);
-      if (tryFitted(values, from, count, packedBits, levelWidth, out)) {
-        return;
+      int form = tryFitted(values, from, count, packedBits, levelWidth, out);
+      if (form != NO_FORM) {
+        return form;
       }
     }
     if (levelBits <= deltaBits) {
       writeLine(values, from, count, min, 0, levelWidth, out);
-    } else {
-      writeHead(DELTA, first, deltaMin, out);
-      out.writeNumber(deltaWidth);
-      setDifferences(values, from, count, deltaMin);
-      out.writePacked(residuals, count - 1, deltaWidth);
+      return LINE;
     }
+    writeHead(DELTA, first, deltaMin, out);
+    out.writeNumber(deltaWidth);
+    setDifferences(values, from, count, deltaMin);
+    out.writePacked(residuals, count - 1, deltaWidth);
+    return DELTA;
   }
 
-  /** Writes a sloped, Rice or sparse form if one should take fewer than {@code bitsToBeat}. */
-  private boolean tryFitted(
+  /**
+   * Writes and returns a sloped, Rice or sparse form if one should take under {@code bitsToBeat}.
+   */
+  private int tryFitted(
       long[] values, int from, int count, int bitsToBeat, int levelWidth, BitWriter out) {
     long slope = levelWidth < 44 ? slope(values, from, count) : 0;
     long min = Long.MAX_VALUE;
@@ -104,19 +143,46 @@ public final class IntegerCodec {
     int sparseBits = stepBits + widthSum + unusual * (3 + numberBits(count / (unusual + 1)));
     int best = Math.min(lineBits, Math.min(riceBits, sparseBits));
     if (best >= bitsToBeat) {
-      return false;
+      return NO_FORM;
     } else if (best == lineBits) {
       writeLine(values, from, count, min, slope, width(max - min), out);
-    } else {
-      writeHead(best == sparseBits ? SPARSE : RICE, values[from], step, out);
-      setDifferences(values, from, count, step);
-      if (best == sparseBits) {
-        writeSparse(count - 1, out);
-      } else {
-        writeRice(count - 1, shift, out);
-      }
+      return LINE;
     }
-    return true;
+    int form = best == sparseBits ? SPARSE : RICE;
+    writeHead(form, values[from], step, out);
+    setDifferences(values, from, count, step);
+    if (form == SPARSE) {
+      writeSparse(count - 1, out);
+    } else {
+      writeRice(count - 1, shift, out);
+    }
+    return form;
+  }
+
+  /** Replaces what follows the mark with a patched form, if that takes about so few bits. */
+  private void tryPatched(
+      long[] values, int from, int count, long mark, long bitsMax, BitWriter out) {
+    if (patches == null) {
+      return;
+    }
+    setDifferences(values, from, count, 0);
+    Patches.Fit levels = patches.fit(values, from, count);
+    Patches.Fit differences = patches.fit(residuals, 0, count - 1);
+    boolean isLevel = levels.bits() <= differences.bits();
+    Patches.Fit fit = isLevel ? levels : differences;
+    if (fit.bits() + numberBits(Bytes.zigzag(values[from])) + Integer.SIZE > bitsMax) {
+      return;
+    }
+    out.truncate(mark);
+    if (isLevel) {
+      writeHead(LINE, fit.base(), 0, out);
+      setDistances(values, from, count, fit.base(), 0);
+    } else {
+      writeHead(DELTA, values[from], fit.base(), out);
+      setDifferences(values, from, count, fit.base());
+    }
+    out.writeNumber(PATCHED + fit.width());
+    Patches.write(residuals, isLevel ? count : count - 1, fit.width(), out);
   }
 
   /** The slope between the means of the two halves, which noise hardly moves. */
@@ -153,12 +219,17 @@ public final class IntegerCodec {
       long[] values, int from, int count, long base, long slope, int width, BitWriter out) {
     writeHead(LINE, base, slope, out);
     out.writeNumber(width);
+    setDistances(values, from, count, base, slope);
+    out.writePacked(residuals, count, width);
+  }
+
+  /** Sets the residuals to the distances from a line. */
+  private void setDistances(long[] values, int from, int count, long base, long slope) {
     long rise = 0;
     for (int index = 0; index < count; index++) {
       residuals[index] = values[from + index] - base - (rise >> SLOPE_FRACTION_BITS);
       rise += slope;
     }
-    out.writePacked(residuals, count, width);
   }
 
   /** Sets the residuals to the differences between neighbours, less {@code step}. */
@@ -208,7 +279,7 @@ public final class IntegerCodec {
     long step = in.readSigned();
     int to = from + count;
     if (form == LINE) {
-      in.readPacked(values, from, to, base, in.readAtMost(Long.SIZE));
+      readPacked(in, values, from, to, base);
       for (int index = 1; step != 0 && index < count; index++) {
         values[from + index] += (step * index) >> SLOPE_FRACTION_BITS;
       }
@@ -222,9 +293,17 @@ public final class IntegerCodec {
     }
   }
 
+  private static void readPacked(BitReader in, long[] values, int from, int to, long base) {
+    int width = in.readAtMost(PATCHED + Patches.WIDTH_MAX);
+    in.readPacked(values, from, to, base, width < PATCHED ? width : width - PATCHED);
+    if (width >= PATCHED) {
+      Patches.apply(in, values, from, to, width - PATCHED);
+    }
+  }
+
   /** Like the other forms of differences, it goes on from the value before {@code from}. */
   private static void readDelta(BitReader in, long[] values, int from, int to, long step) {
-    in.readPacked(values, from, to, step, in.readAtMost(Long.SIZE));
+    readPacked(in, values, from, to, step);
     long value = values[from - 1];
     for (int index = from; index < to; index++) {
       value += values[index];

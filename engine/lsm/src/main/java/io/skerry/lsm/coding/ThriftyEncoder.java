@@ -11,11 +11,18 @@ final class ThriftyEncoder implements ChunkEncoder {
   /** A chunk that takes more bits a value than this is always probed, as it has much to gain. */
   private static final int LONG_BITS = 16;
 
-  private final ChunkEncoder quick = ChunkEncoder.quick();
+  private final ChunkEncoder quick;
+  private final double savedShareMin;
   private final ChunkEncoder dense = ChunkEncoder.dense();
   private final BitWriter trial = new BitWriter();
   private int untilProbe;
   private boolean densePays;
+
+  /** The dense coding must also save this share of the quick one's bits. */
+  ThriftyEncoder(ChunkEncoder quick, double savedShareMin) {
+    this.quick = quick;
+    this.savedShareMin = savedShareMin;
+  }
 
   @Override
   public void write(Column column, int from, int count, BitWriter out) {
@@ -34,7 +41,9 @@ final class ThriftyEncoder implements ChunkEncoder {
     if (due || quickBits > (long) LONG_BITS * count) {
       trial.reset();
       dense.write(column, from, count, trial);
-      densePays = quickBits - trial.bitCount() >= (long) SAVED_BITS_MIN * count;
+      densePays =
+          quickBits - trial.bitCount()
+              >= Math.max(SAVED_BITS_MIN * count, savedShareMin * quickBits);
       untilProbe = CHUNKS_PER_PROBE - 1;
       out.keepShorter(mark, trial);
     }

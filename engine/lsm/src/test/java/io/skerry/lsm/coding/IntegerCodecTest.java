@@ -1,7 +1,9 @@
 package io.skerry.lsm.coding;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
 import java.util.Random;
@@ -11,6 +13,7 @@ import org.junit.jupiter.api.Test;
 final class IntegerCodecTest {
   private final Random random = new Random(1);
   private final IntegerCodec codec = new IntegerCodec();
+  private final IntegerCodec patching = new IntegerCodec(new Patches());
 
   @Test
   void everyShapeAtEveryWidthComesBack() {
@@ -28,7 +31,8 @@ final class IntegerCodecTest {
         values[index] = level + noise;
         level += step + (walk ? noise : 0);
       }
-      roundTrip(values);
+      roundTrip(codec, values);
+      roundTrip(patching, values);
     }
   }
 
@@ -42,6 +46,43 @@ final class IntegerCodecTest {
         .isLessThan(5.5);
   }
 
+  @Test
+  void patchesKeepSpikesAndResetsFromWideningTheRest() {
+    long[] gauge = new long[Column.CHUNK_POINTS];
+    long[] counter = new long[gauge.length];
+    for (int index = 1; index < gauge.length; index++) {
+      gauge[index] = 700L + random.nextInt(256) + (index % 30 == 0 ? 3000 : 0);
+      counter[index] = index == 99 ? 0 : counter[index - 1] + gauge[index];
+    }
+    assertThat(roundTrip(patching, gauge)).isLessThan(9L * gauge.length);
+    assertThat(roundTrip(patching, counter)).isLessThan(9L * gauge.length);
+    assertThat(roundTrip(codec, gauge)).isGreaterThan(9L * gauge.length);
+    assertThat(roundTrip(codec, counter)).isGreaterThan(9L * gauge.length);
+  }
+
+  @Test
+  void storedPatchesStayReadableAndInsideTheirChunk() {
+    BitWriter out = new BitWriter();
+    out.write(0, 2);
+    out.writeSigned(100);
+    out.writeSigned(0);
+    out.writeNumber(65 + 4);
+    out.write(0x321, 12);
+    out.writeNumber(1);
+    out.writeNumber(2);
+    out.write(2, 8);
+    out.write(3, 2);
+    long[] read = new long[4];
+
+    IntegerCodec.read(new BitReader(out.slice()), read, 0, 3);
+    assertThat(read).containsExactly(101, 102, 103 - 32, 0);
+
+    out.truncate(out.bitCount() - 10);
+    out.write(3, 10);
+    assertThatThrownBy(() -> IntegerCodec.read(new BitReader(out.slice()), read, 0, 3))
+        .isInstanceOf(MalformedException.class);
+  }
+
   private long anyWidth() {
     return random.nextInt(4) == 0 ? 0 : random.nextLong() >> random.nextInt(64);
   }
@@ -49,10 +90,10 @@ final class IntegerCodecTest {
   private double bitsEach(IntToLongFunction shape) {
     long[] values = new long[Column.CHUNK_POINTS];
     Arrays.setAll(values, shape);
-    return (double) roundTrip(values) / values.length;
+    return (double) roundTrip(codec, values) / values.length;
   }
 
-  private long roundTrip(long[] values) {
+  private static long roundTrip(IntegerCodec codec, long[] values) {
     BitWriter out = new BitWriter();
     codec.write(values, 0, values.length, out);
     long bits = out.bitCount();
