@@ -15,6 +15,9 @@ import java.util.List;
  * windows draw a graph of the usual height, and the sums of neighbouring windows still add up.
  */
 public final class BucketWindows {
+  /** Points that a window may hold before each step checks for cancellation. */
+  private static final int LARGE_WINDOW = 256;
+
   /** The window's raw points, and one or two for each bucket. */
   private long[] nanos = new long[8];
 
@@ -103,7 +106,7 @@ public final class BucketWindows {
       gather(call.function(), raw, buckets.subList(from, to), lastExcluded, lastIncluded);
       out[step] = points == 0 ? Row.ABSENT : apply(call, step);
       tally.work += size;
-      if (size > RangeCall.LARGE_WINDOW) {
+      if (size > LARGE_WINDOW) {
         guard.check();
       }
     }

@@ -24,9 +24,6 @@ public record RangeCall(
     Scalars first,
     Scalars second,
     long anchorMillis) {
-  /** Points that a window may hold before each step checks for cancellation. */
-  static final int LARGE_WINDOW = 256;
-
   /** How many of the steps before a series begins cost as much as a point. */
   private static final int EMPTY_STEPS_PER_POINT = 4;
 
@@ -63,36 +60,40 @@ public record RangeCall(
     window.values = samples.values;
     window.rangeMillis = rangeMillis;
     window.anchored = anchorMillis > 0;
-    int from = 0;
-    int to = 0;
-    int stride = 0;
-    int firstStep = size == 0 ? out.length : stepsEndingBefore(nanos[0], out.length);
-    Arrays.fill(out, 0, firstStep, Row.ABSENT);
-    window.work += firstStep / EMPTY_STEPS_PER_POINT;
-    for (int step = firstStep; step < out.length; step++) {
-      long end = ends.at(step);
-      long lastIncluded = Grid.lastNano(end);
-      long lastExcluded = Grid.lastNano(end - rangeMillis);
-      int lastTo = to;
-      to = firstAfter(lastIncluded, nanos, to, to + stride, size);
-      from = firstAfter(lastExcluded, nanos, from, Math.min(lastTo, from + stride), to);
-      stride = to - lastTo;
-      window.work += 1 + to - from;
-      if (from == to) {
-        out[step] = Row.ABSENT;
-        continue;
-      }
-      if (to - from > LARGE_WINDOW) {
+    int step = size == 0 ? out.length : stepsEndingBefore(nanos[0], out.length);
+    Arrays.fill(out, 0, step, Row.ABSENT);
+    window.work += step / EMPTY_STEPS_PER_POINT;
+    StepBlock block = window.block;
+    block.rewind(step);
+    while (block.next(samples, ends, rangeMillis, out.length)) {
+      window.work += block.steps + block.points;
+      if (block.points > StepBlock.POINTS_MAX) {
         guard.check();
       }
+      switch (function) {
+        case LATEST, LAST_OVER_TIME -> block.lasts(samples.values, out);
+        case SUM_OVER_TIME -> block.sums(samples.values, out);
+        case AVG_OVER_TIME -> block.means(samples.values, out);
+        case MIN_OVER_TIME -> block.extremes(samples.values, -1, out);
+        case MAX_OVER_TIME -> block.extremes(samples.values, 1, out);
+        default -> applyToEach(block, window, out);
+      }
+    }
+  }
+
+  private void applyToEach(StepBlock block, Window window, double[] out) {
+    for (int index = 0; index < block.steps; index++) {
+      int step = block.firstStep + index;
+      int from = block.froms[index];
+      window.to = block.tos[index];
+      describe(step, window);
       boolean hasAnchor =
           anchorMillis > 0
               && from > 0
-              && nanos[from - 1] > Grid.lastNano(end - rangeMillis - anchorMillis);
+              && window.nanos[from - 1]
+                  > Grid.lastNano(window.endMillis - rangeMillis - anchorMillis);
       window.from = hasAnchor ? from - 1 : from;
-      window.to = to;
-      describe(step, window);
-      out[step] = function.apply(window);
+      out[step] = from == window.to ? Row.ABSENT : function.apply(window);
     }
   }
 
@@ -101,21 +102,6 @@ public record RangeCall(
         ? 0
         : Math.clamp(
             Math.ceilDiv(Grid.toMillis(nanos) - ends.startMillis(), ends.stepMillis()), 0, steps);
-  }
-
-  /** Points mostly come at a steady rate, so the search starts where the last step suggests. */
-  private static int firstAfter(long time, long[] nanos, int from, int guess, int to) {
-    int index = Math.min(guess, to);
-    if (index > from && nanos[index - 1] > time) {
-      do {
-        index--;
-      } while (index > from && nanos[index - 1] > time);
-    } else {
-      while (index < to && nanos[index] <= time) {
-        index++;
-      }
-    }
-    return index;
   }
 
   void describe(int step, Window window) {

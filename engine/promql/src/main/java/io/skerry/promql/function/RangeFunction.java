@@ -94,8 +94,8 @@ public enum RangeFunction {
       case RESETS -> Trends.countSteps(window, true);
       case SUM_OVER_TIME -> Statistics.sum(window.values, window.from, window.to, 1);
       case AVG_OVER_TIME -> Statistics.mean(window.values, window.from, window.to);
-      case MIN_OVER_TIME -> window.values[extreme(window, -1)];
-      case MAX_OVER_TIME -> window.values[extreme(window, 1)];
+      case MIN_OVER_TIME -> Statistics.extreme(window.values, window.from, window.to, -1);
+      case MAX_OVER_TIME -> Statistics.extreme(window.values, window.from, window.to, 1);
       case COUNT_OVER_TIME -> window.count();
       case PRESENT_OVER_TIME -> 1;
       case FIRST_OVER_TIME -> window.first();
@@ -104,24 +104,12 @@ public enum RangeFunction {
       case STDVAR_OVER_TIME -> Statistics.variance(window.values, window.from, window.to);
       case QUANTILE_OVER_TIME -> Statistics.quantile(window.firstArgument, window.copyValues());
       case MAD_OVER_TIME -> Statistics.medianAbsoluteDeviation(window.copyValues());
-      case TS_OF_MIN_OVER_TIME -> window.epochSeconds(extreme(window, -1));
-      case TS_OF_MAX_OVER_TIME -> window.epochSeconds(extreme(window, 1));
+      case TS_OF_MIN_OVER_TIME ->
+          window.epochSeconds(Statistics.indexOfExtreme(window.values, window.from, window.to, -1));
+      case TS_OF_MAX_OVER_TIME ->
+          window.epochSeconds(Statistics.indexOfExtreme(window.values, window.from, window.to, 1));
       case TS_OF_FIRST_OVER_TIME -> window.epochSeconds(window.from);
       case TS_OF_LAST_OVER_TIME -> window.epochSeconds(window.to - 1);
     };
-  }
-
-  /** The index of the last largest value, or smallest if the sign is -1. NaN only if all are. */
-  private static int extreme(Window window, double sign) {
-    int bestIndex = window.from;
-    double best = sign * window.first();
-    for (int i = window.from + 1; i < window.to; i++) {
-      double value = sign * window.values[i];
-      if (value >= best || Double.isNaN(best)) {
-        best = value;
-        bestIndex = i;
-      }
-    }
-    return bestIndex;
   }
 }

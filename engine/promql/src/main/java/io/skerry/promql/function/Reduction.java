@@ -40,25 +40,36 @@ public enum Reduction {
 
   /** Adds one series to a state. */
   public void add(double[] state, double[] values) {
+    if (this == SUM || this == AVG) {
+      addToSums(state, values);
+      return;
+    }
     for (int step = 0; step < values.length; step++) {
       double value = values[step];
       if (!Row.present(value)) {
         continue;
       }
       int at = step * width;
-      switch (this) {
-        case COUNT, GROUP -> {}
-        case MIN, MAX -> keepBest(state, at, value);
-        case SUM, AVG -> {
-          if (Math.abs(value) < HUGE) {
-            addCompensated(state, at, value);
-          } else {
-            state[at + 3] += value * Statistics.SHRINK;
-          }
-        }
-        case STDVAR, STDDEV -> addMoments(state, at, 1, value, 0);
+      if (this == MIN || this == MAX) {
+        keepBest(state, at, value);
+      } else if (this == STDVAR || this == STDDEV) {
+        addMoments(state, at, 1, value, 0);
       }
       state[at]++;
+    }
+  }
+
+  private static void addToSums(double[] state, double[] values) {
+    for (int step = 0; step < values.length; step++) {
+      double value = values[step];
+      int at = 4 * step;
+      if (Math.abs(value) < HUGE) {
+        addCompensated(state, at, value);
+        state[at]++;
+      } else if (Row.present(value)) {
+        state[at + 3] += value * Statistics.SHRINK;
+        state[at]++;
+      }
     }
   }
 
@@ -106,9 +117,9 @@ public enum Reduction {
     }
   }
 
+  /** No sum of values that are not huge overflows. */
   private static void addCompensated(double[] state, int at, double value) {
-
-    state[at + 2] += Sums.roundingError(state[at + 1], value);
+    state[at + 2] += Sums.lostInSum(state[at + 1], value);
     state[at + 1] += value;
   }
 

@@ -12,9 +12,9 @@ public final class Statistics {
 
   /** The compensated sum of the values, each multiplied by {@code scale}. */
   static double sum(double[] values, int from, int to, double scale) {
-    double sum = 0;
+    double sum = from < to ? 0 + values[from] * scale : 0;
     double lost = 0;
-    for (int i = from; i < to; i++) {
+    for (int i = from + 1; i < to; i++) {
       double value = values[i] * scale;
       lost += Sums.lostInSum(sum, value);
       sum += value;
@@ -30,6 +30,39 @@ public final class Statistics {
   static double mean(double[] values, int from, int to, long count) {
     double sum = sum(values, from, to, 1);
     return Double.isFinite(sum) ? sum / count : sum(values, from, to, SHRINK) / count / SHRINK;
+  }
+
+  /** The index of the last largest value, or smallest if the sign is -1. NaN only if all are. */
+  static int indexOfExtreme(double[] values, int from, int to, int sign) {
+    int bestIndex = from;
+    double best = sign * values[from];
+    for (int i = from + 1; i < to; i++) {
+      double value = sign * values[i];
+      if (value >= best || Double.isNaN(best)) {
+        best = value;
+        bestIndex = i;
+      }
+    }
+    return bestIndex;
+  }
+
+  /**
+   * The value at that index. A branch on each value would follow the noise in the data, so their
+   * bits are compared as integers, which misplaces only zeros and NaN.
+   */
+  static double extreme(double[] values, int from, int to, int sign) {
+    long reversal = sign >> 1;
+    long best = Long.MIN_VALUE;
+    for (int i = from; i < to; i++) {
+      best = Math.max(best, ordered(Double.doubleToRawLongBits(values[i])) ^ reversal);
+    }
+    double value = Double.longBitsToDouble(ordered(best ^ reversal));
+    return Math.abs(value) > 0 ? value : values[indexOfExtreme(values, from, to, sign)];
+  }
+
+  /** Turns a float's bits into an integer of the same order, and back. */
+  private static long ordered(long bits) {
+    return bits ^ (bits >> 63 >>> 1);
   }
 
   static double variance(double[] values, int from, int to) {
