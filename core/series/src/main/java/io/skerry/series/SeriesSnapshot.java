@@ -61,7 +61,7 @@ public interface SeriesSnapshot extends AutoCloseable {
       return 0;
     }
 
-    /** The size of the file, if it fetches one whole. Of equal such jobs, one will do. */
+    /** If it fetches a whole file, the size of its requests. Of equal such jobs, one will do. */
     default long wholeBytes() {
       return 0;
     }

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -31,7 +32,12 @@ import java.util.stream.IntStream;
  * deletes from the object store: which files count is its caller's business.
  */
 public final class FileStore {
-  /** The most that {@link #prefetchesSince} fetches. */
+  /** PromQL's look-back, and the usual range of a rule. */
+  private static final Duration RULE_RANGE = Duration.ofMinutes(5);
+
+  private static final Duration PANEL_RANGE = Duration.ofHours(1);
+
+  /** The most that {@link #prefetchesForRules} fetches. */
   private static final long NEWEST_BYTES_MAX = 16 << 20;
 
   private final CachedObjects objects;
@@ -43,6 +49,7 @@ public final class FileStore {
   private final Output rolledUp;
   private final long mergeHeapBytes;
   private final LongSupplier clockNanos;
+  private final LongSupplier wallMillis;
   private final UploadPace pace = new UploadPace();
 
   /** Some rewrites, and whether they are the last that their job needs. */
@@ -58,18 +65,30 @@ public final class FileStore {
     }
   }
 
-  /** Of {@code cacheDisk}, it uses only the files whose names start with {@code cache-}. */
+  /** For a tool, which has no rules or dashboards to fetch whole files for. */
   public FileStore(
       ObjectStore store,
       Disk cacheDisk,
       Metrics metrics,
       LsmSettings settings,
       LongSupplier clockNanos) {
+    this(store, cacheDisk, metrics, settings, clockNanos, () -> Long.MAX_VALUE);
+  }
+
+  /** Of {@code cacheDisk}, it uses only the files whose names start with {@code cache-}. */
+  public FileStore(
+      ObjectStore store,
+      Disk cacheDisk,
+      Metrics metrics,
+      LsmSettings settings,
+      LongSupplier clockNanos,
+      LongSupplier wallMillis) {
     this.clockNanos = clockNanos;
+    this.wallMillis = wallMillis;
     DiskCache disk = new DiskCache(cacheDisk, settings.diskCacheBytes(), size(metrics, "disk"));
     objects = new CachedObjects(store, disk, metrics);
     MemoryCache memory = new MemoryCache(settings.memoryCacheBytes(), size(metrics, "memory"));
-    files = new OpenFiles(objects, memory);
+    files = new OpenFiles(objects, memory, file -> isOfLast(PANEL_RANGE, file));
     volumes = new OpenVolumes(files, memory, metrics);
     indexed = Output.of(metrics, "index");
     flushed = Output.of(metrics, "flush");
@@ -181,24 +200,24 @@ public final class FileStore {
         (name, image) -> store(name, image, rolledUp));
   }
 
-  /** Jobs that fetch the newest of a region's young files with points from a time on. */
-  public List<SeriesSnapshot.Prefetch> prefetchesSince(List<FileInfo> regionFiles, long minNanos) {
+  /** Jobs that fetch those of a region's files that rules read, newest first. */
+  public List<SeriesSnapshot.Prefetch> prefetchesForRules(List<FileInfo> regionFiles) {
     List<SeriesSnapshot.Prefetch> jobs = new ArrayList<>();
     long bytes = 0;
     for (FileInfo file : regionFiles.reversed()) {
       long more = bytes + file.bytes();
-      if (file.provisional()
-          && file.maxNanos() >= minNanos
-          && more <= NEWEST_BYTES_MAX
-          && objects.hasRoomFor(more)) {
+      if (isOfLast(RULE_RANGE, file) && more <= NEWEST_BYTES_MAX && objects.hasRoomFor(more)) {
         bytes = more;
-        for (int start = 0; start < file.bytes(); start += CachedObjects.WHOLE_BYTES_MAX) {
-          int end = Math.min((int) file.bytes(), start + CachedObjects.WHOLE_BYTES_MAX);
-          jobs.add(new RangePrefetch(objects, file.name(), start, end));
-        }
+        jobs.add(new WholePrefetch(objects, file));
       }
     }
     return jobs;
+  }
+
+  private boolean isOfLast(Duration range, FileInfo file) {
+    return file.provisional()
+        && TimeUnit.NANOSECONDS.toMillis(file.maxNanos())
+            >= wallMillis.getAsLong() - range.toMillis();
   }
 
   /** Drops the local copies of files that neither this call nor the last one names. Blocks. */

@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,10 +56,17 @@ final class OpenFiles {
 
   private final CachedObjects objects;
   private final MemoryCache memory;
+  private final Predicate<FileInfo> isYoung;
 
   private final Map<String, Slot<OpenFile>> open = new ConcurrentHashMap<>();
 
   OpenFiles(CachedObjects objects, MemoryCache memory) {
+    this(objects, memory, _ -> false);
+  }
+
+  /** Rules and dashboards soon read all over a young file, so it is fetched whole. */
+  OpenFiles(CachedObjects objects, MemoryCache memory, Predicate<FileInfo> isYoung) {
+    this.isYoung = isYoung;
     this.objects = objects;
     this.memory = memory;
   }
@@ -125,16 +133,13 @@ final class OpenFiles {
     return objects.isLocal(file.name(), file.bytes());
   }
 
-  /**
-   * The job that fetches a file, if it comes whole. A provisional file is young, and rules and
-   * dashboards soon read all over it. See journal/moves-and-the-store.md.
-   */
+  /** The job that fetches a file, if it comes whole. See journal/moves-and-the-store.md. */
   Optional<Prefetch> whole(FileInfo file) {
     return comesWhole(file) ? Optional.of(new WholePrefetch(objects, file)) : Optional.empty();
   }
 
   private boolean comesWhole(FileInfo file) {
-    return file.provisional() && objects.isWorthFetchingWhole(file.bytes());
+    return isYoung.test(file) && objects.isWorthFetchingWhole(file.bytes());
   }
 
   /**

@@ -5,24 +5,25 @@ import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesSnapshot.Prefetch;
 import java.util.List;
 
-/** Brings a whole file to the disk cache, with one request. */
-record WholePrefetch(RangePrefetch all) implements Prefetch {
+/** Brings a whole file to the disk cache. */
+record WholePrefetch(CachedObjects objects, String file, int bytes) implements Prefetch {
   WholePrefetch(CachedObjects objects, FileInfo file) {
-    this(new RangePrefetch(objects, file.name(), 0, (int) file.bytes()));
+    this(objects, file.name(), (int) file.bytes());
   }
 
   @Override
   public List<Prefetch> run(ScanGuard guard) {
-    return all.run(guard);
+    objects.prefetchWhole(file, bytes);
+    return List.of();
   }
 
   @Override
   public double cacheShare() {
-    return all.cacheShare();
+    return (double) bytes / objects.capacityBytes();
   }
 
   @Override
   public long wholeBytes() {
-    return all.end();
+    return Math.min(bytes, CachedObjects.PIECE_BYTES);
   }
 }

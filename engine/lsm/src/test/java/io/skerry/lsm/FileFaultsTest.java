@@ -180,7 +180,7 @@ final class FileFaultsTest {
     for (int point = 0; point < 300_000; point++) {
       batch.point("m" + point % 3, Map.of("device", "d" + point % 100), point, random.nextLong());
     }
-    FileInfo file = lasting(fixtures.start(UNCACHED).flush(Fixtures.buffer(batch.build()), "a"));
+    FileInfo file = fixtures.start(UNCACHED).flush(Fixtures.buffer(batch.build()), "a");
     var view = fixtures.start(LsmSettings.defaults()).view(List.of(file), List.of(), 0, () -> {});
     Selection selection = Selection.of(Matcher.metric("m1"));
 
@@ -207,7 +207,7 @@ final class FileFaultsTest {
 
   @Test
   void aColdListOfLabelsFetchesNoChunks() throws IOException {
-    List<FileInfo> files = List.of(lasting(write(fixtures.start(UNCACHED), "a", 400, 1000)));
+    List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 400, 1000));
     var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
     Selection all = Selection.of().withNeed(Selection.Need.LABELS);
     assertThat(roundsToPrefetch(view, all)).isOne();
@@ -221,6 +221,7 @@ final class FileFaultsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aYoungFileComesInOneRequestForAllItsReaders(boolean readAhead) throws IOException {
+    fixtures.wallMillis = 0;
     List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 200, 1000));
     var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
 
@@ -236,7 +237,20 @@ final class FileFaultsTest {
   }
 
   @Test
+  void aLargeYoungFileComesInPieces() throws IOException {
+    fixtures.wallMillis = 0;
+    List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 700, 1000));
+    var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
+
+    assertThat(Model.read(view, Selection.of(Matcher.equal("device", "d7")))).hasSize(1);
+
+    assertThat(fetches()).isEqualTo(2);
+    assertThat(fixtures.diskBytes()).isEqualTo(files.getFirst().bytes());
+  }
+
+  @Test
   void aFileThatTheDiskCannotKeepIsNotFetchedWholeForEachPage() throws IOException {
+    fixtures.wallMillis = 0;
     List<FileInfo> files = List.of(write(fixtures.start(UNCACHED), "a", 200, 1000));
     var view = fixtures.start(LsmSettings.defaults()).view(files, List.of(), 0, () -> {});
     fixtures.diskFull = true;
@@ -262,21 +276,6 @@ final class FileFaultsTest {
       jobs = jobs.stream().flatMap(job -> job.run(ScanGuard.NONE).stream()).toList();
     }
     return rounds;
-  }
-
-  /** The same file, as if a merge had written it to stay. */
-  private static FileInfo lasting(FileInfo file) {
-    return new FileInfo(
-        file.name(),
-        file.bytes(),
-        file.indexBytes(),
-        file.indexChecksum(),
-        file.points(),
-        file.series(),
-        0,
-        false,
-        file.medianNanos(),
-        file.spans());
   }
 
   private int fetches() {

@@ -20,10 +20,12 @@ final class Fixtures {
   final SimMetrics metrics = new SimMetrics();
   boolean diskFull;
   long nanosPerByte;
+  long wallMillis = 1_800_000_000_000L;
 
   /** A node that has just started, with empty caches. */
   FileStore start(LsmSettings settings) {
-    return new FileStore(objects, new LocalDisk(), metrics, settings, this::uploadNanos);
+    return new FileStore(
+        objects, new LocalDisk(), metrics, settings, this::uploadNanos, () -> wallMillis);
   }
 
   /** A clock that moves only as objects are stored. */

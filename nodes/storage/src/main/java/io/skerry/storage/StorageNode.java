@@ -86,7 +86,12 @@ public final class StorageNode implements Node {
             settings,
             new LogClient(context, this::review),
             new FileStore(
-                context.store(), context.disk(), context.metrics(), settings.lsm(), loop::nowNanos),
+                context.store(),
+                context.disk(),
+                context.metrics(),
+                settings.lsm(),
+                loop::nowNanos,
+                loop::wallMillis),
             new MemoryBudget(settings.writeBufferBytes(), this::reviewSoon),
             new StorageMetrics(context.metrics()),
             new PartEntry(),

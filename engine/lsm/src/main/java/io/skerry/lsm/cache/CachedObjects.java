@@ -20,10 +20,13 @@ public final class CachedObjects {
   public static final int SEGMENT_BYTES = 1 << 20;
 
   /** A larger object costs more to fetch whole than the ranges that its readers want. */
-  public static final int WHOLE_BYTES_MAX = 4 << 20;
+  private static final int WHOLE_BYTES_MAX = 16 << 20;
 
-  /** What readers' misses may be fetching whole at once. Further ones fetch only their ranges. */
-  private static final int WHOLE_BYTES_AT_ONCE = 32 << 20;
+  /** A whole object comes in requests of this size. */
+  public static final int PIECE_BYTES = 4 << 20;
+
+  /** While so much is on its way, readers fetch only their ranges. */
+  private static final int PIECE_BYTES_AT_ONCE = 48 << 20;
 
   /** Bytes that no reader has asked for take at most this fraction of the cache at a time. */
   private static final int UNASKED_DIVISOR = 16;
@@ -49,7 +52,7 @@ public final class CachedObjects {
   private final ObjectStore store;
   private final DiskCache disk;
   private final KeyedLocks fetches = new KeyedLocks();
-  private final Semaphore wholeBytes = new Semaphore(WHOLE_BYTES_AT_ONCE);
+  private final Semaphore pieceBytes = new Semaphore(PIECE_BYTES_AT_ONCE);
   private final Metrics.Counter requests;
   private final Metrics.Counter fetchedBytes;
 
@@ -98,20 +101,27 @@ public final class CachedObjects {
       String object, int size, int offset, int length, Miss miss, Function<Slice, T> check) {
     if (!isLocal(object, offset, (long) offset + length)) {
       miss.wantsSegments();
-      Fetch whole = new Fetch(object, 0, size);
-      fetches.inTurn(whole, () -> isLocal(object, size) || fetchIfRoom(whole));
+      prefetchWhole(object, size);
     }
     return read(object, size, offset, length, miss, check);
   }
 
-  private boolean fetchIfRoom(Fetch whole) {
-    if (!wholeBytes.tryAcquire(whole.end)) {
+  /** Copies an object to the disk, but for the pieces that there is no memory for just now. */
+  public void prefetchWhole(String object, int size) {
+    for (int start = 0; start < size; start += PIECE_BYTES) {
+      Fetch piece = new Fetch(object, start, Math.min(size, start + PIECE_BYTES));
+      fetches.inTurn(piece, () -> isLocal(object, piece.start, piece.end) || fetchIfRoom(piece));
+    }
+  }
+
+  private boolean fetchIfRoom(Fetch piece) {
+    if (!pieceBytes.tryAcquire(piece.end - piece.start)) {
       return false;
     }
     try {
-      return fetch(whole, 0, new byte[0], _ -> true);
+      return fetch(piece, piece.start, new byte[0], _ -> true);
     } finally {
-      wholeBytes.release(whole.end);
+      pieceBytes.release(piece.end - piece.start);
     }
   }
 

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * move waits for that only briefly, and not at all for a store that is known to be in trouble.
  */
 public final class CacheWarmer {
-  /** PromQL's look-back, and the usual range of a rule. */
-  private static final Duration RECENT = Duration.ofMinutes(5);
-
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final int RUNNING_MAX = 4;
 
@@ -76,11 +73,10 @@ public final class CacheWarmer {
   /** Calls {@code onOver} later, unless the result is over already or is cancelled. */
   Warming start(List<FileInfo> files, Runnable onOver) {
     boolean hangs = running > 0 && loop.nowNanos() - progressNanos >= PATIENCE.toNanos();
-    long minNanos = Duration.ofMillis(loop.wallMillis()).minus(RECENT).toNanos();
     List<Prefetch> jobs =
         hangs || storeTroubled.getAsBoolean()
             ? List.of()
-            : services.files().prefetchesSince(files, minNanos);
+            : services.files().prefetchesForRules(files);
     Warming warming = new Warming(jobs, onOver);
     if (!jobs.isEmpty()) {
       warming.patience = loop.after(PATIENCE, warming::end);
