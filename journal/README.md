@@ -122,6 +122,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [An S3 client whose deadlines work](s3-client.md)
 - [What an answer from S3 proves](s3-answers.md)
 - [Cold reads behind a slow store](cold-reads.md) (superseded in part)
+- [What a move costs the object store](moves-and-the-store.md)
 
 ## Reads
 
