@@ -339,7 +339,10 @@ public final class Problems {
                   + (lagging.isEmpty() ? "." : ", for want of " + names(lagging) + "."),
               down.isEmpty()
                   ? "Wait for the replicas to catch up before you restart another log node."
-                  : "Start " + names(down) + " again, or add a log node."));
+                  : "Start "
+                      + names(down)
+                      + " again. Otherwise a spare log node takes over; add one if there is"
+                      + " none."));
     }
   }
 
