@@ -113,9 +113,8 @@ final class BufferScan implements SourceScan {
     this.streams = streams;
     this.keys = keys;
     boolean latest = selection.need() == Selection.Need.LATEST_NUMBER;
-    walked =
-        new int[Math.min(keys.length, latest ? StreamWalks.LANES_FOR_LATEST : StreamWalks.LANES)];
-    walks = new StreamWalks(contents, walked.length, guard);
+    walks = new StreamWalks(contents, keys.length, latest, guard);
+    walked = new int[walks.laneCount()];
     labelsOnly = selection.need() == Selection.Need.LABELS;
     found = new FoundRows(guard);
     longRows = new LongRows(contents.rows.pages(), found, guard);

@@ -16,10 +16,13 @@ import java.util.Arrays;
  */
 final class StreamWalks {
   /** The rows of so many are still in the cache when their values are read. */
-  static final int LANES = 16;
+  private static final int LANES = 16;
 
   /** The same where most lanes end at their first row. */
-  static final int LANES_FOR_LATEST = 128;
+  private static final int LANES_FOR_LATEST = 128;
+
+  /** The further lanes' memory is repaid only if each is used this often. */
+  private static final int STREAMS_PER_LANE_MIN = 8;
 
   /** A row that was found is its address, and the place of the one that its lane found before. */
   private static final int ROW_STRIDE = 2;
@@ -56,14 +59,17 @@ final class StreamWalks {
   @SuppressWarnings("unused")
   private int touched;
 
-  StreamWalks(BufferContents contents, int laneCount, ScanGuard guard) {
+  StreamWalks(BufferContents contents, int streamCount, boolean forLatest, ScanGuard guard) {
+    int wanted =
+        Math.clamp(streamCount / STREAMS_PER_LANE_MIN, LANES, forLatest ? LANES_FOR_LATEST : LANES);
+    int laneCount = Math.min(streamCount, wanted);
     heads = new int[laneCount * CHAINS];
     streams = new int[laneCount];
     fields = new int[laneCount];
     counts = new int[laneCount];
     lastPlaces = new int[laneCount];
     unfinished = new int[laneCount];
-    rows = new int[2 * laneCount * ROW_STRIDE];
+    rows = new int[CHAINS * laneCount * ROW_STRIDE];
     lanesMax = laneCount;
     this.contents = contents;
     this.guard = guard;
@@ -79,6 +85,10 @@ final class StreamWalks {
     instantNanos = Math.min(firstInstantNanos, maxNanos);
     lanes = 0;
     size = 0;
+  }
+
+  int laneCount() {
+    return streams.length;
   }
 
   boolean hasRoom() {
@@ -149,7 +159,7 @@ final class StreamWalks {
   private void grow() {
     guard.admitPoints(counts[0]);
     memory.growTo((long) HEAP_PER_ROW * (size / ROW_STRIDE - counts[0]));
-    rows = Arrays.copyOf(rows, Math.max(2 * rows.length, 32 * LANES * ROW_STRIDE));
+    rows = Arrays.copyOf(rows, 2 * rows.length);
   }
 
   private int touch(int left, int firstStep, int rowsEach) {

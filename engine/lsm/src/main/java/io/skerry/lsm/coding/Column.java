@@ -25,6 +25,7 @@ public final class Column {
 
   private final ByteWriter text = new ByteWriter(0);
   private final LastWrites lastWrites = new LastWrites();
+  private final ValueReader reader = new ValueReader();
   private long[] times = new long[16];
   private long[] numbers = new long[16];
   private byte[] tags = new byte[16];
@@ -117,8 +118,6 @@ public final class Column {
    * the value after it.
    */
   public int setValue(int index, byte[] source, int offset, int field) {
-    // The compiler keeps a reader this short-lived in registers.
-    ValueReader reader = new ValueReader();
     int tag = reader.read(source, offset, field);
     long number = reader.number();
     if (tag == Values.STRING) {
