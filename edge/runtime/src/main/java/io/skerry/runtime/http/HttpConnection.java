@@ -393,7 +393,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** The same after 2 to 4 s. The delays vary, so that clients do not return together. */
+  /**
+   * The same after 2 to 4 s. The delays vary, so that clients do not return together. The rest of
+   * the request is left to the loops for bulk, since other clients' connections begin on this one.
+   */
   void sendSlowly(HttpResponse response) {
     onLoop(
         () -> {
@@ -401,6 +404,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           nanos -= Math.floorMod(System.nanoTime() + nanos, SLOW_STEP_NANOS);
           if (call != null) {
             slowAnswer = channel.eventLoop().schedule(() -> send(response), nanos, NANOSECONDS);
+            if (!moving && !resuming) {
+              moveTo(loops.bulk());
+            }
           }
         });
   }
