@@ -19,6 +19,9 @@ final class BodyBudget {
   /** However long a crowd stays, a bulk body may begin this often. */
   private static final long BULK_INTERVAL_NANOS = 5_000_000;
 
+  /** Once half of the budget is in use, those that began so often are not ending. */
+  private static final long TIGHT_BULK_INTERVAL_NANOS = 100_000_000;
+
   private final HttpLimits limits;
   private final AtomicLong lastBulkNanos = new AtomicLong(System.nanoTime() - BULK_INTERVAL_NANOS);
   private final AtomicLong usedBytes = new AtomicLong();
@@ -89,7 +92,7 @@ final class BodyBudget {
   }
 
   boolean takeTurnForBulk() {
-    return takeTurn(lastBulkNanos, BULK_INTERVAL_NANOS);
+    return takeTurn(lastBulkNanos, tight() ? TIGHT_BULK_INTERVAL_NANOS : BULK_INTERVAL_NANOS);
   }
 
   /** Whether bodies should take little more room than they need. */
