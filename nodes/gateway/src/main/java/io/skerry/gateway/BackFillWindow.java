@@ -29,7 +29,6 @@ final class BackFillWindow {
         // Slow answers that come all at once must not pass for a high rate.
         double weight = DELAY_NANOS / Math.max(DELAY_NANOS, (double) (nowNanos - sentNanos));
         answeredBytes = windowBytes(nowNanos) + bytes * weight;
-        answeredNanos = nowNanos;
       }
     }
   }
@@ -38,7 +37,7 @@ final class BackFillWindow {
   private long usedBytes;
   private long takenNanos;
   private double answeredBytes;
-  private long answeredNanos;
+  private long fadedNanos;
 
   /** How often the writes on their way have been found stuck, and no longer counted. */
   private long rounds;
@@ -71,9 +70,12 @@ final class BackFillWindow {
     return nowNanos - takenNanos >= STUCK_NANOS;
   }
 
+  /** Every waiting write asks at each tick, so the fading is worked out once for a moment. */
   private double windowBytes(long nowNanos) {
-    return answeredBytes == 0
-        ? 0
-        : answeredBytes * StrictMath.exp((answeredNanos - nowNanos) / DELAY_NANOS);
+    if (nowNanos != fadedNanos && answeredBytes > 0) {
+      answeredBytes *= StrictMath.exp((fadedNanos - nowNanos) / DELAY_NANOS);
+    }
+    fadedNanos = nowNanos;
+    return answeredBytes;
   }
 }
