@@ -7,7 +7,9 @@ import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +64,25 @@ class TrimTest {
             (from, _, message) ->
                 !(from.equals(leader) && message instanceof LogMessage.FlushWanted));
     assertFlushInTurns(leases);
+  }
+
+  @Test
+  void topicsDoNotBeginTheirFirstFlushesTogether() {
+    var topics = new LogCluster(1, 200, 4, LogSettings.tiny().withTopicBudgetBytes(512 << 10));
+    topics.awaitReady();
+    Client writer = new Client(topics, new History(topics.world), "s1");
+    List<Client.Lease> leases = IntStream.range(0, 200).mapToObj(writer::claim).toList();
+    Map<Integer, Integer> firstRounds = new HashMap<>();
+    for (int round = 0; round < 200 && firstRounds.size() < 4; round++) {
+      writer.run(() -> leases.forEach(lease -> lease.append(10)));
+      topics.world.runFor(Duration.ofMillis(200));
+      for (Client.Lease lease : leases) {
+        if (lease.flushRequests > 0) {
+          firstRounds.putIfAbsent(topics.world.cluster().topicOf(lease.region), round);
+        }
+      }
+    }
+    assertThat(firstRounds.values()).hasSize(4).doesNotHaveDuplicates();
   }
 
   private void assertFlushInTurns(List<Client.Lease> leases) {

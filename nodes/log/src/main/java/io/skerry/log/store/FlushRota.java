@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Spreads flushes out over the filling of a topic's budget. Regions that began together would
@@ -23,6 +24,14 @@ final class FlushRota {
   /** The share of the budget that fills while all of a topic's regions take their turns. */
   private static final double ROUND = 0.7;
 
+  /**
+   * A topic's round is longer by up to this. Otherwise all storage nodes would run their first
+   * flush, which is not yet compiled, at one moment.
+   */
+  private static final double STAGGER = 0.12;
+
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
   /** A topic's regions are looked over each time that this share of the budget has filled. */
   private static final double STEP = 0.005;
 
@@ -33,8 +42,10 @@ final class FlushRota {
   /** For each segment ahead of the horizon, the fullest topic's bytes from there on. */
   private final Map<StoredFile, Long> ageBytes = new HashMap<>();
 
-  /** For each topic, {@link #oldestBytes} when its regions were last looked over. */
-  private final Map<Integer, Long> lookedAtBytes = new HashMap<>();
+  /**
+   * For each topic, the step of {@link #oldestBytes} at which its regions were last looked over.
+   */
+  private final Map<Integer, Long> lookedAtSteps = new HashMap<>();
 
   private long oldestBytes;
 
@@ -63,12 +74,13 @@ final class FlushRota {
 
   /** The topic's regions whose turn has come. */
   List<Integer> takeTurns(TopicLog log) {
-    if (oldestBytes < (DUE - ROUND) * budgetBytes
-        || Math.abs(oldestBytes - lookedAtBytes.getOrDefault(log.topic(), 0L))
-            < STEP * budgetBytes) {
+    double phase = log.topic() * GOLDEN_RATIO % 1;
+    double round = ROUND + phase * STAGGER;
+    long step = (long) (oldestBytes / (STEP * budgetBytes) + phase);
+    if (oldestBytes < (DUE - round) * budgetBytes
+        || Objects.equals(lookedAtSteps.put(log.topic(), step), step)) {
       return List.of();
     }
-    lookedAtBytes.put(log.topic(), oldestBytes);
     List<Waiting> queue = new ArrayList<>();
     int unflushed = 0;
     for (RegionIndex region : log.unsortedRegions()) {
@@ -80,7 +92,7 @@ final class FlushRota {
       }
     }
     queue.sort(Comparator.comparingLong(Waiting::ageBytes).reversed());
-    double turnBytes = ROUND * budgetBytes / unflushed;
+    double turnBytes = round * budgetBytes / unflushed;
     int turns = 0;
     for (int ahead = 0; ahead < queue.size(); ahead++) {
       double bytesLeft = DUE * budgetBytes - queue.get(ahead).ageBytes;
