@@ -56,15 +56,18 @@ final class LabelIndex {
     int count = candidates == null ? contents.keyLimit : candidates.keys.size();
     boolean anyKey =
         selection.keyMatcherCount() == (candidates != null && candidates.exact ? 1 : 0);
-    streams.prepareFor(count, guard);
     int kept = 0;
     long listBytes = (long) Integer.BYTES * Math.min(count, contents.keyCount);
     guard.reserve(listBytes);
     int[] selected = new int[Math.min(count, contents.keyCount)];
-    for (int index = 0; index < count; index++) {
-      int key = candidates == null ? index : candidates.keys.get(index);
-      if (streams.first(key) != SelectedStreams.NONE) {
-        selected[kept++] = key;
+    if (candidates == null) {
+      kept = streams.readAllRecords(selected, guard);
+    } else {
+      streams.prepareFor(count, guard);
+      for (int index = 0; index < count; index++) {
+        if (streams.first(candidates.keys.get(index)) != SelectedStreams.NONE) {
+          selected[kept++] = candidates.keys.get(index);
+        }
       }
     }
     guard.admitKeys(selected.length / KEYS_PER_REPORT * KEYS_PER_REPORT);

@@ -26,9 +26,13 @@ final class SelectedFields {
   }
 
   int count(int schema) {
-    if (counts[schema] == 0) {
-      counts[schema] = 1 + forEach(schema, (_, _) -> {});
-    }
+    int known = counts[schema];
+    return known == 0 ? countFirst(schema) : known - 1;
+  }
+
+  /** Apart, so that the compiler finds {@link #count} small enough to inline. */
+  private int countFirst(int schema) {
+    counts[schema] = 1 + forEach(schema, (_, _) -> {});
     return counts[schema] - 1;
   }
 

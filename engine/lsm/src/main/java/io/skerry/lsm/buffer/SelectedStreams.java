@@ -28,21 +28,30 @@ final class SelectedStreams {
   /** Hears how many keys will be asked about. */
   void prepareFor(int keyCount, ScanGuard guard) {
     if ((long) RECORDS_PER_MISS * keyCount >= contents.keyLimit) {
-      guard.reserve((long) Integer.BYTES * contents.keyLimit);
-      onlyOfKey = readAllRecords();
+      readAllRecords(null, guard);
     }
   }
 
-  private int[] readAllRecords() {
+  /**
+   * Lists and counts the keys that have a selected stream. They come in the order of their records,
+   * so that later passes over those go one way through memory.
+   */
+  int readAllRecords(int @Nullable [] keys, ScanGuard guard) {
+    guard.reserve((long) Integer.BYTES * contents.keyLimit);
     int[] only = new int[contents.keyLimit];
     long[] records = contents.records;
+    int count = 0;
     for (int stream = 0; stream < contents.streamCount; stream++) {
       if (fields.count(Streams.schema(records, stream)) > 0) {
         int key = Streams.key(records, stream);
+        if (keys != null && only[key] == 0) {
+          keys[count++] = key;
+        }
         only[key] = 1 + (only[key] == 0 ? stream : SEVERAL);
       }
     }
-    return only;
+    onlyOfKey = only;
+    return count;
   }
 
   /** A key's first selected stream, or {@link #NONE}. */
