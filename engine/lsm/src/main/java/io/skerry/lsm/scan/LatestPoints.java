@@ -2,6 +2,8 @@ package io.skerry.lsm.scan;
 
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
+import io.skerry.rows.Values;
+import io.skerry.series.Points;
 import io.skerry.series.Reservation;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
@@ -102,6 +104,19 @@ final class LatestPoints implements SourceScan.LatestSink {
   /** Whether the series' latest number, if it has one, is some earlier point. */
   boolean hidesNumber(int series) {
     return Overwritten.hidesNumber(tags[series], numbers[series]);
+  }
+
+  /** Adds the series' point if it is a decimal or an integer, as most are, and says whether. */
+  boolean addDecimalTo(Points into, int series) {
+    int tag = tags[series];
+    if (tag == NO_POINT || tag > Values.INTEGER) {
+      return false;
+    } else if (tag == Values.INTEGER) {
+      into.add(times[series], Points.INTEGER, numbers[series]);
+    } else {
+      into.addFloat(times[series], Values.toDouble(numbers[series], tag));
+    }
+    return true;
   }
 
   /** Adds the series' point, if it has one. */

@@ -632,7 +632,7 @@ public final class MergingCursor implements SeriesCursor {
   private void loadLatest(int series) {
     if (latest.hidesNumber(series)) {
       loadAll(series, Long.MIN_VALUE, Integer.MAX_VALUE);
-    } else {
+    } else if (!latest.addDecimalTo(points, series)) {
       column.clear();
       latest.appendTo(column, series);
       emit(0, column.size(), false, points);

@@ -54,6 +54,19 @@ public record RangeCall(
 
   /** Writes each step's result to {@code out}, using {@code window} as scratch space. */
   public void evaluate(Samples samples, Window window, double[] out, ScanGuard guard) {
+    if (function == RangeFunction.LATEST && out.length == 1 && samples.size == 1) {
+      // An instant query of a whole fleet comes here for millions of series.
+      long nanos = samples.nanos[0];
+      long end = ends.startMillis();
+      boolean inWindow = nanos > Grid.lastNano(end - rangeMillis) && nanos <= Grid.lastNano(end);
+      out[0] = inWindow ? samples.values[0] : Row.ABSENT;
+      window.work += 2;
+    } else {
+      evaluateSteps(samples, window, out, guard);
+    }
+  }
+
+  private void evaluateSteps(Samples samples, Window window, double[] out, ScanGuard guard) {
     long[] nanos = samples.nanos;
     int size = samples.size;
     window.nanos = nanos;
