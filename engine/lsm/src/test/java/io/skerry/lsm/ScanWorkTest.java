@@ -2,6 +2,10 @@ package io.skerry.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.lsm.file.FileMerge;
+import io.skerry.lsm.file.FileScan;
+import io.skerry.lsm.file.MetricExtent;
+import io.skerry.lsm.file.PageSource;
 import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.lsm.scan.Source;
@@ -20,6 +24,7 @@ import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -139,6 +144,41 @@ class ScanWorkTest {
     }
     assertThat(series).isEqualTo(METERS);
     assertThat(spelled[0]).isLessThan(100);
+  }
+
+  @Test
+  void latestValuesThatABufferHasNeedNoPagesOfAFile() {
+    var view = (RegionView) store.view(List.of(file), List.of(), Long.MIN_VALUE, () -> {});
+    FileMerge.Input stored = view.opener().mergeInput(file);
+    int[] pageReads = {0};
+    PageSource pages =
+        proxy(
+            PageSource.class,
+            (_, method, arguments) -> {
+              pageReads[0]++;
+              return method.invoke(stored.pages(), arguments);
+            });
+    int[] tableNumbers = new int[stored.index().keyCount()];
+    Map<Integer, MetricExtent> extents = new HashMap<>();
+    var opened =
+        new FileScan.Opened(
+            stored.index(),
+            pages,
+            false,
+            _ -> tableNumbers,
+            (offset, reader) -> extents.computeIfAbsent(offset, _ -> reader.get()));
+    Selection latest = Selection.of(Matcher.metric("kwh")).withNeed(Selection.Need.LATEST_NUMBER);
+    Source source = proxy(Source.class, (_, _, _) -> FileScan.open(() -> opened, latest, guard));
+    for (int scan = 0; scan < 2; scan++) {
+      SeriesCursor cursor = MergingCursor.open(List.of(source, buffer.contents()), latest, guard);
+      pageReads[0] = 0;
+      int series = 0;
+      while (cursor.next()) {
+        series++;
+      }
+      assertThat(series).isEqualTo(METERS);
+    }
+    assertThat(pageReads[0]).isZero();
   }
 
   private static Source countingKeys(SourceScan inner, int[] count) {

@@ -50,9 +50,7 @@ final class LabelIndex {
   int[] select(
       BufferContents contents, Selection selection, SelectedStreams streams, ScanGuard guard) {
     Candidates candidates =
-        contents.keyCount <= UNINDEXED_KEYS_MAX || !guard.indexesLabels()
-            ? null
-            : candidates(contents, selection, guard);
+        contents.keyCount <= UNINDEXED_KEYS_MAX ? null : candidates(contents, selection, guard);
     int count = candidates == null ? contents.keyLimit : candidates.keys.size();
     boolean anyKey =
         selection.keyMatcherCount() == (candidates != null && candidates.exact ? 1 : 0);
@@ -124,7 +122,8 @@ final class LabelIndex {
     long fewest = contents.keyLimit / 2 + 1L;
     for (Matcher matcher : selection.matchers()) {
       List<String> values = matcher.onMetricName() ? null : matcher.requiredValues();
-      Postings postings = values == null ? null : postings(matcher.nameBytes(), contents);
+      Postings postings =
+          values == null ? null : postings(matcher.nameBytes(), contents, guard.indexesLabels());
       if (postings != null) {
         int[] hashes = hashes(Objects.requireNonNull(values));
         long count = postings.estimate(hashes);
@@ -155,12 +154,14 @@ final class LabelIndex {
     return hashes;
   }
 
-  private synchronized @Nullable Postings postings(byte[] name, BufferContents contents) {
+  private synchronized @Nullable Postings postings(
+      byte[] name, BufferContents contents, boolean mayAdd) {
     Postings found = null;
     for (Postings postings : indexed) {
       found = Arrays.equals(postings.name, name) ? postings : found;
     }
     if (found == null
+        && mayAdd
         && indexed.size() < NAMES_MAX
         && heapBytes < (long) BYTES_PER_KEY_MAX * contents.keyLimit) {
       found = new Postings(name);

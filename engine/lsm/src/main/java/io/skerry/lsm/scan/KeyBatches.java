@@ -274,6 +274,15 @@ final class KeyBatches {
     return alone ? to[0] - from[0] : numbered != null ? numbered.size() : keys.size();
   }
 
+  /** The same, with each key counted for every source that has it. */
+  int sourceKeyCount() {
+    int count = 0;
+    for (int source = 0; source < from.length; source++) {
+      count += to[source] - from[source];
+    }
+    return count;
+  }
+
   /** The batch's number for one of a source's keys. */
   int number(int source, int keyNumber) {
     if (numbered != null) {

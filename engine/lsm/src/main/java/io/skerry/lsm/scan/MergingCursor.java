@@ -336,8 +336,10 @@ public final class MergingCursor implements SeriesCursor {
       readLatest(name);
     }
     boolean listsPieces = !readsLatest || apart != null || latest.mayHideNumbers();
-    pieces.clear(listsPieces ? batches.size() : 0);
-    pieceMarks.clear();
+    if (listsPieces) {
+      pieces.clear(batches.size(), batches.sourceKeyCount());
+      pieceMarks.clear();
+    }
     listed = listsPieces ? pieces.series() : latest.series();
     for (int source = 0; source < scans.size(); source++) {
       if (name.equals(nextMetrics[source])) {

@@ -27,8 +27,8 @@ final class Pieces {
     recordMemory = new Reservation(guard);
   }
 
-  /** Forgets all pieces, and makes room for series numbered below this count. */
-  void clear(int seriesCount) {
+  /** Forgets all pieces, and makes room for series numbered below a count and for some pieces. */
+  void clear(int seriesCount, int pieceCount) {
 
     for (int index = 0; index < series.size(); index++) {
       newestOfSeries[series.get(index)] = NONE;
@@ -40,9 +40,9 @@ final class Pieces {
       newestOfSeries = new int[seriesCount];
     }
     series.clearFor(seriesCount);
-    if ((seriesCount + 1L) * STRIDE > records.length) {
-      recordMemory.growTo((seriesCount + 1L) * STRIDE * Long.BYTES);
-      records = new long[(seriesCount + 1) * STRIDE];
+    if ((pieceCount + 1L) * STRIDE > records.length) {
+      recordMemory.growTo((pieceCount + 1L) * STRIDE * Long.BYTES);
+      records = new long[(pieceCount + 1) * STRIDE];
     }
   }
 
