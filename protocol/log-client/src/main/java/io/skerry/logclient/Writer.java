@@ -141,6 +141,7 @@ final class Writer implements Log.RegionWriter {
 
   void onFenced(RegionState state) {
     lastTold = state;
+    link.onFenced();
     Log.WriterListener last = listener;
     close();
     if (last != null) {
