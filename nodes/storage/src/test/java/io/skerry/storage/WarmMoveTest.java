@@ -50,6 +50,20 @@ class WarmMoveTest {
   }
 
   @Test
+  void anHeirFetchesTheRecentFilesWithoutWaitingForThem() {
+    rig.world.store().delayGets(this::isFile, Duration.ofSeconds(2));
+    long startNanos = rig.world.nowNanos();
+
+    rig.lead("s2", 0);
+    rig.write(0, 1, 0);
+
+    assertThat(Duration.ofNanos(rig.world.nowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(200));
+    rig.runMillis(3_000);
+    assertThat(rig.host("s2").metrics().sum("skerry_file_fetches_total")).isEqualTo(RECENT_FILES);
+  }
+
+  @Test
   void aStoreThatHangsHoldsUpOneMoveBrieflyAndNoOther() {
     rig.world.store().delayGets(this::isFile, Duration.ofSeconds(30));
 

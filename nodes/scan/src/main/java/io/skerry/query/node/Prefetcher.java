@@ -132,7 +132,7 @@ final class Prefetcher {
     if (placesTaken == 0) {
       silentSinceNanos = loop.nowNanos();
     }
-    placesTaken += placesOf(job);
+    placesTaken += placesOf(batch, job);
     loop.offload(
         Loop.Pool.FETCH,
         () -> {
@@ -154,12 +154,14 @@ final class Prefetcher {
         });
   }
 
-  private static int placesOf(Prefetch job) {
-    return 1 + (int) (job.wholeBytes() / WHOLE_BYTES_PER_PLACE);
+  /** A dashboard's files count double, which leaves more of the store to other nodes' rules. */
+  private static int placesOf(Batch batch, Prefetch job) {
+    int weight = batch.client.rank().isUrgent() ? 1 : 2;
+    return 1 + (int) (weight * job.wholeBytes() / WHOLE_BYTES_PER_PLACE);
   }
 
   private void onEnd(Batch batch, Prefetch job) {
-    placesTaken -= placesOf(job);
+    placesTaken -= placesOf(batch, job);
     silentSinceNanos = loop.nowNanos();
     if (job.wholeBytes() > 0) {
       Objects.requireNonNull(wholeFiles.remove(job)).forEach(Batch::finishOne);

@@ -15,12 +15,12 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the files that rules read while a region that moves here still has its old leader. The
- * move waits for that only briefly, and not at all for a store that is known to be in trouble.
+ * Fetches the files that rules will read, while a region that comes to this node is being replayed.
+ * A move waits for that only briefly, and not at all for a store that is known to be in trouble.
  */
 public final class CacheWarmer {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
-  private static final int RUNNING_MAX = 4;
+  private static final int RUNNING_MAX = 8;
 
   /** One region's fetches. */
   final class Warming {
@@ -28,24 +28,25 @@ public final class CacheWarmer {
     private final Runnable onOver;
     private int unfinished;
 
-    /** Null once it is over. */
+    private boolean over;
     private Loop.@Nullable Timer patience;
 
     private Warming(List<Prefetch> jobs, Runnable onOver) {
       waiting = new ArrayDeque<>(jobs);
       this.onOver = onOver;
       unfinished = jobs.size();
+      over = jobs.isEmpty();
     }
 
     boolean isOver() {
-      return patience == null;
+      return over;
     }
 
     void cancel() {
+      over = true;
+      queue.remove(this);
       if (patience != null) {
         patience.cancel();
-        patience = null;
-        queue.remove(this);
       }
     }
 
@@ -71,15 +72,23 @@ public final class CacheWarmer {
   }
 
   /** Calls {@code onOver} later, unless the result is over already or is cancelled. */
-  Warming start(List<FileInfo> files, Runnable onOver) {
+  Warming beforeMove(List<FileInfo> files, Runnable onOver) {
     boolean hangs = running > 0 && loop.nowNanos() - progressNanos >= PATIENCE.toNanos();
-    List<Prefetch> jobs =
-        hangs || storeTroubled.getAsBoolean()
-            ? List.of()
-            : services.files().prefetchesForRules(files);
-    Warming warming = new Warming(jobs, onOver);
-    if (!jobs.isEmpty()) {
+    Warming warming = start(hangs || storeTroubled.getAsBoolean() ? List.of() : files, onOver);
+    if (!warming.over) {
       warming.patience = loop.after(PATIENCE, warming::end);
+    }
+    return warming;
+  }
+
+  /** Nothing waits for this. */
+  Warming afterFailover(List<FileInfo> files) {
+    return start(files, () -> {});
+  }
+
+  private Warming start(List<FileInfo> files, Runnable onOver) {
+    Warming warming = new Warming(services.files().prefetchesForRules(files), onOver);
+    if (!warming.over) {
       queue.add(warming);
       fill();
     }

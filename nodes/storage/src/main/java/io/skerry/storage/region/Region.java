@@ -49,7 +49,7 @@ public final class Region {
   private Standing standing = new Standing.Unknown();
   private @Nullable ClaimBack claimBack;
 
-  /** Only while it is catching up, from when it has a manifest. */
+  /** That of the present role, once it has begun. */
   private CacheWarmer.@Nullable Warming warming;
 
   /** Kept from one order to the next, while the region is loading. */
@@ -289,6 +289,7 @@ public final class Region {
     boolean level = loaded() && data.applied() >= wantedSequence();
     if (role instanceof Leader leader) {
       openIfLoaded(leader);
+      warmCacheOfHeir(leader);
       leader.afterReplay();
       reporter.afterReplay(leader, held());
     } else if (role instanceof Role.Loading loading && described()) {
@@ -309,9 +310,16 @@ public final class Region {
   /** Starts to fetch the recent files once it knows them. Says whether a claim need not wait. */
   private boolean warmCache() {
     if (warming == null && data.checkpoint().version() > 0) {
-      warming = workers.warmer().start(data.manifest().files(), this::onReplayed);
+      warming = workers.warmer().beforeMove(data.manifest().files(), this::onReplayed);
     }
     return warming == null || warming.isOver();
+  }
+
+  /** The manifest and the table go first, since the replay waits for them. */
+  private void warmCacheOfHeir(Leader leader) {
+    if (warming == null && leader.claim().from().isEmpty() && leader.open() && !data.lacksTable()) {
+      warming = workers.warmer().afterFailover(data.manifest().files());
+    }
   }
 
   /** Replay waits for memory. A flush by the leader frees some, and shortens what is to replay. */
