@@ -125,11 +125,6 @@ final class TopicLink {
     unbatchedUntilNanos = loop.nowNanos() + UNBATCHED_NANOS;
   }
 
-  /** A move has caused the spill, and no other will follow from it. */
-  void onFenced() {
-    unbatchedUntilNanos = loop.nowNanos();
-  }
-
   private void onAppended(Address from, LogMessage.Appended answer) {
     appends.onAnswer(answer.id(), answer.refusals());
     returning =

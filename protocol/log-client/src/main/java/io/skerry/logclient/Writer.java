@@ -141,7 +141,6 @@ final class Writer implements Log.RegionWriter {
 
   void onFenced(RegionState state) {
     lastTold = state;
-    link.onFenced();
     Log.WriterListener last = listener;
     close();
     if (last != null) {

@@ -35,12 +35,6 @@ final class Replayer {
   /** All followers may be answered at once, so a tail asks for a fraction of a page. */
   private static final int TAILS_PER_PAGE = 4;
 
-  /**
-   * Other regions' writes wait while a page is applied, and nobody waits for a move. So it begins
-   * with this many small pages.
-   */
-  private static final int SMALL_PAGES_OF_A_MOVE = 64;
-
   private final Region region;
   private final RegionData data;
   private final Services services;
@@ -53,7 +47,6 @@ final class Replayer {
   /** Abandons the page that is being read. */
   private Log.@Nullable Call page;
 
-  private long pagesAsked;
   private boolean busy;
   private boolean closed;
 
@@ -232,9 +225,7 @@ final class Replayer {
   /** The page is waited for however long it takes, and the region takes writes meanwhile. */
   private void readPage() {
     long from = data.applied() + 1;
-    boolean small =
-        region.role() instanceof Role.CatchingUp && pagesAsked++ < SMALL_PAGES_OF_A_MOVE;
-    int maxBytes = services.memory().pageBytes() / (small ? TAILS_PER_PAGE : 1);
+    int maxBytes = services.memory().pageBytes();
     long epoch = region.known().epoch();
     busy = true;
     data.setAwaitsLog(true);
