@@ -1,6 +1,7 @@
 package io.skerry.runtime.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.runtime.security.Access;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,7 +32,13 @@ class BulkTest {
               local.address(), 1, HttpLimits.withBodyBudget(20 << 20), local.credentials()),
           List.of(
               Route.post("/write", Access.WRITE, exchange -> exchange.respond(204))
-                  .withBulk((_, start) -> isBulk(start))));
+                  .withBulk((_, start) -> isBulk(start)),
+              Route.post("/refuse", Access.WRITE, BulkTest::refuseSlowly)));
+
+  private static void refuseSlowly(HttpExchange exchange) {
+    exchange.answerSlowly();
+    exchange.respond(503);
+  }
 
   private boolean isBulk(HttpExchange.Body start) {
     boolean bulk = start.array()[start.offset()] == 'b';
@@ -61,6 +69,20 @@ class BulkTest {
     assertThat(finish(bulk)).containsOnly("HTTP/1.1 204", "HTTP/1.1 503");
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void aConnectionKeepsItsNextRequestWhileItMovesForASlowRefusal() throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port());
+    sockets.add(socket);
+    String request = "POST %s HTTP/1.1\r\nContent-Length: 1\r\n\r\nx";
+    String all =
+        Stream.of("/refuse", "/write", "/refuse").map(request::formatted).collect(joining());
+    socket.getOutputStream().write(all.getBytes(UTF_8));
+    socket.shutdownOutput();
+
+    assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+        .containsSubsequence("HTTP/1.1 503", "HTTP/1.1 204", "HTTP/1.1 503");
   }
 
   /** Opens connections, and then sends the start of a body on each. */
