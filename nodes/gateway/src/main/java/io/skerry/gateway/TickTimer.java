@@ -46,7 +46,7 @@ final class TickTimer {
    * A tick with this many rows, and as many as its nodes and parts call for, has long paid for
    * itself. It only holds up senders that wait for their answers, so the period is then halved.
    */
-  private static final int MANY_ROWS = 12_000;
+  private static final int MANY_ROWS = 6_000;
 
   private static final long ROWS_PER_NODE = 1_000;
   private static final long ROWS_PER_PART = 40;

@@ -62,6 +62,9 @@ final class AppendSender {
   /** See {@link Log#expectMore}. */
   void expectMore(boolean expected) {
     moreExpected = expected;
+    if (!expected) {
+      unsentBatches.removeIf(BatchQueue::sendIfLarge);
+    }
     if (!expected && lingering != null) {
       lingering.cancel();
       lingering = null;

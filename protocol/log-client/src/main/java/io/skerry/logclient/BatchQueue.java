@@ -26,6 +26,9 @@ final class BatchQueue {
   /** Writers apply all that they hear of at once. This much holds up the loop for a millisecond. */
   private static final int BYTES_PER_ANSWER = 96 << 10;
 
+  /** This much is worth a message, so it does not wait for the rest of a busy loop's turn. */
+  private static final int LARGE_BYTES = 8 << 10;
+
   /** The log's delay in answering a batch with receipts, and some slack. */
   private static final long LAZY_NANOS = LogMessage.Committed.DELAY.toNanos() * 3 / 2;
 
@@ -158,6 +161,15 @@ final class BatchQueue {
     sendSealed();
   }
 
+  /** Says whether it did. */
+  boolean sendIfLarge() {
+    boolean large = runs.size() >= LARGE_BYTES;
+    if (large) {
+      send();
+    }
+    return large;
+  }
+
   private void sendSealed() {
     while (!unsent.isEmpty() && window.hasRoom()) {
       Batch batch = unsent.remove();
@@ -169,7 +181,12 @@ final class BatchQueue {
       unhurriedBytes += batch.runs.length();
       boolean hurried = batch.dueNanos - loop.nowNanos() <= 0 || unhurriedBytes >= BYTES_PER_ANSWER;
       unhurriedBytes = hurried ? 0 : unhurriedBytes;
-      nodes.send(leader, new LogMessage.Batch(batch.id, batch.runs, hurried));
+      var message = new LogMessage.Batch(batch.id, batch.runs, hurried);
+      if (batch.runs.length() >= LARGE_BYTES) {
+        nodes.sendNow(leader, message);
+      } else {
+        nodes.send(leader, message);
+      }
     }
   }
 

@@ -43,6 +43,10 @@ final class LogNodes {
     channel.send(to, message);
   }
 
+  void sendNow(Address to, LogMessage message) {
+    channel.sendNow(to, message);
+  }
+
   void sendAppend(Address to, LogMessage.Append append) {
     appends.send(to, append);
   }
