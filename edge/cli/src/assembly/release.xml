@@ -12,6 +12,7 @@
         <include>skerry.jar</include>
         <include>lib/**</include>
         <include>aot/*.aot</include>
+        <include>aot/*.classes</include>
       </includes>
     </fileSet>
     <fileSet>

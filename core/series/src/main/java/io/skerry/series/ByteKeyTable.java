@@ -2,9 +2,7 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.skerry.base.bytes.Bytes;
 import java.util.Arrays;
 
 /**
@@ -12,8 +10,6 @@ import java.util.Arrays;
  * so series can be grouped without decoding their labels.
  */
 public final class ByteKeyTable {
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long MIX = 0x9e3779b97f4a7c15L;
 
   /** A key's hash in the high half and its number plus one in the low half; zero when free. */
@@ -132,7 +128,7 @@ public final class ByteKeyTable {
     long hash = (long) to - from;
     int position = from;
     for (; position + Long.BYTES <= to; position += Long.BYTES) {
-      hash = mix(hash ^ (long) LONGS.get(bytes, position));
+      hash = mix(hash ^ Bytes.getLong(bytes, position));
     }
     long tail = 0;
     for (; position < to; position++) {

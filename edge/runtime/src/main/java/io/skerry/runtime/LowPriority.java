@@ -1,6 +1,5 @@
 package io.skerry.runtime;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -13,12 +12,23 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a thread give way to those that take writes, in this process and in others on the machine.
  * The JVM ignores its own priorities on Linux, where a nice value belongs to one thread.
  */
 public final class LowPriority {
+  static final String FEW_CORES_PROPERTY = "skerry.lowPriorityOnFewCores";
+
+  /**
+   * The JVM option that also keeps such threads to the first third of the process's cores. The
+   * kernel wakes a thread on an idle core if it finds one. When hundreds of scans leave none, it
+   * queues the threads that take writes behind each other, whatever the scans' nice value.
+   */
+  public static final String ON_FEW_CORES = "-D" + FEW_CORES_PROPERTY + "=true";
+
   /**
    * A tenth of a normal thread's share. Lower still, and a collection waits long for it to stop.
    */
@@ -30,15 +40,20 @@ public final class LowPriority {
    */
   private static final long SLICE_NANOS = 3_100_000;
 
-  /** The number of {@code sched_setattr}, for which most C libraries have no function; else 0. */
-  private static final long SET_ATTRIBUTES =
+  /** Numbers of system calls. Most C libraries have no function for {@code sched_setattr}. */
+  private record Calls(long setAttributes, long setAffinity, long getAffinity) {}
+
+  private static final @Nullable Calls CALLS =
       switch (System.getProperty("os.name") + " " + System.getProperty("os.arch")) {
-        case "Linux amd64" -> 314;
-        case "Linux aarch64", "Linux riscv64" -> 274;
-        default -> 0;
+        case "Linux amd64" -> new Calls(314, 203, 204);
+        case "Linux aarch64", "Linux riscv64" -> new Calls(274, 122, 123);
+        default -> null;
       };
 
-  // Its struct sched_attr.
+  /** A bit for each core that Linux can have. */
+  private static final long MASK_BYTES = 1024;
+
+  // The struct sched_attr.
   private static final int ATTRIBUTES_BYTES = 48;
   private static final int NICE_AT = 16;
   private static final int SLICE_AT = 24;
@@ -53,7 +68,7 @@ public final class LowPriority {
         Linker.nativeLinker()
             .downcallHandle(
                 Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-                FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+                FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                 Linker.Option.firstVariadicArg(1));
   }
 
@@ -93,7 +108,7 @@ public final class LowPriority {
   }
 
   private static void lower(int thread) {
-    if (SET_ATTRIBUTES == 0) {
+    if (CALLS == null) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
@@ -101,9 +116,24 @@ public final class LowPriority {
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
       attributes.set(JAVA_INT, NICE_AT, NICE);
       attributes.set(JAVA_LONG, SLICE_AT, SLICE_NANOS);
-      Native.SYSCALL.invokeExact(SET_ATTRIBUTES, (long) thread, attributes, 0L);
+      Native.SYSCALL.invokeExact(CALLS.setAttributes, (long) thread, attributes.address(), 0L);
+      if (Boolean.getBoolean(FEW_CORES_PROPERTY)) {
+        MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
+        long process = ProcessHandle.current().pid();
+        Native.SYSCALL.invokeExact(CALLS.getAffinity, process, MASK_BYTES, mask.address());
+        keepFirstThird(mask);
+        Native.SYSCALL.invokeExact(CALLS.setAffinity, (long) thread, MASK_BYTES, mask.address());
+      }
     } catch (Throwable impossible) {
       throw new AssertionError(impossible);
     }
+  }
+
+  private static void keepFirstThird(MemorySegment mask) {
+    BitSet cores = BitSet.valueOf(mask.toArray(JAVA_LONG));
+    for (int dropped = cores.cardinality() * 2 / 3; dropped > 0; dropped--) {
+      cores.clear(cores.length() - 1);
+    }
+    mask.fill((byte) 0).copyFrom(MemorySegment.ofArray(cores.toLongArray()));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.env.Loop;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,6 +54,29 @@ class NettyLoopTest {
     Thread.ofPlatform().name("C2 CompilerThread9").start(compiler);
     assertThat(compiler.get()).isEqualTo(Math.max(own, LowPriority.NICE));
     assertThat(nice()).isEqualTo(own);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void onACrowdedMachineThreadsThatGiveWayKeepToAThirdOfTheCores() throws Exception {
+    int own = allowedCores();
+    var seen = new FutureTask<>(NettyLoopTest::allowedCores);
+    System.setProperty(LowPriority.FEW_CORES_PROPERTY, "true");
+    try {
+      // As when one such thread starts another, which must not divide them again.
+      Thread.ofPlatform().start(LowPriority.of(LowPriority.of(seen)));
+      assertThat(seen.get()).isEqualTo(Math.ceilDiv(own, 3));
+    } finally {
+      System.clearProperty(LowPriority.FEW_CORES_PROPERTY);
+    }
+    assertThat(allowedCores()).isEqualTo(own);
+  }
+
+  private static int allowedCores() throws IOException {
+    return Files.readAllLines(Path.of("/proc/thread-self/status")).stream()
+        .filter(line -> line.startsWith("Cpus_allowed:"))
+        .mapToInt(line -> new BigInteger(line.replaceAll(".*\\s|,", ""), 16).bitCount())
+        .sum();
   }
 
   @Test

@@ -15,6 +15,14 @@ public final class Bytes {
   /** See {@link #copyWithSlack}. */
   public static final int SHORT_COPY = 2 * Long.BYTES;
 
+  // A node may compile methods before their first call. An access that is not linked by then
+  // stays a slow call in that code.
+  static {
+    byte[] word = new byte[Long.BYTES];
+    putLong(word, 0, getLong(word, 0));
+    putInt(word, 0, getInt(word, 0));
+  }
+
   private Bytes() {}
 
   /**

@@ -7,9 +7,9 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.cli.admin.ClusterClient;
 import io.skerry.cli.admin.StoppedUpgrade;
 import io.skerry.cli.node.AotCache;
-import io.skerry.cli.node.JvmOptions;
 import io.skerry.cli.node.NodeFolder;
 import io.skerry.cli.node.RoleOptions;
+import io.skerry.cli.node.WarmUp;
 import io.skerry.log.ForcedRecovery;
 import io.skerry.log.rollback.RollbackGuard;
 import io.skerry.runtime.StartupException;
@@ -118,14 +118,14 @@ final class LocalCluster implements Closeable {
   /** Starts every node and returns once every region takes writes. */
   void start() throws IOException, InterruptedException {
     Files.deleteIfExists(clusterFile());
-    boolean controllersLast = options.touchesHeaps();
+    boolean controllersLast = options.warmsUp();
     for (RoleOptions role : options.roles()) {
       if (!controllersLast || role.role() != Role.CONTROLLER) {
         launchAll(role);
       }
     }
     if (controllersLast) {
-      awaitHeaps();
+      awaitWarmUp();
       launchAll(options.controller);
     }
     writeClusterFile();
@@ -143,10 +143,11 @@ final class LocalCluster implements Closeable {
     }
   }
 
-  /** Nodes take them at their own pace, and a controller places regions at a lull in arrivals. */
-  private void awaitHeaps() throws IOException, InterruptedException {
+  /** Nodes go at their own pace, and a controller places regions at a lull in arrivals. */
+  private void awaitWarmUp() throws IOException, InterruptedException {
+    System.err.println("waiting for " + nodes.size() + " nodes to warm up");
     for (LocalNode node : nodes) {
-      while (node.process().isAlive() && node.logged(JvmOptions.TOUCHED).isEmpty()) {
+      while (node.process().isAlive() && node.logged(WarmUp.DONE).isEmpty()) {
         checkOpen();
         Thread.sleep(POLL_INTERVAL);
       }

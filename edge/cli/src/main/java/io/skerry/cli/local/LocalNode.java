@@ -5,6 +5,7 @@ import io.skerry.cli.node.AotCache;
 import io.skerry.cli.node.JvmOptions;
 import io.skerry.cli.node.NodeProcess;
 import io.skerry.cli.node.RoleOptions;
+import io.skerry.cli.node.WarmUp;
 import io.skerry.cli.options.HostPort;
 import io.skerry.cli.options.Settings;
 import java.io.IOException;
@@ -15,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** One running node of a local cluster. {@code command} starts it again. */
 record LocalNode(
@@ -41,7 +41,7 @@ record LocalNode(
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(up.common.jvm.forNode(options, up.machine()));
-    command.addAll(up.touchesHeaps() ? List.of(JvmOptions.TOUCH_HEAP) : List.of());
+    command.addAll(up.warmsUp() ? List.of(WarmUp.OPTION) : List.of());
     command.addAll(List.of("-jar", AotCache.ownJar().toString()));
     command.addAll(List.of(options.role().label(), "--id", id, "--dir", directory.toString()));
     command.addAll(List.of("--store", up.storeLocation(), "--listen", listen.toString()));
@@ -59,11 +59,10 @@ record LocalNode(
     launch.addAll(
         command.indexOf("-jar"),
         up.training && id.equals(id(options.role(), 1))
-            ? Stream.concat(
-                    JvmOptions.TRAINING.stream(),
-                    Stream.of("-XX:AOTMode=record", "-XX:AOTConfiguration=" + recording(directory)))
-                .toList()
-            : cache.options(options.role()));
+            ? JvmOptions.forTraining(recording(directory))
+            : up.warmsUp() && options.role() != Role.CONTROLLER
+                ? cache.warmingOptions(options.role())
+                : cache.options(options.role()));
     ProcessBuilder builder =
         new ProcessBuilder(launch)
             .redirectErrorStream(true)

@@ -1,9 +1,12 @@
 package io.skerry.cli.local;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.skerry.base.cluster.Role;
 import io.skerry.bench.DayCommand;
 import io.skerry.bench.day.DayReport;
 import io.skerry.cli.node.AotCache;
+import io.skerry.cli.node.WarmUp;
 import io.skerry.cli.options.Settings;
 import io.skerry.cli.options.TimeSpan;
 import java.io.IOException;
@@ -85,16 +88,18 @@ public final class TrainCommand implements Callable<Integer> {
       makers.add(
           new ProcessBuilder(command)
               .redirectErrorStream(true)
-              .redirectOutput(node.log().toFile())
+              .redirectOutput(work.resolve(node.id() + ".made").toFile())
               .start());
     }
     makers.forEach(maker -> maker.onExit().join());
     for (int index = 0; index < trained.size(); index++) {
       LocalNode node = trained.get(index);
       if (makers.get(index).waitFor() != 0) {
-        throw new IOException("the JVM made no cache: " + Files.readString(node.log()));
+        throw new IOException(
+            "the JVM made no cache: " + Files.readString(work.resolve(node.id() + ".made")));
       }
-      cache.install(node.role(), work.resolve(node.id() + ".aot"));
+      List<String> classes = WarmUp.classesIn(Files.readString(node.log(), ISO_8859_1));
+      cache.install(node.role(), work.resolve(node.id() + ".aot"), classes);
     }
   }
 }

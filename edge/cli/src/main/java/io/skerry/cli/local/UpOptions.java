@@ -92,7 +92,7 @@ final class UpOptions {
   }
 
   /** A small cluster is mostly idle, and one that is too large for its machine must be. */
-  boolean touchesHeaps() {
+  boolean warmsUp() {
     long bytes =
         roles().stream()
             .mapToLong(role -> count(role.role()) * common.jvm.usualHeapBytes(role, machine()))

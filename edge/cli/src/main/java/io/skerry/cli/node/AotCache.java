@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -41,11 +42,12 @@ public final class AotCache {
     return jar.resolveSibling("aot");
   }
 
-  /** Moves a new cache into the directory, in place of the role's others. */
-  public void install(Role role, Path made) throws IOException {
+  /** Moves a new cache into the directory, in place of the role's others, and lists its classes. */
+  public void install(Role role, Path made, List<String> classes) throws IOException {
     for (Path old : files(role)) {
       Files.delete(old);
     }
+    Files.write(classList(role), classes);
     Files.move(made, pathOf(role, made), StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -57,6 +59,19 @@ public final class AotCache {
       options.put(role, found);
     }
     return found;
+  }
+
+  /** The same, for a node that compiles the cache's methods in its {@link WarmUp}. */
+  public List<String> warmingOptions(Role role) throws IOException {
+    List<String> warming = new ArrayList<>(options(role));
+    if (!warming.isEmpty()) {
+      warming.addAll(WarmUp.compilingOptions(classList(role)));
+    }
+    return warming;
+  }
+
+  private Path classList(Role role) {
+    return directory().resolve(role.label() + ".classes");
   }
 
   private List<String> findOptions(Role role) throws IOException {

@@ -3,9 +3,9 @@ package io.skerry.cli.node;
 import com.sun.management.OperatingSystemMXBean;
 import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.ByteSize;
+import io.skerry.runtime.LowPriority;
 import io.skerry.runtime.StartupException;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /**
@@ -33,12 +32,6 @@ public final class JvmOptions {
 
   private static final long MIB = 1 << 20;
   private static final long OUTSIDE_HEAP_BYTES = 768 * MIB;
-  private static final String TOUCH_PROPERTY = "skerry.touchHeap";
-  public static final String TOUCH_HEAP = "-D" + TOUCH_PROPERTY + "=true";
-
-  /** What a node logs once it has obeyed that. */
-  public static final String TOUCHED = "took its first heap";
-
   private static final String PRE_TOUCH = "-XX:+AlwaysPreTouch";
 
   private static final List<String> SMALL =
@@ -101,7 +94,7 @@ public final class JvmOptions {
    * For the node that a cache is made from. The JVM puts off for 50,000 calls what its training did
    * not optimize, so these seconds must compile all that a node would in its first minutes.
    */
-  public static final List<String> TRAINING =
+  private static final List<String> TRAINING =
       List.of(
           "-XX:Tier3InvocationThreshold=8",
           "-XX:Tier3MinInvocationThreshold=4",
@@ -115,6 +108,22 @@ public final class JvmOptions {
           "-XX:Tier3DelayOn=1000",
           "-XX:FreqInlineSize=50",
           "-XX:InlineSmallCode=500");
+
+  /** Code that is busy only while a node starts. Were it trained, each node would compile it. */
+  private static final List<String> STARTING_CODE =
+      List.of(
+          "java/lang/classfile/*",
+          "java/lang/constant/*",
+          "java/net/UR*",
+          "java/util/jar/*",
+          "java/util/regex/*",
+          "java/util/zip/Zip*",
+          "jdk/internal/classfile/*",
+          "jdk/internal/constant/*",
+          "jdk/internal/loader/*",
+          "picocli/*",
+          "sun/net/www/*",
+          "sun/reflect/*");
 
   @Option(
       names = "--heap",
@@ -182,8 +191,8 @@ public final class JvmOptions {
     options.add("-Djava.library.path=" + jar.resolveSibling("lib"));
     options.add("-Xmx" + heapMib + "m");
     options.add("-XX:MaxDirectMemorySize=" + (queueBudgetBytes() / MIB + 256) + "m");
-    // The other roles are few, and stay busy however many storage nodes there are.
-    boolean crowded = machine == Machine.CROWDED && role.role() == Role.STORAGE;
+    boolean crowded = isCrowded(role, machine);
+    options.addAll(crowded ? List.of(LowPriority.ON_FEW_CORES) : List.of());
     // A heap that the JVM touches in advance must not grow, since it would touch each step in a
     // pause.
     boolean lean = machine != Machine.OWN && !extra.contains(PRE_TOUCH);
@@ -223,16 +232,33 @@ public final class JvmOptions {
     return options;
   }
 
+  /** What the node that a cache is made from has besides. */
+  public static List<String> forTraining(Path recording) {
+    List<String> options = new ArrayList<>(TRAINING);
+    options.add("-XX:CompileCommand=quiet");
+    STARTING_CODE.forEach(classes -> options.add("-XX:CompileCommand=exclude," + classes + ".*"));
+    options.addAll(
+        List.of(WarmUp.LOG_CLASSES, "-XX:AOTMode=record", "-XX:AOTConfiguration=" + recording));
+    return options;
+  }
+
   /** The heap that a busy node needs, with which it starts unless the machine is its own. */
   public long usualHeapBytes(RoleOptions role, Machine machine) {
-    return small ? 0 : Math.min(heapBytes(role), youngBytes(role, machine) + role.usualLiveBytes());
+    // Among that many nodes, the log has a buffer flushed long before it is full.
+    long liveBytes = role.usualLiveBytes() / (isCrowded(role, machine) ? 2 : 1);
+    return small ? 0 : Math.min(heapBytes(role), youngBytes(role, machine) + liveBytes);
+  }
+
+  /** The other roles are few, and stay busy however many storage nodes there are. */
+  private static boolean isCrowded(RoleOptions role, Machine machine) {
+    return machine == Machine.CROWDED && role.role() == Role.STORAGE;
   }
 
   private long youngBytes(RoleOptions role, Machine machine) {
     long wanted =
         switch (role.role()) {
           case STORAGE ->
-              machine == Machine.CROWDED ? 48 * MIB : Math.max(128 * MIB, heapBytes(role) / 12);
+              machine == Machine.CROWDED ? 40 * MIB : Math.max(128 * MIB, heapBytes(role) / 12);
           case GATEWAY -> 256 * MIB;
           case LOG -> 128 * MIB;
           case CONTROLLER -> 32 * MIB;
@@ -244,23 +270,6 @@ public final class JvmOptions {
   public static long machineBytes() {
     return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
         .getTotalMemorySize();
-  }
-
-  /**
-   * With {@link #TOUCH_HEAP}, fills this process's first heap with garbage. The first use of a page
-   * would otherwise stall a collection.
-   */
-  @SuppressWarnings("ReachabilityFenceUsage")
-  static void touchHeap() {
-    if (Boolean.getBoolean(TOUCH_PROPERTY)) {
-      // Each is too large for the young generation, and small enough not to hold up a collection.
-      long pieceBytes = Runtime.getRuntime().maxMemory() / 256 - Long.SIZE;
-      int pieces = (int) (Runtime.getRuntime().freeMemory() * 7 / 8 / pieceBytes);
-      Reference.reachabilityFence(new long[pieces][(int) (pieceBytes / Long.BYTES)]);
-      // Or the heap would grow to make room for the young generation.
-      System.gc();
-      LoggerFactory.getLogger(JvmOptions.class).info(TOUCHED);
-    }
   }
 
   /** The most that may wait to be sent to other nodes, outside the heap. */

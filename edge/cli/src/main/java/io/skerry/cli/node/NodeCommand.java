@@ -119,8 +119,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     common.security.checkMayListenOn(peers);
     NodeInfo self = new NodeInfo(roleOptions().role(), id, advertised(peers), zone);
     try (NodeFolder folder = new NodeFolder(directory)) {
-      JvmOptions.touchHeap();
-
+      WarmUp.runIfAsked();
       start(self, peers, folder).runUntilStopped();
     }
     return 0;

@@ -33,6 +33,8 @@ public final class NodeProcess {
    */
   public static final String TIED_TO_PARENT = "SKERRY_TIED_TO_PARENT";
 
+  static final String STOP_THREAD = "stop";
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final int CRASH_EXIT_CODE = 70;
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(30);
@@ -109,7 +111,7 @@ public final class NodeProcess {
         "skerry_http_body_bytes",
         "Memory held by arriving bodies",
         () -> (double) http.bodyBytes());
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, http), "stop"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, http), STOP_THREAD));
     LOG.info(
         "{} node {} of cluster {} serves HTTP on port {} and nodes at {}",
         role.role().label(),

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,7 +21,7 @@ class AotCacheTest {
     assertThat(new AotCache(jar).options(Role.LOG)).isEmpty();
 
     Files.createDirectory(home.resolve("aot"));
-    new AotCache(jar).install(Role.LOG, Files.writeString(home.resolve("made"), "old"));
+    new AotCache(jar).install(Role.LOG, Files.writeString(home.resolve("made"), "old"), List.of());
     String option = new AotCache(jar).options(Role.LOG).getFirst();
     Path cache = Path.of(option.substring("-XX:AOTCache=".length()));
     assertThat(cache).hasContent("old");

@@ -25,7 +25,7 @@ class JvmOptionsTest {
     var storage = new StorageOptions();
     storage.writeBuffer = new ByteSize(64 << 20);
     assertThat(flags(storage, Machine.CROWDED))
-        .contains("-XX:InitialHeapSize=" + (76 << 20), "-XX:MaxHeapSize=" + (128 << 20))
+        .contains("-XX:InitialHeapSize=" + (54 << 20), "-XX:MaxHeapSize=" + (128 << 20))
         .contains("-XX:ParallelGCThreads=1")
         .doesNotContain("-XX:+AlwaysPreTouch");
     assertThat(flags(storage, Machine.SHARED))

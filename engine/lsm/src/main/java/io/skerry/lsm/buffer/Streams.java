@@ -26,6 +26,12 @@ final class Streams {
    */
   private static final int HEADS = 2;
 
+  // Links each access before it is compiled, as in Bytes.
+  static {
+    long[] records = new long[STRIDE];
+    addRow(records, 0, head(records, 0, 0), maxNanos(records, 0));
+  }
+
   private Streams() {}
 
   /** The key is a number of the table, and the schema one of the buffer's own. */
