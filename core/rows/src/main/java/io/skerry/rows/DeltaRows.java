@@ -36,6 +36,7 @@ public final class DeltaRows {
 
   static final long NANOS_PER_MILLI = 1_000_000;
 
+  private final ValueReader old = new ValueReader();
   private byte[] source = Slice.EMPTY.array();
   private int head;
   private int headsEnd;
@@ -139,7 +140,6 @@ public final class DeltaRows {
     byte[] array = out.reserve(room);
     int start = out.size();
     int at = start;
-    ValueReader old = new ValueReader();
     for (old.reset(array, start - length); old.position() < start; ) {
       int tag = old.next();
       long word = Values.wordAt(source, value);

@@ -16,6 +16,8 @@ public final class DeltaRowsWriter {
   private static final int HEAD_BYTES_MAX = 4 * Long.BYTES;
   private static final int KEPT_BYTES = 1 << 20;
 
+  private final ValueReader old = new ValueReader();
+  private final ValueReader value = new ValueReader();
   private ByteWriter heads = new ByteWriter();
   private ByteWriter values = new ByteWriter();
 
@@ -107,8 +109,6 @@ public final class DeltaRowsWriter {
   private boolean addChanges(byte[] source, int from, int to) {
     byte[] array = values.reserve(2 * (to - from) + Bytes.SHORT_COPY);
     int at = values.size();
-    ValueReader old = new ValueReader();
-    ValueReader value = new ValueReader();
     old.reset(source, lastFrom);
     value.reset(source, from);
     for (int start = from; start < to && old.position() < lastTo; start = value.position()) {
