@@ -6,9 +6,6 @@ import io.skerry.promql.model.Row;
 
 /** The range functions that describe how a series changes. */
 final class Trends {
-  /** A gap at the window's edge this much longer than the usual one means the series ends there. */
-  private static final double EDGE_GAP_RATIO = 1.1;
-
   private Trends() {}
 
   /** The change between the first and last point, stretched to the window's edges. */
@@ -29,18 +26,7 @@ final class Trends {
     if (window.anchored) {
       return change / divisor;
     }
-    double sampled = window.secondsBetween(window.from, window.to - 1);
-    double usualGap = sampled / (window.count() + window.unseenPoints - 1);
-    double before =
-        Grid.secondsBetween(window.endMillis - window.rangeMillis, window.nanos[window.from]);
-    double after = Math.max(0, -Grid.secondsBetween(window.endMillis, window.nanos[window.to - 1]));
-    before = before >= usualGap * EDGE_GAP_RATIO ? usualGap / 2 : before;
-    after = after >= usualGap * EDGE_GAP_RATIO ? usualGap / 2 : after;
-    if (counter && change > 0 && window.first() >= 0) {
-      double sinceZero = sampled * (window.first() / change);
-      before = sinceZero < before ? sinceZero : before;
-    }
-    return change * ((sampled + before + after) / sampled / divisor);
+    return window.extrapolation.apply(window, change, counter, divisor);
   }
 
   static double lastChange(Window window, boolean counterRate) {

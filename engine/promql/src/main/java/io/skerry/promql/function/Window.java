@@ -6,6 +6,7 @@ import java.util.Arrays;
 /** The points {@code [from, to)} of a series that one step of a range function sees; never none. */
 public final class Window {
   final StepBlock block = new StepBlock();
+  final Extrapolation extrapolation = new Extrapolation();
   long[] nanos = new long[0];
   double[] values = new double[0];
   int from;

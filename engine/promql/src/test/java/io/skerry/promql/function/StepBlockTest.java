@@ -29,13 +29,16 @@ final class StepBlockTest {
   void stepsInBlocksGiveTheBitsThatEachWindowGivesAlone() {
     Scalars half = Scalars.of(0.5);
     for (int round = 0; round < 2000; round++) {
+      boolean regular = random.nextBoolean();
       long[] nanos =
-          random
-              .longs(random.nextInt(300), -1000, 2000)
-              .map(t -> t * 500_000)
-              .sorted()
-              .distinct()
-              .toArray();
+          regular
+              ? regularTimes()
+              : random
+                  .longs(random.nextInt(300), -1000, 2000)
+                  .map(t -> t * 500_000)
+                  .sorted()
+                  .distinct()
+                  .toArray();
       Samples samples = new Samples().wrap(nanos, values(nanos.length));
       Grid ends = new Grid(random.nextInt(-700, 300), random.nextInt(12), 1 + random.nextInt(200));
       long range =
@@ -80,6 +83,14 @@ final class StepBlockTest {
 
   private static long bits(double value) {
     return Row.present(value) ? Double.doubleToLongBits(value) : Double.doubleToRawLongBits(value);
+  }
+
+  /** With a few lost, and a few a little late. */
+  private long[] regularTimes() {
+    return IntStream.range(-200, 200)
+        .filter(_ -> random.nextInt(20) > 0)
+        .mapToLong(millis -> millis * 1_000_000L + (random.nextInt(20) == 0 ? 7 : 0))
+        .toArray();
   }
 
   private double[] values(int count) {
