@@ -61,6 +61,11 @@ public interface SeriesSnapshot extends AutoCloseable {
       return 0;
     }
 
+    /** The size of the part of a file that it fetches, if that is known. */
+    default long rangeBytes() {
+      return 0;
+    }
+
     /** If it fetches a whole file, the size of its requests. Of equal such jobs, one will do. */
     default long wholeBytes() {
       return 0;

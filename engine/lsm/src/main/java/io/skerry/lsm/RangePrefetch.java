@@ -13,6 +13,9 @@ record RangePrefetch(CachedObjects objects, String file, int start, int end) imp
   /** Fetching this much in between costs less than another request. */
   private static final int GAP_BYTES_MAX = 128 << 10;
 
+  /** A longer request would spend most of its time on one connection's bandwidth. */
+  private static final int BYTES_MAX = 4 << 20;
+
   /** Covers those of the pages that are not cached yet. */
   static List<Prefetch> covering(
       BitSet pages, CachedObjects objects, String file, FileIndex index) {
@@ -24,7 +27,7 @@ record RangePrefetch(CachedObjects objects, String file, int start, int end) imp
         boolean joins =
             !ranges.isEmpty()
                 && start - ranges.getLast().end <= GAP_BYTES_MAX
-                && end - ranges.getLast().start <= CachedObjects.SEGMENT_BYTES;
+                && end - ranges.getLast().start <= BYTES_MAX;
         ranges.add(
             new RangePrefetch(objects, file, joins ? ranges.removeLast().start : start, end));
       }
@@ -36,6 +39,11 @@ record RangePrefetch(CachedObjects objects, String file, int start, int end) imp
   public List<Prefetch> run(ScanGuard guard) {
     objects.prefetch(file, start, end);
     return List.of();
+  }
+
+  @Override
+  public long rangeBytes() {
+    return (long) end - start;
   }
 
   @Override

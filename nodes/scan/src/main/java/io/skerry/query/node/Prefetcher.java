@@ -29,6 +29,9 @@ final class Prefetcher {
    */
   private static final int WHOLE_BYTES_PER_PLACE = 256 << 10;
 
+  /** The same for a part of a file, which bounds the heap that fetches take. */
+  private static final int RANGE_BYTES_PER_PLACE = 1 << 20;
+
   /** Beyond this, a scan would push out what it has fetched before it has read it. */
   private static final double CACHE_SHARE_MAX = 0.5;
 
@@ -157,7 +160,9 @@ final class Prefetcher {
   /** A dashboard's files count double, which leaves more of the store to other nodes' rules. */
   private static int placesOf(Batch batch, Prefetch job) {
     int weight = batch.client.rank().isUrgent() ? 1 : 2;
-    return 1 + (int) (weight * job.wholeBytes() / WHOLE_BYTES_PER_PLACE);
+    return 1
+        + (int) (weight * job.wholeBytes() / WHOLE_BYTES_PER_PLACE)
+        + (int) (job.rangeBytes() / RANGE_BYTES_PER_PLACE);
   }
 
   private void onEnd(Batch batch, Prefetch job) {

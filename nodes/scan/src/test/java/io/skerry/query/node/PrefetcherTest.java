@@ -73,6 +73,48 @@ final class PrefetcherTest {
     assertThat(fetchesWhenDone).containsOnly(2);
   }
 
+  @Test
+  void largeRangesAreFetchedFewAtATime() {
+    var world = new SimWorld(1, SimWorld.spec(1, 1, 3));
+    SimHost host = world.addHost(Role.STORAGE, "s1");
+    Prefetcher prefetcher = host.start(context -> new Prefetcher(context.loop()));
+    var begun = new AtomicInteger();
+    List<Integer> begunAtFirstAndLast = new ArrayList<>();
+
+    host.post(
+        () -> {
+          prefetcher.start(
+              ReadClient.UNKNOWN,
+              List.of(new ColdRegion(Collections.nCopies(100, new LargeRange(begun)))),
+              List.of(),
+              new QueryMemory(1 << 30).newBudget(),
+              () -> begunAtFirstAndLast.add(begun.get()));
+          begunAtFirstAndLast.add(begun.get());
+        });
+    world.await("the scan", Duration.ofMinutes(1), () -> begunAtFirstAndLast.size() == 2);
+
+    assertThat(begunAtFirstAndLast).containsExactly(13, 100);
+  }
+
+  private record LargeRange(AtomicInteger begun) implements SeriesSnapshot.Prefetch {
+    @Override
+    public List<SeriesSnapshot.Prefetch> run(ScanGuard guard) {
+      return List.of();
+    }
+
+    /** Asked once, as it begins. */
+    @Override
+    public double cacheShare() {
+      begun.incrementAndGet();
+      return 0;
+    }
+
+    @Override
+    public long rangeBytes() {
+      return 4 << 20;
+    }
+  }
+
   private record WholeFile(String name, AtomicInteger fetches) implements SeriesSnapshot.Prefetch {
     @Override
     public List<SeriesSnapshot.Prefetch> run(ScanGuard guard) {
