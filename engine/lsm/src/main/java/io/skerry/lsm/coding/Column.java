@@ -33,6 +33,10 @@ public final class Column {
   private byte[] spareTags = new byte[0];
   private double[] floats = new double[0];
   private int size;
+
+  /** So many of the first points are known to ascend strictly. */
+  private int ascending;
+
   private final boolean keepsText;
 
   public Column() {
@@ -64,6 +68,14 @@ public final class Column {
   /** Keeps only the first points. */
   public void truncate(int count) {
     size = count;
+    ascending = Math.min(ascending, count);
+  }
+
+  /** Notes that the times from an index on ascend strictly, which {@link #resolve} then trusts. */
+  public void noteAscendingFrom(int first) {
+    if (first == ascending && first < size && (first == 0 || times[first] > times[first - 1])) {
+      ascending = size;
+    }
   }
 
   /** Like the other arrays, valid until the column grows or is resolved. */
@@ -96,7 +108,7 @@ public final class Column {
   }
 
   public void clear() {
-    size = 0;
+    truncate(0);
     text.reset();
   }
 
@@ -142,7 +154,7 @@ public final class Column {
   /** Drops the points outside an inclusive range from an ascending tail that starts at an index. */
   public void trimTail(int from, long minNanos, long maxNanos) {
     while (size > from && times[size - 1] > maxNanos) {
-      size--;
+      truncate(size - 1);
     }
     int first = from;
     while (first < size && times[first] < minNanos) {
@@ -168,6 +180,7 @@ public final class Column {
       }
     }
     size = kept;
+    ascending = Math.min(ascending, from);
   }
 
   private void remove(int from, int to) {
@@ -176,6 +189,7 @@ public final class Column {
       System.arraycopy(numbers, to, numbers, from, size - to);
       System.arraycopy(tags, to, tags, from, size - to);
       size -= to - from;
+      ascending = Math.min(ascending, from);
     }
   }
 
@@ -244,7 +258,8 @@ public final class Column {
       return;
     }
     int written = size;
-    size = lastWrites.choose(times, written);
+    size = lastWrites.choose(times, written, ascending);
+    ascending = 0;
     if (lastWrites.changesNothing(written)) {
       return;
     }

@@ -31,7 +31,12 @@ public final class LastWrites {
 
   /** Chooses among times given in the order they were written, and returns how many remain. */
   public int choose(long[] times, int count) {
-    findRuns(times, count);
+    return choose(times, count, 0);
+  }
+
+  /** The same, if so many of the first are known to ascend strictly. */
+  int choose(long[] times, int count, int ascending) {
+    findRuns(times, count, ascending);
     ranges.clear();
     kept = 0;
     for (int last = -1; runCount > 0; sink(times, 0)) {
@@ -50,12 +55,12 @@ public final class LastWrites {
     return kept;
   }
 
-  private void findRuns(long[] times, int count) {
+  private void findRuns(long[] times, int count, int ascending) {
     for (int start = 0; start < count; start = (int) runs[runCount++]) {
       if (runCount == runs.length) {
         runs = Arrays.copyOf(runs, 2 * runCount);
       }
-      runs[runCount] = run(start, endOfRun(times, start, count));
+      runs[runCount] = run(start, endOfRun(times, Math.max(start, ascending - 1), count));
     }
     for (int place = runCount / 2 - 1; place >= 0; place--) {
       sink(times, place);

@@ -86,12 +86,19 @@ final class Patches {
   static void apply(BitReader in, long[] values, int from, int to, int width) {
     int outliers = in.readAtMost(to - from);
     int highWidth = in.readAtMost(Long.SIZE);
+    int firstBits = Math.min(POSITION_BITS + highWidth, BitWriter.STEP_BITS);
+    int restBits = POSITION_BITS + highWidth - firstBits;
     for (int patch = 0; patch < outliers; patch++) {
-      int index = from + (int) in.read(POSITION_BITS);
+      long first = in.read(firstBits);
+      long high = first >>> POSITION_BITS;
+      if (restBits > 0) {
+        high |= in.read(restBits) << (firstBits - POSITION_BITS);
+      }
+      int index = from + (int) (first & BitReader.mask(POSITION_BITS));
       if (index >= to) {
         throw new MalformedException("a patch lies outside its chunk");
       }
-      values[index] += Bytes.unzigzag(in.readWide(highWidth)) << width;
+      values[index] += Bytes.unzigzag(high) << width;
     }
   }
 }

@@ -29,6 +29,11 @@ final class ChunkCursor {
     this.pages = pages;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  boolean isOver(Blocks others) {
+    return blocks == others;
+  }
+
   int key() {
     return key;
   }

@@ -18,6 +18,13 @@ final class ChunkReader {
   /** Kept because such a chunk is read in many parts. */
   private @Nullable OversizedChunk lastOversized;
 
+  /**
+   * The cursor that {@link #cursorBefore} gave last, unless its use has ended, and for which key.
+   */
+  private @Nullable ChunkCursor resumable;
+
+  private int resumableKey;
+
   ChunkReader(FileIndex index, PageSource pages, ScanGuard guard) {
     this.guard = guard;
     this.index = index;
@@ -28,7 +35,20 @@ final class ChunkReader {
 
   /** A new cursor, which ends the use of the previous one. */
   ChunkCursor cursor(Blocks blocks) {
+    resumable = null;
     return new ChunkCursor(index, runs, blocks, headerPages);
+  }
+
+  /**
+   * The same, for one key's chunks alone. While the keys ascend it is one cursor, so that a block's
+   * headers are not read again for each.
+   */
+  ChunkCursor cursorBefore(int key, Blocks blocks) {
+    if (resumable == null || !resumable.isOver(blocks) || key <= resumableKey) {
+      resumable = cursor(blocks);
+    }
+    resumableKey = key;
+    return resumable;
   }
 
   /** A run, until another is asked for. */
@@ -60,6 +80,7 @@ final class ChunkReader {
     runs.read(into.times(), first);
     ValueDecoder.read(valuePages.at(valuesBit), into, first, count);
     into.trimTail(first, minNanos, maxNanos);
+    into.noteAscendingFrom(first);
     if (into.size() < first + count) {
       into.dropUnusedText(first, textBytes);
     }

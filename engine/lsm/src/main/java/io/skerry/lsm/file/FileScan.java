@@ -236,11 +236,10 @@ public final class FileScan implements SourceScan {
 
   @Override
   public void listPieces(PieceSink sink) {
-    Slice name = requireNonNull(metric);
     Readers open = readers();
     open.listed = open.metrics().blocks();
     tails.clear();
-    ChunkCursor cursor = open.listedChunks(name);
+    ChunkCursor cursor = open.chunks.cursor(open.listed);
     for (int number = batchStart; number < batchEnd; number = firstFrom(number + 1, cursor.key())) {
       int key = storedNumber(number);
       cursor.seek(key, selection.minNanos());
@@ -399,11 +398,11 @@ public final class FileScan implements SourceScan {
       return metrics;
     }
 
-    ChunkCursor listedChunks(Slice name) {
+    ChunkCursor listedChunks(Slice name, int key) {
       if (listed == null) {
         listed = metricsAt(name).blocks();
       }
-      return chunks.cursor(listed);
+      return chunks.cursorBefore(key, listed);
     }
 
     private SelectedMetrics metricsAt(@Nullable Slice name) {
@@ -429,7 +428,7 @@ public final class FileScan implements SourceScan {
 
     @Override
     public boolean read(long fromNanos, long toNanos, int weightMax, Column into) {
-      ChunkCursor cursor = readers().listedChunks(name);
+      ChunkCursor cursor = readers().listedChunks(name, key);
       for (cursor.seek(key, fromNanos); isAt(cursor, key, toNanos); cursor.nextUpTo(key)) {
         if (!readChunk(handle(cursor), fromNanos, toNanos, weightMax, into)) {
           return false;
@@ -442,7 +441,7 @@ public final class FileScan implements SourceScan {
     List<Stretch> split(int points) {
       long maxNanos = selection.maxNanos();
       List<Stretch> stretches = new ArrayList<>();
-      ChunkCursor cursor = readers().listedChunks(name);
+      ChunkCursor cursor = readers().listedChunks(name, key);
       cursor.seek(key, minNanos);
       while (isAt(cursor, key, maxNanos)) {
         long first = Math.max(minNanos, cursor.times().minNanos());

@@ -39,4 +39,39 @@ class LastWritesTest {
           .isEqualTo(expected.values().toArray());
     }
   }
+
+  @Test
+  void knowingWhichTimesAscendChangesNoResult() {
+    Column told = new Column();
+    Column untold = new Column();
+    for (int seed = 0; seed < 20_000; seed++) {
+      change(told, true, new SplittableRandom(seed));
+      change(untold, false, new SplittableRandom(seed));
+      assertThat(Arrays.copyOf(told.times(), told.size()))
+          .as("seed %d", seed)
+          .isEqualTo(Arrays.copyOf(untold.times(), untold.size()));
+    }
+  }
+
+  private static void change(Column column, boolean tells, SplittableRandom random) {
+    int index = random.nextInt(column.size() + 1);
+    long time = random.nextInt(30);
+    switch (random.nextInt(10)) {
+      case 0 -> column.clear();
+      case 1 -> column.truncate(index);
+      case 2 -> column.dropFirst(index);
+      case 3 -> column.erase(index, nanos -> nanos > time);
+      case 4 -> column.trimTail(index, time - 10, time);
+      case 5 -> column.resolve();
+      default -> {
+        int first = column.extend(1 + random.nextInt(4));
+        for (int at = first; at < column.size(); at++) {
+          column.times()[at] = time + at - first;
+        }
+        if (tells) {
+          column.noteAscendingFrom(first);
+        }
+      }
+    }
+  }
 }
