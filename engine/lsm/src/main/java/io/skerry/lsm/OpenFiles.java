@@ -23,6 +23,7 @@ import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesSnapshot.Prefetch;
 import io.skerry.series.retention.Selector;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -80,19 +81,27 @@ final class OpenFiles {
       @Override
       public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
         ReadAhead readAhead = new ReadAhead();
-        return FileScan.open(
-            () -> {
-              OpenFile cached = cached(open.get(file.name()));
-              OpenFile opened = cached != null ? cached : load(file, guard);
-              return new FileScan.Opened(
-                  opened.index,
-                  opened.scannedPages(guard, readAhead),
-                  cached == null,
-                  opened::tableNumbers,
-                  opened::extent);
-            },
-            selection,
-            guard);
+        BitSet expected = new BitSet(0);
+        Optional<SourceScan> scan =
+            FileScan.open(
+                () -> {
+                  OpenFile cached = cached(open.get(file.name()));
+                  OpenFile opened = cached != null ? cached : load(file, guard);
+                  return new FileScan.Opened(
+                      opened.index,
+                      opened.scannedPages(guard, readAhead, expected),
+                      cached == null,
+                      opened::tableNumbers,
+                      opened::extent);
+                },
+                selection,
+                guard);
+        OpenFile stillOpen = file.isSettled() ? cached(open.get(file.name())) : null;
+        if (stillOpen != null && readsAllTimes(selection, file)) {
+          scan.flatMap(begun -> stillOpen.neededPages(begun, selection, guard))
+              .ifPresent(expected::or);
+        }
+        return scan;
       }
 
       @Override
@@ -152,14 +161,16 @@ final class OpenFiles {
     } else if (comesWhole(file)) {
       return whole(file).map(List::of);
     }
-    boolean allTimes =
-        selection.need() == Selection.Need.ALL_POINTS
-            && selection.minNanos() <= file.spans().getFirst().minNanos()
-            && selection.maxNanos() >= file.spans().getLast().maxNanos();
     OpenFile opened = load(file, guard);
-    PageSource pages = opened.pages(guard, new ReadAhead()::wantsSegments);
-    return NeededPages.of(opened.index, pages, scan, selection, allTimes, guard)
+    return opened
+        .neededPages(scan, selection, guard)
         .map(needed -> RangePrefetch.covering(needed, objects, file.name(), opened.index));
+  }
+
+  private static boolean readsAllTimes(Selection selection, FileInfo file) {
+    return selection.need() == Selection.Need.ALL_POINTS
+        && selection.minNanos() <= file.spans().getFirst().minNanos()
+        && selection.maxNanos() >= file.spans().getLast().maxNanos();
   }
 
   private static <T> @Nullable T cached(@Nullable Slot<T> slot) {
@@ -297,9 +308,14 @@ final class OpenFiles {
       return index.source(pages(guard, new ReadAhead()::wantsSegments));
     }
 
-    PageSource scannedPages(ScanGuard guard, ReadAhead readAhead) {
+    Optional<BitSet> neededPages(SourceScan scan, Selection selection, ScanGuard guard) {
+      PageSource source = pages(guard, new ReadAhead()::wantsSegments);
+      return NeededPages.of(index, source, scan, selection, readsAllTimes(selection, info), guard);
+    }
+
+    PageSource scannedPages(ScanGuard guard, ReadAhead readAhead, BitSet expected) {
       PageSource single = pages(guard, readAhead::wantsSegments);
-      PageRuns runs = new PageRuns(objects, info.name(), index, guard);
+      PageRuns runs = new PageRuns(objects, info.name(), index, expected, guard);
       return new PageSource() {
         @Override
         public Slice page(int number) {

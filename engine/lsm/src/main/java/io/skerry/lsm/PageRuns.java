@@ -5,6 +5,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.cache.CachedObjects;
 import io.skerry.lsm.file.FileIndex;
 import io.skerry.series.ScanGuard;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageRuns {
   private static final int RUN_BYTES = 128 << 10;
+
+  /**
+   * For pages that are sure to be read. Waking the disk's thread costs more than a smaller read.
+   */
+  private static final int EXPECTED_RUN_BYTES = 448 << 10;
+
+  /** Fewer in a row are left to the memory cache. */
+  private static final int EXPECTED_PAGES_MIN = 4;
+
   private static final int MISSES_BEFORE_RUN = 2;
 
   /** A scan that passes over fewer pages still goes in order. */
@@ -24,14 +34,21 @@ final class PageRuns {
   private final String file;
   private final FileIndex index;
   private final ScanGuard guard;
+  private final BitSet expected;
 
   /** Null unless the guard has been asked for its memory. Any thread may let it go. */
   private volatile @Nullable Run run;
 
+  /** Whether the scan has been short of memory. */
+  private volatile boolean wasLetGo;
+
+  private int heldBytes;
   private int lastPage = -1;
   private int missesInOrder;
 
-  PageRuns(CachedObjects objects, String file, FileIndex index, ScanGuard guard) {
+  /** The scan will read the {@code expected} pages. Of others, it is a guess. */
+  PageRuns(CachedObjects objects, String file, FileIndex index, BitSet expected, ScanGuard guard) {
+    this.expected = expected;
     this.objects = objects;
     this.file = file;
     this.index = index;
@@ -42,9 +59,18 @@ final class PageRuns {
   @Nullable Slice page(int number) {
     Run held = run;
     if (held == null || number < held.firstPage || number >= held.endPage) {
-      held = index.holdsSmallChunks(number) && goesInOrder(number) ? read(number) : null;
+      held = index.holdsSmallChunks(number) ? startRun(number) : null;
     }
     return held == null ? null : pageOf(held, number);
+  }
+
+  private @Nullable Run startRun(int first) {
+    int expectedEnd = wasLetGo ? first : expected.nextClearBit(first);
+    if (expectedEnd - first >= EXPECTED_PAGES_MIN) {
+      int bytes = index.pageOffset(expectedEnd) - index.pageOffset(first);
+      return read(first, Math.min(bytes, EXPECTED_RUN_BYTES));
+    }
+    return goesInOrder(first) ? read(first, RUN_BYTES) : null;
   }
 
   private boolean goesInOrder(int number) {
@@ -53,9 +79,9 @@ final class PageRuns {
     return missesInOrder > MISSES_BEFORE_RUN;
   }
 
-  private @Nullable Run read(int first) {
+  private @Nullable Run read(int first, int bytesMax) {
     int start = index.pageOffset(first);
-    int end = endOfRun(first);
+    int end = endOfRun(first, bytesMax);
     if (end - first < 2) {
       return null;
     }
@@ -65,12 +91,14 @@ final class PageRuns {
             .readLocally(
                 file,
                 start,
-                new byte[index.pageOffset(end) - start],
+                index.pageOffset(end) - start,
                 bytes -> checked(new Run(first, end, bytes)))
             .orElse(null);
     if (read != null) {
-      if (run == null) {
-        guard.hold(RUN_BYTES, 0, () -> run = null);
+      int before = run == null ? 0 : heldBytes;
+      if (bytesMax > before) {
+        guard.hold((long) bytesMax - before, 0, this::letGo);
+        heldBytes = bytesMax;
       }
       run = read;
       lastPage = end - 1;
@@ -78,10 +106,15 @@ final class PageRuns {
     return read;
   }
 
-  private int endOfRun(int first) {
+  private void letGo() {
+    wasLetGo = true;
+    run = null;
+  }
+
+  private int endOfRun(int first, int bytesMax) {
     int end = first;
     while (index.holdsSmallChunks(end)
-        && index.pageOffset(end + 1) - index.pageOffset(first) <= RUN_BYTES) {
+        && index.pageOffset(end + 1) - index.pageOffset(first) <= bytesMax) {
       end++;
     }
     return objects.isLocal(file, index.pageOffset(first), index.pageOffset(end)) ? end : first;

@@ -13,9 +13,6 @@ record RangePrefetch(CachedObjects objects, String file, int start, int end) imp
   /** Fetching this much in between costs less than another request. */
   private static final int GAP_BYTES_MAX = 128 << 10;
 
-  /** A longer request would spend most of its time on one connection's bandwidth. */
-  private static final int BYTES_MAX = 4 << 20;
-
   /** Covers those of the pages that are not cached yet. */
   static List<Prefetch> covering(
       BitSet pages, CachedObjects objects, String file, FileIndex index) {
@@ -27,7 +24,7 @@ record RangePrefetch(CachedObjects objects, String file, int start, int end) imp
         boolean joins =
             !ranges.isEmpty()
                 && start - ranges.getLast().end <= GAP_BYTES_MAX
-                && end - ranges.getLast().start <= BYTES_MAX;
+                && end - ranges.getLast().start <= CachedObjects.PIECE_BYTES;
         ranges.add(
             new RangePrefetch(objects, file, joins ? ranges.removeLast().start : start, end));
       }

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -203,6 +204,22 @@ final class FileFaultsTest {
     assertThat(readAll(store, files)).isEqualTo(expected);
     assertThat(fetches()).isPositive();
     assertThat(readAll(fixtures.start(UNCACHED), files)).isEqualTo(expected);
+  }
+
+  @Test
+  void aSettledFilesPagesComeFromTheDiskInLongRunsAndAreStillChecked() throws IOException {
+    FileStore store = fixtures.start(LsmSettings.defaults());
+    FileInfo recent = write(store, "a", 100, 1000);
+    var settled = List.of(recent.placed(0, 0, Optional.of(new FileInfo.Span(0, 1000))));
+    var expected = readAll(fixtures.start(LsmSettings.defaults()), List.of(recent));
+    int opensIfRecent = fixtures.diskOpens.getAndSet(0);
+
+    assertThat(readAll(store, settled)).isEqualTo(expected);
+    assertThat(fixtures.diskOpens.get()).isLessThan(opensIfRecent / 2);
+
+    fixtures.diskFiles.values().forEach(bytes -> bytes[bytes.length / 2]++);
+    assertThat(readAll(store, settled)).isEqualTo(expected);
+    assertThat(fetches()).isPositive();
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A file store over a store and a disk that tests can reach into. */
 final class Fixtures {
@@ -19,6 +20,7 @@ final class Fixtures {
   final Map<String, byte[]> diskFiles = new ConcurrentSkipListMap<>();
   final SimMetrics metrics = new SimMetrics();
   boolean diskFull;
+  final AtomicInteger diskOpens = new AtomicInteger();
   long nanosPerByte;
   long wallMillis = 1_800_000_000_000L;
 
@@ -64,6 +66,7 @@ final class Fixtures {
   private final class LocalDisk implements Disk {
     @Override
     public DiskFile open(String name) {
+      diskOpens.incrementAndGet();
       return new LocalFile(name, diskFiles.computeIfAbsent(name, _ -> new byte[0]));
     }
 

@@ -83,16 +83,15 @@ public final class CachedObjects {
    */
   public <T> T read(
       String object, int size, int offset, int length, Miss miss, Function<Slice, T> check) {
-    byte[] bytes = new byte[length];
-    return readLocally(object, offset, bytes, check)
+    return readLocally(object, offset, length, check)
         .orElseGet(
             () -> {
               Fetch fetch = around(object, size, offset, offset + length, miss.wantsSegments());
               return fetches.inTurn(
                   fetch,
                   () ->
-                      readLocally(object, offset, bytes, check)
-                          .orElseGet(() -> fetch(fetch, offset, bytes, check)));
+                      readLocally(object, offset, length, check)
+                          .orElseGet(() -> fetch(fetch, offset, new byte[length], check)));
             });
   }
 
@@ -152,15 +151,13 @@ public final class CachedObjects {
 
   /** Like {@link #read}, but empty where that would ask the store. */
   public <T> Optional<T> readLocally(
-      String object, int offset, byte[] into, Function<Slice, T> check) {
-    if (disk.read(object, offset, into)) {
-      try {
-        return Optional.of(check.apply(Slice.of(into)));
-      } catch (MalformedException _) {
-        forget(object);
-      }
+      String object, int offset, int length, Function<Slice, T> check) {
+    try {
+      return disk.read(object, offset, length).map(Slice::of).map(check);
+    } catch (MalformedException _) {
+      forget(object);
+      return Optional.empty();
     }
-    return Optional.empty();
   }
 
   private <T> T fetch(Fetch range, int offset, byte[] into, Function<Slice, T> check) {

@@ -88,27 +88,27 @@ public final class DiskCache {
     this.gauge = gauge;
   }
 
-  /** Fills an array with an object's bytes from an offset on, or returns false. */
-  public boolean read(String object, int offset, byte[] into) {
-    for (int done = 0; done < into.length; ) {
+  /** An object's bytes from an offset on. A read that is given up may yet fill its array. */
+  public Optional<byte[]> read(String object, int offset, int length) {
+    byte[] bytes = new byte[length];
+    for (int done = 0; done < length; ) {
       Range range = use(object, offset + done);
       if (range == null) {
-        return false;
+        return Optional.empty();
       }
-      int length = (int) Math.min(into.length - done, range.end() - offset - done);
+      Slice part =
+          new Slice(bytes, done, (int) Math.min(length - done, range.end() - offset - done));
       long position = offset + done - range.offset;
       try {
-        System.arraycopy(
-            calls.call(() -> readFile(range, position, length)), 0, into, done, length);
+        done += calls.call(() -> readFile(range, position, part));
       } catch (IOException e) {
         LOG.debug("cannot read {} from the disk cache", range, e);
         withdraw(range);
         delete(range); // Opening made it again if it had just been evicted.
-        return false;
+        return Optional.empty();
       }
-      done += length;
     }
-    return true;
+    return Optional.of(bytes);
   }
 
   /** Keeps the bytes that an object has at an offset. */
@@ -182,13 +182,11 @@ public final class DiskCache {
     return Range.named(fileName).filter(byUse::contains).isPresent();
   }
 
-  /** Into an array of its own, since a read that was given up may yet fill it. */
-  private byte[] readFile(Range range, long position, int length) throws IOException {
-    byte[] bytes = new byte[length];
+  private int readFile(Range range, long position, Slice into) throws IOException {
     try (DiskFile file = disk.open(range.fileName())) {
-      file.read(position, bytes, 0, length);
+      file.read(position, into.array(), into.offset(), into.length());
     }
-    return bytes;
+    return into.length();
   }
 
   private Range writeFile(Range range, Slice content) throws IOException {
