@@ -41,11 +41,13 @@ final class ThriftyEncoder implements ChunkEncoder {
     if (due || quickBits > (long) LONG_BITS * count) {
       trial.reset();
       dense.write(column, from, count, trial);
-      densePays =
-          quickBits - trial.bitCount()
-              >= Math.max(SAVED_BITS_MIN * count, savedShareMin * quickBits);
+      long saved = quickBits - trial.bitCount();
+      boolean savesShare = saved >= savedShareMin * quickBits;
+      densePays = savesShare && saved >= (long) SAVED_BITS_MIN * count;
       untilProbe = CHUNKS_PER_PROBE - 1;
-      out.keepShorter(mark, trial);
+      if (savesShare) {
+        out.keepShorter(mark, trial);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Values;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
@@ -58,6 +59,22 @@ final class IntegerCodecTest {
     assertThat(roundTrip(patching, counter)).isLessThan(9L * gauge.length);
     assertThat(roundTrip(codec, gauge)).isGreaterThan(9L * gauge.length);
     assertThat(roundTrip(codec, counter)).isGreaterThan(9L * gauge.length);
+  }
+
+  @Test
+  void historyIsDenseOnlyWhereThatSavesMuch() {
+    assertThat(tagInHistory(_ -> random.nextInt(600))).isEqualTo(Values.INTEGER);
+    assertThat(tagInHistory(_ -> 1000L * random.nextInt(600))).isEqualTo(DenseEncoder.DENSE);
+  }
+
+  private static long tagInHistory(IntToLongFunction shape) {
+    Column column = new Column();
+    column.extend(Column.CHUNK_POINTS);
+    Arrays.setAll(column.numbers(), shape);
+    Arrays.fill(column.tags(), (byte) Values.INTEGER);
+    BitWriter out = new BitWriter();
+    ChunkEncoder.forHistory().write(column, 0, column.size(), out);
+    return new BitReader(out.slice()).read(ValueEncoder.TAG_BITS);
   }
 
   @Test
