@@ -1,5 +1,7 @@
 # What the day's reads cost
 
+Latest values over several files, and grouping, have since been [rebuilt](wide-scans.md).
+
 ## The problem
 
 At the full shape, Tidewire's reads took 3.1 cores on the storage nodes' scan threads and 0.7 on their loops (2b7183d9). The aim was one core in all. **It is missed:** on a slice, scans now take half to 0.6 of what they did.
