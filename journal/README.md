@@ -191,6 +191,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 ## Testing
 
 - [The simulator, and how we know that it can fail](simulator.md)
+- [Cheaper seeds, and planted bugs that name their scenario](seeds-and-planted-bugs.md)
 - [The fault suite on real processes](fault-suite.md)
 - [Finding the tests that fail only sometimes](flaky-tests.md)
 - [An independent check of level 4](promise-check-of-level-4.md)
