@@ -10,6 +10,8 @@ c = Cluster(n=(3, 1, 1, 1), regions=1, s3=True)
 assert c.write(f'm v=1 {ms()}')[0] == 204 and c.post('/admin/flush')[0] == 200
 c.kill('s1')
 shutil.rmtree(c.dir + '/s1')
+# The node must not get the file before it is asked for.
+c.proxy.rule = lambda method, path: 403 if method == 'GET' and path.endswith('.data') else None
 c.up()
 assert until(lambda: c.write(f'other v=1 {ms()}')[0] == 204)
 c.proxy.rule = lambda method, path: time.sleep(11 if CONTROL else 13) if method == 'GET' and path.endswith('.data') else None

@@ -22,8 +22,11 @@ class StoreKeysDocumentedTest {
   /** The start of a text such as "log/members/" or "cluster/spec". */
   private static final Pattern KEY = Pattern.compile("\"([a-z][a-z-]*/[a-z/-]*)");
 
-  /** Media types, the names of settings, and a folder that is named within another. */
-  private static final Pattern NO_KEY = Pattern.compile("(application|text|limit|catalogs)/.*");
+  /**
+   * Media types, Java packages, the names of settings, and a folder that is named within another.
+   */
+  private static final Pattern NO_KEY =
+      Pattern.compile("(application|text|java|jdk|sun|picocli|limit|catalogs)/.*");
 
   @Test
   void everyKeyInTheCodeIsInTheTableAndItsFolderInThePolicy() throws IOException {
