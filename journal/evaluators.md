@@ -52,7 +52,8 @@ Three seeds each asked 443 expressions as 2,530 instant and range queries, half 
 | Unexplained | 0 |
 
 So closed windows were the main cause, but not the only one. Release 3 caps the gap before a window's first sample before it looks for a counter's zero, and release 2 afterwards.
-And the last 81 are `rate` and its kin over a pair of random gauges, where a gateway [passes over a fall at a change of replica](../docs/ha-pairs.md#limits). The test had asked just that. Pairs of rising counters agreed.
+And the last 81 are `rate` and its kin over a pair of random gauges, where a gateway [passes over a fall at a change of replica](../docs/ha-pairs.md#limits). Pairs of rising counters agreed.
+Two of the test's three queries agree when asked 3 ms later. The third was such a rate, and then agrees as a plain series.
 
 ## Top queries
 

@@ -66,3 +66,18 @@ Figures are median milliseconds, as a range over two or three runs on six cores 
 | One site, instant | 12–20 | 3 | 10–14 |
 | The fleet by tariff, instant | 129–145 | 1,081–1,382 | 1,631–2,126 |
 | The fleet by tariff, 120 steps | 237–289 | 1,519–2,016 | 4,228–5,392 |
+
+At 347cc9ca, after wide scans were reworked, each ran three times in turn, with the caches of `skerry train`. The machine's other cores were overloaded. Every answer was right.
+
+| Query | 100,000 meters | VictoriaMetrics 1.79.5 | 2M meters |
+| --- | --: | --: | --: |
+| One site, instant | 14, 15, 13 | 5, 6, 5 | 40, 16, 10 |
+| The same, as the cluster's very first query | 118, 108, 83 | 15, 36, 19 | 213, 90, 70 |
+| A site by tariff, 900 steps | 29, 20, 11 | 8, 7, 7 | 37, 12, 11 |
+| An alert that does not fire | 107, 94, 90 | 1,306, 1,046, 943 | 1,674, 1,050, 870 |
+| The fleet by tariff, instant | 145, 154, 86 | 1,670, 1,460, 1,222 | 1,629, 1,447, 1,381 |
+| The fleet by tariff, 120 steps | 230, 236, 179 | 2,246, 1,890, 1,677 | 9,319, 4,042, 3,335 |
+| A quantile by zone, 360 steps | 2,156, 1,638, 1,607 | 5,198, 4,196, 4,484 | Status 422: over 2 GiB of temporary space |
+
+The first query does not grow with the fleet, and pays largely for cold code: without the caches it took 228, 191 and 190 ms at 100,000 meters.
+With them, three single runs of slightly earlier commits took 52 to 65 ms. So it meets the aim of 100 ms only some of the time. Nothing was built to warm a new node's reads.
