@@ -41,7 +41,7 @@ final class BodyBudget {
     if (used > limits.bodyBudgetBytes() / 4 * 3) {
       shedSlowBodies(used > limits.bodyBudgetBytes() / 8 * 7 ? URGENCY : 1);
     }
-    if (used > roomFor(holder) && !makeRoomFor(holder)) {
+    if (used > roomFor(holder) && (holder.isBulk() || !makeRoomFor(holder))) {
       usedBytes.addAndGet(-bytes);
       return false;
     }
@@ -49,9 +49,15 @@ final class BodyBudget {
     return true;
   }
 
-  /** In a crowd, a body that is far from its end leaves a 16th to those that are about to end. */
+  /**
+   * In a crowd, a body that is far from its end leaves a 16th to those that are about to end, and a
+   * bulk one an eighth to all others.
+   */
   private long roomFor(BodyBuffer body) {
     long budget = limits.bodyBudgetBytes();
+    if (body.isBulk()) {
+      return budget / 8 * 7;
+    }
     return body.missingBytes() > FAR_BYTES && holders.size() > CROWD
         ? budget - budget / 16
         : budget;

@@ -21,6 +21,7 @@ final class BodyBuffer {
   private final Runnable shed;
   private final long startedNanos = System.nanoTime();
   private @Nullable ByteBuf bytes;
+  private boolean bulk;
 
   /**
    * Starts empty.
@@ -84,6 +85,14 @@ final class BodyBuffer {
     if (loop.inEventLoop() && missingBytes() > other.missingBytes()) {
       shed.run();
     }
+  }
+
+  void markBulk() {
+    bulk = true;
+  }
+
+  boolean isBulk() {
+    return bulk;
   }
 
   int missingBytes() {

@@ -299,11 +299,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (current.screened
         && start.length() + body.missingBytes() > UNSCREENED_BODY_BYTES
         && server.bodyBudget().crowded()
-        && requireNonNull(current.route).bulk().test(current.exchange, start)
-        && !server.bodyBudget().takeTurnForBulk()) {
+        && requireNonNull(current.route).bulk().test(current.exchange, start)) {
+      body.markBulk();
       current.exchange.markBulk();
-      current.exchange.answerSlowly();
-      refuse(current, 503, BodyBuffer.NO_ROOM);
+      if (!server.bodyBudget().takeTurnForBulk()) {
+        refuse(current, 503, BodyBuffer.NO_ROOM);
+      }
     }
   }
 
@@ -365,6 +366,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private static void refuse(Call current, int status, String message) {
+    if (status == 503 && current.body != null && current.body.isBulk()) {
+      current.exchange.answerSlowly();
+    }
     current.dropBody();
     if (current.route == null || status == 500) {
       current.exchange.fail(status, message);

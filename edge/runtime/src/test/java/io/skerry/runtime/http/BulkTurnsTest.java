@@ -2,10 +2,23 @@ package io.skerry.runtime.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class BulkTurnsTest {
+  @Test
+  void aBulkBodyThatGrowsLeavesRoomForOthers() {
+    var budget = new BodyBudget(HttpLimits.withBodyBudget(1_000));
+    var bulk = new BodyBuffer(budget, 1_000, new EmbeddedChannel().eventLoop(), () -> {});
+    var other = new BodyBuffer(budget, 1_000, new EmbeddedChannel().eventLoop(), () -> {});
+    bulk.markBulk();
+
+    assertThat(budget.reserve(bulk, 800)).isTrue();
+    assertThat(budget.reserve(bulk, 150)).isFalse();
+    assertThat(budget.reserve(other, 150)).isTrue();
+  }
+
   @Test
   void pastHalfOfTheBudgetFewBulkBodiesBegin() throws InterruptedException {
     var budget = new BodyBudget(HttpLimits.withBodyBudget(1_000));
