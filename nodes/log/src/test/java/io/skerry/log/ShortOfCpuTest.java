@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,6 +48,25 @@ final class ShortOfCpuTest {
     for (Client client : clients) {
       assertThat(client.leases.values()).allMatch(lease -> lease.appended - lease.committed < 10);
     }
+  }
+
+  @Test
+  void followersAreSeldomAskedAboutALeaderThatIsBehind() {
+    start(1);
+    write(Duration.ofSeconds(1));
+    for (String node : cluster.ids()) {
+      Stream.of(LogMessage.Committed.class, LogMessage.Appended.class, LogMessage.Confirmed.class)
+          .forEach(answer -> cluster.world.network().delay(node, answer, Duration.ofSeconds(10)));
+    }
+    write(Duration.ofSeconds(3));
+
+    cluster
+        .world
+        .network()
+        .addFilter(
+            (_, to, message) -> !(message instanceof LogMessage.Confirm) || charge(to, message));
+    write(Duration.ofSeconds(1));
+    assertThat(unbatched).as("once for each replica").isBetween(1, 3 * TOPICS * CLIENTS);
   }
 
   private void start(long seed) {

@@ -144,9 +144,8 @@ final class TopicLink {
     }
   }
 
-  /** Under pressure no append waits to grow, since a small one may still fit. */
   private void sealUnlessWaiting() {
-    if (pressed || !appends.isSmallBehind(returning ? 1 : MAX_AHEAD_OF_SMALL)) {
+    if (!appends.isSmallBehind(returning ? 1 : MAX_AHEAD_OF_SMALL)) {
       appends.seal();
     }
   }
@@ -276,7 +275,10 @@ final class TopicLink {
 
   void onReply(Address from, LogMessage.Reply reply) {
     if (reply instanceof LogMessage.Redirect redirect) {
-      onLeaderLost(from);
+      // An owner need not keep asking followers, since a new leader announces itself to owners.
+      if (from.equals(leader) || redirect.leader().isEmpty() || appends.isEmpty()) {
+        onLeaderLost(from);
+      }
       search.onRedirect(redirect);
       return;
     }
