@@ -41,12 +41,12 @@ public final class LowPriority {
   private static final long SLICE_NANOS = 3_100_000;
 
   /** Numbers of system calls. Most C libraries have no function for {@code sched_setattr}. */
-  private record Calls(long setAttributes, long setAffinity, long getAffinity) {}
+  private record Calls(long setAttributes, long setPolicy, long setAffinity, long getAffinity) {}
 
   private static final @Nullable Calls CALLS =
       switch (System.getProperty("os.name") + " " + System.getProperty("os.arch")) {
-        case "Linux amd64" -> new Calls(314, 203, 204);
-        case "Linux aarch64", "Linux riscv64" -> new Calls(274, 122, 123);
+        case "Linux amd64" -> new Calls(314, 144, 203, 204);
+        case "Linux aarch64", "Linux riscv64" -> new Calls(274, 119, 122, 123);
         default -> null;
       };
 
@@ -58,6 +58,7 @@ public final class LowPriority {
   private static final int NICE_AT = 16;
   private static final int SLICE_AT = 24;
 
+  private static final int SCHED_BATCH = 3;
   private static final int CALLER = 0;
   private static final Path THREADS = Path.of("/proc/self/task");
 
@@ -99,6 +100,19 @@ public final class LowPriority {
     }
   }
 
+  /**
+   * With {@link #ON_FEW_CORES}, the caller and the threads that it starts no longer take the core
+   * from a thread that wakes them. A gateway then finishes sending a tick's frames.
+   */
+  public static void deferToWakers() {
+    if (CALLS == null || !Boolean.getBoolean(FEW_CORES_PROPERTY)) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      call(CALLS.setPolicy, CALLER, SCHED_BATCH, arena.allocate(JAVA_INT).address());
+    }
+  }
+
   private static String nameOf(Path thread) {
     try {
       return Files.readString(thread.resolve("comm"));
@@ -116,14 +130,20 @@ public final class LowPriority {
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
       attributes.set(JAVA_INT, NICE_AT, NICE);
       attributes.set(JAVA_LONG, SLICE_AT, SLICE_NANOS);
-      Native.SYSCALL.invokeExact(CALLS.setAttributes, (long) thread, attributes.address(), 0L);
+      call(CALLS.setAttributes, thread, attributes.address(), 0L);
       if (Boolean.getBoolean(FEW_CORES_PROPERTY)) {
         MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
         long process = ProcessHandle.current().pid();
-        Native.SYSCALL.invokeExact(CALLS.getAffinity, process, MASK_BYTES, mask.address());
+        call(CALLS.getAffinity, process, MASK_BYTES, mask.address());
         keepFirstThird(mask);
-        Native.SYSCALL.invokeExact(CALLS.setAffinity, (long) thread, MASK_BYTES, mask.address());
+        call(CALLS.setAffinity, thread, MASK_BYTES, mask.address());
       }
+    }
+  }
+
+  private static void call(long number, long first, long second, long third) {
+    try {
+      Native.SYSCALL.invokeExact(number, first, second, third);
     } catch (Throwable impossible) {
       throw new AssertionError(impossible);
     }

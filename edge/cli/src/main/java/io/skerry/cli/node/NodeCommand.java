@@ -165,6 +165,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     if (self.role() != Role.GATEWAY) {
       LowPriority.lowerCompiler();
     }
+    LowPriority.deferToWakers();
     NettyLoop loop = new NettyLoop(new SecureRandom().nextLong(), NodeProcess::crash);
     TcpNetwork network =
         new TcpNetwork(
