@@ -26,7 +26,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [A lost zone](lost-zone.md)
 - [What a storage node's JVM costs: compilers, collector and memory](jvm-footprint.md) (superseded in part)
 - [Nodes that are fast soon after they start](fast-starts.md) (superseded in part)
-- [The compiler's first minutes, and what a collection waits for](jit-and-heaps.md)
+- [The compiler's first minutes, and what a collection waits for](jit-and-heaps.md) (superseded in part)
+- [150 nodes on one machine: bursts, cold starts and memory](crowded-machine.md)
 
 ## The write path
 

@@ -1,3 +1,5 @@
+Superseded in part: [a crowded machine has smaller first heaps, and compiles before its load](crowded-machine.md).
+
 # The compiler's first minutes, and what a collection waits for
 
 [The method](cost-of-a-message.md#method) is that of groups of nodes in one cluster. Cores are scaled to the whole day, and each block of a table is one run.
