@@ -41,6 +41,12 @@ public final class BufferSnapshot {
     return memoryBytes;
   }
 
+  /** Does the work that its first reader would have. */
+  public BufferSnapshot load() {
+    contents();
+    return this;
+  }
+
   /** Adds a range that covers the times of its rows. */
   public void addTimesTo(ChangedTimes times) {
     contents().addTimesTo(times);

@@ -68,6 +68,13 @@ public final class WriteBuffer {
     append(aliases, rows);
   }
 
+  /** Has so many further bytes only copied, for a snapshot's {@link BufferSnapshot#load}. */
+  public void reserve(int bytes) {
+    if (inbox != null) {
+      inbox.reserve(bytes);
+    }
+  }
+
   /** Counts the table's new keys, from the next call of another method. */
   public void onTableGrown() {
     keyBytes = table.heapBytes() - paidBytes;

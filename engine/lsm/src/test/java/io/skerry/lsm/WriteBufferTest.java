@@ -52,6 +52,29 @@ final class WriteBufferTest {
     assertThat(buffer.memoryBytes()).isBetween(100L, 3000L);
   }
 
+  @Test
+  void reservedRowsAreLoadedByTheirSnapshotAndCountedFromThen() {
+    WriteBuffer eager = new WriteBuffer();
+    WriteBuffer lazy = new WriteBuffer();
+    List<BufferFeed> feeds = List.of(new BufferFeed(eager, 9999), new BufferFeed(lazy, 9999));
+    for (int time = 0; time < 2000; time++) {
+      Slice batch = new BatchBuilder().point("m", Map.of(), time, 1L).build();
+      feeds.forEach(feed -> feed.append(batch));
+      lazy.reserve(time == 0 ? 100_000 : 0);
+    }
+    long copiedBytes = lazy.memoryBytes();
+
+    BufferSnapshot loaded = lazy.snapshot().load();
+
+    assertThat(lazy.snapshot()).isSameAs(loaded);
+    assertThat(lazy.memoryBytes()).isGreaterThan(copiedBytes + 2000);
+    try (var actual = loaded.scan(Selection.of());
+        var expected = eager.snapshot().scan(Selection.of())) {
+      assertThat(actual.next() && expected.next()).isTrue();
+      assertThat(actual.points().size()).isEqualTo(expected.points().size()).isEqualTo(2000);
+    }
+  }
+
   /** Each batch writes its number over two old points and to new points, keys and metrics. */
   @Test
   void otherThreadsSeeExactlyTheBatchesBeforeTheirSnapshot() throws Exception {

@@ -22,6 +22,7 @@ import io.skerry.storage.memory.Governor;
 import io.skerry.storage.region.CacheWarmer;
 import io.skerry.storage.region.Failovers;
 import io.skerry.storage.region.Leader;
+import io.skerry.storage.region.PageLoads;
 import io.skerry.storage.region.Peers;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
@@ -115,7 +116,8 @@ public final class StorageNode implements Node {
             link::report,
             new FileWorkers(new Flusher(services), new Compactor(services, link::adopt), janitor),
             new Failovers(context, writes.gateways()),
-            new CacheWarmer(services, store::troubled));
+            new CacheWarmer(services, store::troubled),
+            new PageLoads(services));
     deleter = new Deleter(services, workers, regions);
     link.onDeleteSurvey(deleter::survey);
     link.onSweepLate(deleter::sweepLate);

@@ -39,6 +39,23 @@ class ReplayTest {
   }
 
   @Test
+  void aRegionMayBeDroppedOrClaimedWhileAnotherThreadLoadsItsPage() {
+    for (long seed = 0; seed < 10; seed++) {
+      Rig rig = new Rig(seed, 1);
+      rig.write(0, 200, 100);
+      rig.world.setSlowJobChance(0.3);
+      rig.order("s3", new RegionOrder.Follow(0));
+      rig.runMillis(1 + seed);
+      rig.order("s3", new RegionOrder.Drop(0));
+
+      rig.move(0, "s2");
+
+      rig.assertWhole(0);
+      rig.await("the dropped follower's memory", () -> rig.memory("s3").used() == 0);
+    }
+  }
+
+  @Test
   void aBacklogOfManyBudgetsOpensWithinTheBudgetAndTakesWritesAtOnce() {
     Rig rig = new Rig(2, 2);
     rig.world.store().failPuts(_ -> true);

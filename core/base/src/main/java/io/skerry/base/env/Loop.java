@@ -101,7 +101,7 @@ public interface Loop {
     BACKGROUND,
     /** Reads of a log node's entries. They give way to the threads that take appends. */
     REPLAY,
-    /** Short scans of a region or two for rules. */
+    /** Short scans of a region or two for rules, and loading replayed rows. */
     URGENT_QUERY,
     /** Other short scans. They give way to the threads that take writes. */
     QUERY,

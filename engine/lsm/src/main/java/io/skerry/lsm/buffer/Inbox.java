@@ -100,6 +100,18 @@ public final class Inbox {
     }
   }
 
+  /** Lets so many bytes be added without loading them, since a reader is about to. */
+  public void reserve(int bytes) {
+    if (array.length - size < bytes && lock.tryLock()) {
+      try {
+        empty();
+        array = array.length < bytes ? new byte[bytes] : array;
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
   private void copyIn(Slice rows) {
     int start = Bytes.putVarLong(array, size, rows.length());
     System.arraycopy(rows.array(), rows.offset(), array, start, rows.length());

@@ -38,6 +38,18 @@ public final class Buffer {
     Objects.requireNonNull(writable).onTableGrown();
   }
 
+  /** See {@link WriteBuffer#reserve}. */
+  public void reserve(int rowBytes) {
+    Objects.requireNonNull(writable).reserve(rowBytes);
+  }
+
+  /** Tells the budget what other threads' loading has added. */
+  public void measure() {
+    if (!dropped) {
+      snapshot();
+    }
+  }
+
   long bytes() {
     return bytes;
   }

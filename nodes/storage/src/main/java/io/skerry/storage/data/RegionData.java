@@ -488,6 +488,11 @@ public final class RegionData {
     }
   }
 
+  /** The one that takes rows; null if none has come since the last freeze. */
+  public @Nullable Buffer liveBuffer() {
+    return live;
+  }
+
   /** Every buffer, oldest first. */
   public List<Buffer> buffers() {
     List<Buffer> buffers = new ArrayList<>();

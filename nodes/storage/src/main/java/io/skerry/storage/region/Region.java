@@ -67,7 +67,7 @@ public final class Region {
     reporter = new Reporter(id, workers.controller());
     epochCheck = new EpochCheck(id, services, this::learn);
     owedDeletes = new OwedDeletes(id, services);
-    replayer = new Replayer(this, services);
+    replayer = new Replayer(this, services, workers.pageLoads());
   }
 
   public int id() {

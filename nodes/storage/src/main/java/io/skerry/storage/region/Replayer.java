@@ -7,6 +7,7 @@ import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import io.skerry.logclient.WaiverCheck;
+import io.skerry.storage.data.Buffer;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.data.Stage;
 import io.skerry.storage.manifest.Manifest;
@@ -38,6 +39,7 @@ final class Replayer {
   private final Region region;
   private final RegionData data;
   private final Services services;
+  private final PageLoads loads;
   private final WaiverCheck waiver;
   private final Backoff backoff = new Backoff();
 
@@ -50,7 +52,8 @@ final class Replayer {
   private boolean busy;
   private boolean closed;
 
-  Replayer(Region region, Services services) {
+  Replayer(Region region, Services services, PageLoads loads) {
+    this.loads = loads;
     this.region = region;
     this.services = services;
     data = region.data();
@@ -258,7 +261,7 @@ final class Replayer {
                 maxBytes,
                 region.known(),
                 read -> {
-                  onPage(from, read);
+                  onPage(from, read, 0);
                   if (read.entries().isEmpty() || data.applied() < region.wantedSequence()) {
                     proceed();
                   } else {
@@ -268,13 +271,14 @@ final class Replayer {
     waitFor(call::cancel);
   }
 
-  private void onPage(long from, Log.Page read) {
+  /** The first {@code copiedBytes} are only copied, and left for another thread to load. */
+  private void onPage(long from, Log.Page read, int copiedBytes) {
     interrupt = null;
     // First, since entries of a later epoch are not a leader's to apply.
     region.learn(read.state());
     long sequence = from;
     long last = region.role() instanceof Leader ? region.wantedSequence() : Long.MAX_VALUE;
-    long bytes = 0;
+    int bytes = 0;
     for (Slice entry : read.entries()) {
       bytes += entry.length();
       if (sequence == data.applied() + 1
@@ -282,6 +286,10 @@ final class Replayer {
           && !data.lacksTable()
           && services.memory().mayReplay()) {
         data.applyNext(entry);
+        Buffer live = data.liveBuffer();
+        if (bytes < copiedBytes && live != null) {
+          live.reserve(copiedBytes - bytes);
+        }
       }
       sequence++;
     }
@@ -347,8 +355,21 @@ final class Replayer {
     @Override
     public void onPage(Log.Page read) {
       endPage();
-      Replayer.this.onPage(from, read);
-      proceed();
+      int bytes = read.entries().stream().mapToInt(Slice::length).sum();
+      boolean elsewhere = loads.takes(bytes);
+      Replayer.this.onPage(from, read, elsewhere ? bytes : 0);
+      Buffer live = data.liveBuffer();
+      if (elsewhere && live != null) {
+        busy = true;
+        loads.start(
+            live,
+            () -> {
+              stepEnded();
+              proceed();
+            });
+      } else {
+        proceed();
+      }
     }
 
     @Override

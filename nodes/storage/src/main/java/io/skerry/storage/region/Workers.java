@@ -11,4 +11,5 @@ public record Workers(
     Consumer<RegionReport> controller,
     FileWorkers files,
     Failovers failovers,
-    CacheWarmer warmer) {}
+    CacheWarmer warmer,
+    PageLoads pageLoads) {}
