@@ -28,10 +28,10 @@ So a request costs as much as 1.6 MB. A flushed file has 1.4 MB and a merged one
 | Every file comes whole | One meter's day would fetch its whole region's day, which is 1 GB here |
 | **A provisional file with points of the last hour comes whole, up to 16 MiB** | Chosen. It comes in pieces of 4 MiB. The first version (31498853) stopped at 4 MiB and had no limit of age |
 | **A move's target fetches the last five minutes' files before it claims** | Chosen. It saves no request, but one site's rule in fifty is the first after a move, so a cold start would set their p99 |
-| A failover's heir does the same | Not built. Its fetches would compete with the manifests and tables that writes wait for, and rules ask for these files at once anyway |
+| **A failover's heir does the same, once it has the manifest and the table** | Chosen later (5d09f9e9). We had thought that rules would ask at once anyway, but they first wait 4 s for the replay |
 
 Scans that want the same file share its fetch. Otherwise a board's nine panels would take nine of a node's places for one request. A node has about 16 MiB of whole files on their way,
-so after a failover the queue is on the node, where rules get 15 turns in 16, and not in the store. Work that is done stays in the cache even if its reader has given up, so an overload ends.
+so after a failover the queue is on the node, where rules get 15 turns in 16, and not in the store. A dashboard's files count double. Work that is done stays in the cache even if its reader has given up, so an overload ends.
 
 The target waits a second at most, while the old leader goes on serving. It does not wait if a call to the store has failed, flushes are waiting for it, or an earlier move's fetch still hangs.
 A cache that cannot be written, or is under 16 times the file, gets ranges as before: each page would otherwise fetch the whole file again.

@@ -118,4 +118,37 @@ A standby that is cut off with its zone still takes over as the zone returns, at
 2. Do rules get their files in time when a zone's 320 regions all start cold?
 3. How much of the writes' p99 is the moves' doing? On one quiet machine it is 5 ms.
 
-All three need the whole load, so it runs on the second run's machines, for a quarter of an hour.
+All three need the whole load, so 31498853 ran on the second run's layout for 15 minutes. It still had that run's scans.
+
+**The store's limit was one of requests.** The whole run made 71,000 GETs for 10,300 changes of leader, or 7 for each, against 70 in the second run. No rule failed, and no write was refused.
+All of 830,000 answers, and a sample of 230M points, were right.
+
+| Fault | Longest write | Longest rule |
+| --- | --: | --: |
+| A storage machine falls silent | 1.2 s | 2.5 s |
+| A zone is lost, with the active controller | 1.7 s | **21 s** |
+| A log machine is killed 40 s into that loss | 2.5 s | 4.2 s |
+
+After the zone's loss the store was at its limit for about 20 s, and then recovered by itself. Some storage nodes stood half idle meanwhile, so rules were waiting for files.
+Nobody had asked for those until the replay ended, dashboards then asked too, and the regions had just merged files that were too large to come whole. [All three have changed since](moves-and-the-store.md#options).
+
+**It did not answer the third question.** We meant to stop the moves for 75 s by rewriting the tokens' file, but the gateways did not read it again. Writes' p99 in that span was 95 to 109 ms, against 104 to 127 just before.
+We took that for the cost of moves until we counted them. So differences of 20 ms are noise on these machines. For the last 90 s the p99 was 400 ms, while the host of one gateway took 2.3 of its 4 cores.
+
+## A second fault while a zone is away
+
+One machine ran a fiftieth of the day on six storage nodes, six log nodes and three gateways, each in a network namespace. Each fault was tried once, with a zone cut off.
+
+| Second fault | A write's p99 in those 5 s |
+| --- | --: |
+| A storage node is killed; falls silent | 0.05; 1.5 s |
+| A log node is killed; falls silent, once the topics have three members again | 0.04; 0.8 s |
+| Another gateway and controller fall silent | 1.1 s |
+| A log node restarts; falls silent, while its topics are pairs | 3.4; 3.6 s |
+| A storage node falls silent 1 s after the zone, and a log node is killed 2 s later | 2.3 s |
+
+The only errors came as a gateway was cut off, and in the run of the last two rows, which alone gave a report, none was a refusal. The pairs' case is close, though: a gateway refuses a write that it could not admit for 4 s.
+
+## The fourth run
+
+Scans now cost a third, and heirs fetch their files while they replay. Only the whole load shows whether the day meets its aims for 30 minutes, through the second run's ten faults and on its store.
