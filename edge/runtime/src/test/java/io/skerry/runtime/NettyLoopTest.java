@@ -72,11 +72,11 @@ class NettyLoopTest {
     assertThat(allowedCores()).isEqualTo(own);
   }
 
+  /** A child inherits its thread's cores. The mask in /proc may have cores that are offline. */
   private static int allowedCores() throws IOException {
-    return Files.readAllLines(Path.of("/proc/thread-self/status")).stream()
-        .filter(line -> line.startsWith("Cpus_allowed:"))
-        .mapToInt(line -> new BigInteger(line.replaceAll(".*\\s|,", ""), 16).bitCount())
-        .sum();
+    try (var said = new ProcessBuilder("sh", "-c", "taskset -p $$").start().inputReader()) {
+      return new BigInteger(said.readAllAsString().strip().replaceAll(".*\\W", ""), 16).bitCount();
+    }
   }
 
   @Test

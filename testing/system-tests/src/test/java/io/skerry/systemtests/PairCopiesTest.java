@@ -100,6 +100,7 @@ class PairCopiesTest {
       assertThat(lines.next()).isTrue();
       assertThat(lines.size()).isEqualTo(1);
       assertThat(lines.value(0)).isEqualTo(1);
+      assertThat(lines.next()).isFalse();
     }
   }
 
