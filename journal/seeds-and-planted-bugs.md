@@ -32,7 +32,7 @@ A catch counts only if its seed passes without the bug: [six had once seemed cau
 **`witnesses-ignored` had not timed out for want of a core.** It led the product into [a flush that never ends](bugs/salvage_flush_never_ends.md), which a salvage reaches without any planted bug.
 
 **`old-log-changes-members` had become harmless.** It passed 400 runs of `ROLLED_BACK_LOG` and 250 of `BRIEF_ROLLBACK`. Since 33c9b053 a leader that is behind logs nothing, so it cannot demote a voter either.
-The patch now removes both guards, and the scenario's first seed catches it. The simulator misses the removal of either alone. `WitnessesTest` catches that of the newer guard; neither it nor `RollbackTest` catches that of the older.
+The patch now removes both guards, and the scenario's first seed catches it. The simulator misses the removal of either alone. `WitnessesTest` catches each: the older guard acts alone when a late witness stops a leader that has begun to log.
 
 ## A failure that stays
 

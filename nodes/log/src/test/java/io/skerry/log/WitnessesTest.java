@@ -141,8 +141,8 @@ class WitnessesTest {
     client.write(idle, 1, 10);
   }
 
-  @Test
-  void aLateWitnessStopsATopicThatHasGoneFurtherSinceAndItsProofOutlivesIt() throws IOException {
+  /** Returns the client that wrote to the old disks. */
+  private Client stopTheBusyTopicByALateWitness() {
     client.write(busy, 5, 10);
     cluster.ids().forEach(id -> world.store().limitUploads(id, 1));
     var old = images();
@@ -155,6 +155,21 @@ class WitnessesTest {
 
     world.network().heal();
     cluster.await("the topic to stop", this::isBehindClients);
+    return next;
+  }
+
+  @Test
+  void aTopicThatALateWitnessHasStoppedKeepsItsMembers() {
+    stopTheBusyTopicByALateWitness();
+    cluster.host(cluster.followers(BUSY).getFirst()).losePower();
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(cluster.leaderStatus(BUSY).voters()).hasSameElementsAs(cluster.ids());
+  }
+
+  @Test
+  void aLateWitnessStopsATopicThatHasGoneFurtherSinceAndItsProofOutlivesIt() throws IOException {
+    Client next = stopTheBusyTopicByALateWitness();
     world.runFor(Duration.ofSeconds(11));
     client.host.losePower();
     cluster.ids().forEach(cluster::restart);
