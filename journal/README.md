@@ -36,6 +36,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Gateways number keys too](gateway-numbers.md) (superseded in part)
 - [Packing rows on the parsing threads](packing-on-parsers.md)
 - [Where a write waits](where-a-write-waits.md)
+- [Remote write's tail was the first flushes](first-flushes.md)
+- [Senders that wait for each answer](closed-loop-senders.md)
 - [A slow node's backlog in a gateway](gateway-backlog.md)
 - [The road of the write path's speed](ingest-speed.md)
 - [What a part costs a storage node](cost-of-a-part.md)
@@ -47,7 +49,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Gateways that relay for each other](relay.md)
 - [Taking the leader off the write path](granted-append.md)
 - [Admitting a request whole](admission.md)
-- [Live writes before back-fill](live-first.md)
+- [Live writes before back-fill](live-first.md) (superseded in part)
+- [Back-fill at five times the peak](five-times-the-peak.md)
 - [A write that was given up must not land later](late-writes.md) (superseded in part)
 - [How old a request is when a gateway reads it](age-of-a-request.md)
 - [Reading writes just before the tick](http-batching.md) (superseded in part)

@@ -1,5 +1,7 @@
 # Live writes before back-fill
 
+Its results and what it leaves are superseded by [Back-fill at five times the peak](five-times-the-peak.md).
+
 ## Problem
 
 After an outage every sender replays its backlog. 0.6.0 refused bodies before it had read a timestamp, and admitted writes by arrival and size. Under five times the peak in back-fill, it stored 36% of large live

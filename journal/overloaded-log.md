@@ -23,9 +23,25 @@ So there were three causes, and we had guessed only the first:
 - **Appends left at every tick, whatever the log answered.** A commit takes several turns of the leader and a follower, and each turn was longer than the last, so no answer came that could have ended it.
 
 At first any append could wait until it was full. Two cases of `FullDisksTest` then failed, since appends of 128 KiB do not fit where those of 20 KB do. In one, disks of a megabyte with a reserve of 128 KiB were not freed in 30 s.
-So only an append of under 4 KiB waits, and none under pressure. A topic with more than that to send in a round trip stays out of batches until a commit takes less than a tick, but its messages are then a small part of its cost.
+So only an append of under 4 KiB waits. A topic with more than that to send in a round trip stays out of batches until a commit takes less than a tick, but its messages are then a small part of its cost.
 
 The price is that a probe which is lost in a long search is repeated after up to 1 s, where it was 150 ms. A broken connection or an answer ends that wait.
+
+### On real processes it is only better
+
+`tools/bench/log-cost/run` has 150 clients and 60 topics. We took away its `nice`, and stopped all three log nodes for 3 s. With the three changes the log still collapsed, and a count of its messages showed two more sources (6479c9ae).
+Followers answer at once, and so were still asked every 150 ms. An owner now backs off from them too, since a new leader announces itself to owners. And we had let no append wait under pressure, which an overloaded log also reports.
+
+With the log nodes on two cores and the clients on four others, one run each:
+
+| | Messages a second from the log | Waits after the stall |
+| --- | --- | --- |
+| Before | 190,000 to 490,000 | 10 s, and mostly no receipts at all |
+| After | 90,000 to 130,000 | Medians of 2 to 6 s for half a minute, and then no receipts |
+
+**So such a log still does not catch up,** though it kept up before the stall. These clients never slow down, where a cluster refuses writes after 2 s, and we have not run a whole cluster so.
+Topics return to batches and spill again, and `Holding` and `Pressure` go to every client for every topic. The test's model has neither, so no test shows what remains.
+The next step would be to spill only the topic that is stuck, and to send those notices once for a node.
 
 | Not built | Why |
 | --- | --- |
@@ -46,3 +62,9 @@ A brief fault could be followed at once by a lasting one elsewhere. So the excus
 | --- | --- |
 | Gateways forgive the queue that they have made | A delay of 300 ms also fills their window, and would then excuse itself |
 | Count a long TCP round trip as saturation | A second faulty node would be excused for good |
+
+### The pauses
+
+`tools/bench/starved-log` offered live writes at five times what its links carry, twice. There was no election, and the longest times with nothing stored were 4.2 and 2.3 s.
+Answers came in lumps of 132 requests, which is one full tick of 131,072 rows. That takes 2 s to cross a link of 30 Mbit/s, and its requests all end together. So the link was not idle.
+Live writes have no window, so they waited a median of 13 s. A follower was still demoted and promoted for its lag.

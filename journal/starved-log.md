@@ -47,7 +47,7 @@ On fast links the window costs nothing that we could measure. Flat out on six co
 ## What is left
 
 - A flood may still cost each topic one takeover, which can take two elections, and a hand-over back once it has ended.
-- Real pauses of 6 to 8 s remain while the link is full, and we did not find why. Admission opens and closes as a whole, and a request waits for the slowest of its regions.
+- Real pauses of 6 to 8 s remain while the link is full, which [two later runs](overloaded-log.md#the-pauses) may explain. Admission opens and closes as a whole, and a request waits for the slowest of its regions.
 - A follower that trails by 2 s is demoted, and promoted when it catches up, several times in a flood.
 - A log whose commits take over a second, for any reason, gets little more than 128 KiB a round trip from each client.
 

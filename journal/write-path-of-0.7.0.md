@@ -17,7 +17,7 @@ The aims at the full shape were 1.5 times 0.6.0's points per CPU-second for remo
 | Their C2 compilers, in the same | 2.58; 0.80 | 0.79; 0.19 | 1.38; 0.22 |
 
 The aims for cost are met in these runs, and so are those for lines' waits. Remote write's p99 is not: it was 408, 98 and 190 ms. Nearly all of its slowest requests came in the last four of the 20 s.
-The first flushes may be the cause, but that was not traced. The machine waited 113, 4 and 6 s for its host's cores in those runs, and 35, 135 and 7 s in 0.6.0's.
+A slice later showed [the first flushes](first-flushes.md) to cause such a tail. The machine waited 113, 4 and 6 s for its host's cores in those runs, and 35, 135 and 7 s in 0.6.0's.
 
 **Much of the gain is compiling, which ends.** For lines, the storage loops and the gateways cost about what they did, and the log saves a core. With the storage nodes' C2 threads left out of both sides,
 the gains are about 1.2 for both kinds of line. After five minutes of warm-up, and with no reads, 0.6.0 has done 0.28M by remote write, against 0.17M here. The two were not compared that warm.
