@@ -143,7 +143,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Making exports and read-backs faster](export-speed.md)
 - [A small query in a storm of large ones](glances.md) (superseded in part)
 - [Queries on a month of uneven meters](meter-queries.md)
-- [A year of meters, from the bytes to the answer](long-scans.md)
+- [A year of meters, from the bytes to the answer](long-scans.md) (superseded in part)
 - [Patches in place of Rice codes, and steps in blocks](patches.md)
 - [What the day's reads cost](fresh-reads.md)
 - [How a burst of reads held up writes](read-bursts.md)

@@ -1,5 +1,7 @@
 # A year of meters, from the bytes to the answer
 
+The figures and the missed aim are superseded by [patches](patches.md).
+
 ## The problem
 
 A year of the fleet took 1.5 to 1.8 times as long as in VictoriaMetrics 1.79.5, and a site's year 2.5 times. That is
