@@ -21,7 +21,7 @@ For lines the kernel's part alone is most of the 20% that may be lost. Senders w
 | --- | --- | --- | --- |
 | A crowd's first requests were read to the end and answered on the loops where every connection begins | A connection moves to the loops for bulk as soon as it is refused (59f5e5a8) | Lines on one core: 91% stored, p99 4.1 s, goodput 46% | 100%, 2.2 s, 57% |
 | In a crowd, 200 bulk bodies a second could begin however few ended. The bodies' budget filled, and its refusals were immediate and hit live writes too | Past half of the budget, ten may begin (fd116012) | Remote write 2.0 on one core: 84%, 4.2 s, 17% | 97%, 1.7 s, 60% |
-| Bodies that had begun went on growing | They may not use the last eighth, and are refused slowly (feadbb88) | The line above | Not measured |
+| Bodies that had begun went on growing | They may not use the last eighth, and are refused slowly (feadbb88) | The line above | No gain shown: see below |
 | Each leader of a slow log was set aside in turn | [It is excused](overloaded-log.md#short-of-bandwidth) | Remote write: goodput 66% | 99% |
 | With 19,000 small writes waiting, the gateway's loop took 0.56 cores | A window fades once a tick, and not for each write (46be5bb3) | | Not measured |
 
@@ -48,6 +48,8 @@ That may be part of the fourth row's 66% too. Both of that row's runs had the ol
 ## What is left
 
 - While thousands of connections a second arrive, a live writer's new connection waits behind them, for up to 3 s on one core. The compiler takes a fifth of that core meanwhile. A writer whose connections are all busy opens one too.
+- **Remote write 2.0 still fills the bodies' budget.** The only run after the third change had four cores, so all clients shared one. It stored 95% of large live writes and 89% of those on new connections, which waited up to 4 s
+  for much of the flood, at 32% goodput. Its first timestamp comes after all its symbols, so a body that is screened too early passes as live. We did not confirm that this is the cause.
 - Past 20,000 connections a gateway closes new ones, live or not. Held refusals get it there sooner if senders open connections without limit.
 
 **Wrong guesses:** that the gateway's compiler had a low priority, and that old timestamps made the JVM discard the parser's code. A log of deoptimizations showed none in the parser.
