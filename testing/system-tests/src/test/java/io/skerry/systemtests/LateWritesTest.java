@@ -32,7 +32,7 @@ class LateWritesTest {
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  private record Answered(int status, Duration took) {}
+  private record Answered(int status, String body, Duration took) {}
 
   private static LocalCluster cluster;
 
@@ -91,7 +91,7 @@ class LateWritesTest {
         slowest(answers), small.size(), slowest(small));
     assertThat(answers).extracting(Answered::status).containsOnly(204, 503);
     assertThat(slowest(answers)).isLessThan(Duration.ofSeconds(30));
-    assertThat(small).extracting(Answered::status).containsOnly(204);
+    assertThat(small).allMatch(answer -> answer.status == 204);
     assertThat(get("/api/v1/export?match[]=beside_v"))
         .contains(IntStream.range(0, small.size()).boxed().toList().toString().replace(" ", ""));
     assertThat(get("/api/v1/export?match[]=crowd_f")).contains("\"values\":[1]");
@@ -113,11 +113,13 @@ class LateWritesTest {
             .POST(HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
     long startNanos = System.nanoTime();
-    return HTTP.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+    return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString())
         .thenApply(
             response ->
                 new Answered(
-                    response.statusCode(), Duration.ofNanos(System.nanoTime() - startNanos)));
+                    response.statusCode(),
+                    response.body(),
+                    Duration.ofNanos(System.nanoTime() - startNanos)));
   }
 
   private static String get(String path) throws Exception {
