@@ -81,8 +81,33 @@ The first left three questions, and one machine answers none of them. A slice wi
 2. Does a zone's loss now meet the aims, with 80 regions on a node as the sizing page advises?
 3. What do merges cost? That takes over 20 minutes.
 
-e61282c2 ran for 30 minutes on as many cores, with twelve storage nodes, six log nodes and 960 regions. [The manual](../docs/benchmarks.md#on-separate-machines) has the figures.
+e61282c2 ran for 30 minutes on as many cores, with twelve storage nodes, six log nodes and 960 regions.
 The code and the layout both differ from the first run, so no single change has a gain of its own here.
+
+**It kept up with the writes, and missed the aims for cost and for reads.** All of 1.5M answers, and a sample of 446M points, were right.
+
+| | Aim | Minutes 5 to 7 | Minutes 25 to 30, with merges and no moves |
+| --- | --: | --: | --: |
+| M points per CPU-second | 0.5 | 0.24 | 0.28 |
+| Cores; those of long scans | 20 | 42; 26 | 36; 24 |
+| GiB resident | 149 | 110 | 111 |
+| A write's p99, in ms | 100 | 152 to 167 | 76 to 83 |
+| A site's rule; another rule | 100; 1,000 | 104; 2,053 | 31; 1,322 |
+| A panel | 1,000 | 5,292 | 2,769 |
+| An echo between the machines | | 16 | 8 |
+
+A p99 here is the median over periods of 5 s, for the worst generator. The machines reach each other through tunnels, and their speeds differ by up to a factor of two.
+
+Each fault was tried once, between minutes 8 and 16. No write was refused. Senders resend, and leave a gateway that fails its health check.
+
+| The longest write, in s | Killed | Silent | Without power |
+| --- | --: | --: | --: |
+| A storage machine | 0.4 | 1.8 | 1.8 |
+| A log machine | 0.6 | 1.0 | 1.0 |
+| A gateway's and controller's machine | 0.5 | 1.7 | 0.9 |
+| A zone, for 70 s | | 2.3 | |
+
+From the first fault until the moves were stopped in minute 20, MinIO could not serve the files of all the regions that had moved. Rules waited for up to 58 s, and 21,569 failed.
 
 **Scans are still the bottleneck.** Only one read failed before the faults. But long scans took 11 cores in the first minute, 19 in the third and 26 from the sixth, once a rule's five minutes lay in about three files and a buffer.
 Of those, finding series in files took 5 cores, walking buffers 4, and sorting keys 1.3. Reading keys to group by them took 6. Some of that is the generator's doing, since it groups every sum by `grid`.
@@ -152,3 +177,28 @@ The only errors came as a gateway was cut off, and in the run of the last two ro
 ## The fourth run
 
 Scans now cost a third, and heirs fetch their files while they replay. Only the whole load shows whether the day meets its aims for 30 minutes, through the second run's ten faults and on its store.
+
+257ba071 ran with the same layout, settings, reads and times of faults, and this time the moves never stopped: 17,927 were made, and 59 were declined or aborted. [The manual](../docs/benchmarks.md#on-separate-machines) has the figures for the whole run.
+These are medians of the p99s of 5 s, as above.
+
+| | Second run, minutes 5 to 7 | Fourth, the same | Fourth, minutes 25 to 30 |
+| --- | --: | --: | --: |
+| M points per CPU-second | 0.24 | 0.43 | 0.38 |
+| Cores; those of long scans | 42; 26 | 23; 10 | 26; 10.5 |
+| A write's p99, in ms | 152 to 167 | 108 to 125 | 128 to 159 |
+| A site's rule; another rule | 104; 2,053 | 61; 385 | 86; 760 |
+| A panel | 5,292 | 514 | 1,160 |
+| An echo | 16 | 16 | 18 |
+
+**The store kept up.** The run made 160,000 GETs against 867,000, with half as many changes of leader again: 9 for each, and 13 in the last five minutes. The store was then half busy.
+Panels span an hour and the run had half of one, so a longer run would about double that, and bring this store near its limit again.
+
+What still misses its aim:
+
+- **The cost.** Long scans take 10.5 of 25.4 cores, and the aim allows 20 in all. The hosts took 9 more cores from the machines.
+- **The writes' p99.** No run has had a span without moves under the same load, so their share of it is [known only on one machine](moves-and-the-tail.md).
+- **A board of the fleet** took 2.0 s at the median and 31 s at the p99. Even with no fault, a panel took 25 s once in the last five minutes. We have not found why.
+- **A rule took 8.8 s as the zone was lost, and 8.7 s as it returned.** The third run had 21 s. All six panels that failed did so after the return.
+- **A write took 2.3 s and a rule 6.2 s as the killed gateway came back.** Its death had cost 0.4 and 1.0 s. Gateways spent 0.9 cores on compiling just then, and two storage machines lost 2.0 and 1.5 cores to their hosts. One try cannot tell which was the cause.
+
+In the gateways' faults, the silent machine and the one without power had the active controller, and so had the zone.
