@@ -46,3 +46,22 @@ That is [the stated limit](../docs/storage.md), the read fails loudly, and `Memo
 | Go on from the flushed file | It has later rows too, and nothing that tells them apart |
 | Make writers wait | One slow reader would stop them |
 | Excuse it in the checker, or give the scenario more memory | Either would hide a node that ends reads too soon |
+
+## The runs before 0.7.0
+
+Each search was stopped for time, and its count is that of its last progress line. **The aim of 50,000 seeds on the last code is missed.**
+
+| Commit | From seed | Passed | Failed |
+| --- | --- | --: | --: |
+| eedb8e23 | 200000000 | 811 | 0 |
+| 7ecae81c | 201000000 | 1,056 | 0 |
+| e0c77493 | 202000000 | 2,952 | 0 |
+| e0c77493 | 203000000, only `NOBODY_IS_SLOW` | 492 | 1 |
+| f2944cf2 | 204000000 | 781 | 0 |
+| **d742de3d** | 205000000, 206000000 and 207000000 | **33,864** | **1** |
+
+All 128 planted bugs were caught: 31 on f2944cf2, and the other 97 on d742de3d. There `demotion-before-commit` took 480 runs.
+
+**Open: seed 207012326 of `READ_STORM`.** A rule waited 3,465 ms where 1 s is allowed, once in about 530 storms. No answer was wrong. The cluster has one region and two gateways.
+The storage node sent about 200 pages a second throughout, but almost no pong in the last three seconds, and gateways repeated the rules' scans. The cause is not known. The seed passes on eedb8e23, which says little, since changes shift seeds.
+`RunTest` expects it to fail.

@@ -1,6 +1,7 @@
 package io.skerry.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.sim.faults.CrossedChores;
 import java.util.List;
@@ -41,6 +42,13 @@ final class RunTest {
 
     assertThat(tally.acknowledged()).isPositive();
     assertThat(tally.refused() + tally.inDoubt()).isZero();
+  }
+
+  /** An open bug. A change that only shifts this seed has not fixed it. */
+  @Test
+  void aRuleStillWaitsTooLongInOneStorm() {
+    assertThatThrownBy(() -> Run.of(207_012_326, Scenario.READ_STORM))
+        .hasMessageContaining("AStormStopsNobody");
   }
 
   @Test
