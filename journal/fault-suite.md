@@ -521,3 +521,7 @@ On less busy cores the same scenario paused for 1.0 to 1.1 s in three runs. Noth
 At aa10993e the main suite, the upgrade from 0.6.0 and `--neighbours` passed. `--files` failed in `export-merge-elsewhere`, which waited for a leader to delete files under its followers' exports.
 Followers now remind the leader to keep them, so the scenario was wrong. It now demands that those exports end whole, and that the files go afterwards. They did, with 11 of 11 files kept.
 No test on real processes now deletes a file under a half-sent export.
+
+## With files fetched before a move
+
+At 9f15ece6 the main suite, the upgrade from 0.6.0, `--files` and `--full-disks` passed, each at its first try on a busy machine.
