@@ -260,3 +260,19 @@ The incident and the storm each ran once at the full shape, at 402794a2, with ev
   The generator, whose work is fixed, took 2.3 and 2.2 cores in these two, and 2.7 to 3.2 in the other four. So they are the pair most alike.
 - **Memory rose from 50 GiB to 62 on 150 nodes,** and fell from 24 to 18 on twelve.
 - **Moves that failed** over a whole run at the full shape were 15, 0 and 0, against 615.
+
+## f2944cf2 beside 0.6.0
+
+[The manual](../docs/benchmarks.md#at-the-full-shape) has these runs, which followed [the work on a crowded machine](crowded-machine.md) and cheaper scans. No run was left out. They had `--check-sites 5`.
+The machine waited 92 s for its host's cores in f2944cf2's third turn, and 5 to 12 s in each of the others.
+
+| Cores | 150 nodes | With 0.6.0 | 12 nodes | With 0.6.0 |
+| --- | --- | --- | --- | --- |
+| Gateways | 2.7, 2.8, 3.4 | 3.4, 3.5, 3.3 | 2.6, 2.5, 2.7 | 2.5, 2.5, 2.5 |
+| The log | 1.9, 1.7, 1.9 | 3.4, 3.3, 3.2 | 0.8, 0.8, 0.8 | 1.0, 1.0, 1.1 |
+| Storage nodes | 6.9, 7.2, 8.5 | 17.9, 17.6, 18.2 | 3.3, 3.1, 3.4 | 4.8, 5.0, 5.1 |
+
+- On 150 nodes, 0.6.0's writes fell 70 s behind. In the measured time it wrote 7M points/s of that backlog, which flatters its cost. Of 93,000 writes that were due then, 86,062, 77,046 and 74,387 were unsent at the end or failed.
+- In the first 5 s, f2944cf2's writes had a p99 of 1.3 to 2.0 s on 150 nodes, and 0.3 to 0.4 s on 12. 0.6.0's had 2.0 to 2.8 s on 12.
+- On 12 nodes, writes wait 2 to 9 ms longer at the p99 than 0.6.0's, and gateways cost no less.
+- In the storm, gateways took 9.4 cores and storage nodes 12. The gateways were not profiled.
