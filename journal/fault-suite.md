@@ -525,3 +525,7 @@ No test on real processes now deletes a file under a half-sent export.
 ## With files fetched before a move
 
 At 9f15ece6 the main suite, the upgrade from 0.6.0, `--files` and `--full-disks` passed, each at its first try on a busy machine.
+
+**`--neighbours` failed, and was not run again.** In `greedy-writes`, one of 1,591 small writes got 503 after 7 ms, which breaks P8. Nothing was lost. The history has no text of the refusal.
+The likely cause is the gateway's budget for bodies: a small body can make only those on its own thread yield, and a share is kept for it only among more than 128. `SmallBodyTest` shows that gap.
+The recent rules for back-fill do not fit, since they answer after 2 to 4 s.
