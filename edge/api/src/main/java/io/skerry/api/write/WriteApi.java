@@ -31,8 +31,7 @@ import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -59,6 +58,7 @@ public final class WriteApi {
   /** Notes of refused requests that may wait for the loop. */
   private static final int NOTES_MAX = 1024;
 
+  private final ArrivalTimes arrivalTimes = new ArrivalTimes(InstantSource.system());
   private final Semaphore notes = new Semaphore(NOTES_MAX);
   private final Loop loop;
   private final Limiter limiter;
@@ -162,7 +162,7 @@ public final class WriteApi {
                 parameters.isGzip(),
                 parameters.precision(byDefault),
                 parameters.labels(),
-                ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()));
+                arrivalTimes.nextNanos());
     return exchange -> write(InfluxHandshake.announce(exchange), decoder, Style.LINES);
   }
 
