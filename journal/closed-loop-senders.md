@@ -35,3 +35,7 @@ Separate runs neither confirm nor refute the gain. On four cores the change won 
 
 With 960 regions and one gateway, the median wait is [8 to 18 ms longer](write-path-of-0.7.0.md#inputs-that-the-standard-benchmark-hides) than 0.6.0's. A tick of 30 ms in place of 10 explains 10 of them, and gives a third more points for a CPU-second.
 Shorter ticks at light load would cost most where there is least to gather, for a wait that is already a third of the aim. They were not built.
+
+## Did the top rate fall?
+
+No. On 24 cores, in turns of 10 s after 20 s of warm-up, 2a942f63 took 4.5, 5.5 and 5.1M samples/s, and eedb8e23 took 3.6, 4.5 and 4.8M. VictoriaMetrics took 4.3, 5.6 and 6.6M, and was still warming up in the first two.

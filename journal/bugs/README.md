@@ -485,3 +485,4 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A woken leader uploaded erased points after the purge](woken_leader_uploads_erased_points.md)
 - [A write token could spell out labels through `/query`](write_token_reads_labels.md)
 - [A wrong certificate stopped all writes some restarts later](wrong_certificate_stops_writes_later.md)
+- [Two lines without a timestamp got one time](untimed_lines_share_a_time.md)
