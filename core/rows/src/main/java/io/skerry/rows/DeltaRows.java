@@ -3,6 +3,7 @@ package io.skerry.rows;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import java.util.Iterator;
 import java.util.function.IntPredicate;
 
 /**
@@ -62,6 +63,34 @@ public final class DeltaRows {
       }
     }
     return kept.finish();
+  }
+
+  /** The rows in their order, as parts that take about so many bytes once they are read. */
+  public static Iterator<Slice> split(Slice rows, int partBytes) {
+    DeltaRows row = new DeltaRows();
+    row.reset(rows.array(), rows.offset(), rows.length());
+    DeltaRowsWriter part = new DeltaRowsWriter();
+    ByteWriter values = new ByteWriter();
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return row.head < row.headsEnd;
+      }
+
+      @Override
+      public Slice next() {
+        int from = 0;
+        for (int bytes = 0; bytes < partBytes && row.next(); ) {
+          from = values.size();
+          bytes += Long.BYTES + row.readValues(values);
+          part.add(row.schema, row.key, row.nanos, values.array(), from, values.size());
+        }
+        // The next row may be a change to the last.
+        values.reset();
+        values.write(values.array(), from, row.length);
+        return part.finish();
+      }
+    };
   }
 
   /** Whether every number in the rows is below a count. */

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Reads implements RegionSource {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
-  /** Hashing these for a gateway holds up the loop for a millisecond or two. */
-  private static final int COPIED_TEXTS_MAX = 4096;
+  /** Hashing this much text for a gateway holds up the loop for a millisecond or two. */
+  private static final int COPIED_BYTES_MAX = 512 << 10;
 
   private final Services services;
   private final Regions regions;
@@ -55,14 +55,14 @@ final class Reads implements RegionSource {
   @Override
   public List<SummaryUpdate> updatesFor(List<SummaryUpdate.Position> copies) {
     List<SummaryUpdate> updates = new ArrayList<>();
-    int textsLeft = COPIED_TEXTS_MAX;
-    for (int i = 0; i < copies.size() && textsLeft > 0; i++) {
+    int bytesLeft = COPIED_BYTES_MAX;
+    for (int i = 0; i < copies.size() && bytesLeft > 0; i++) {
       RegionSummary summary = regions.summary(copies.get(i).region());
       SummaryUpdate update =
-          summary == null ? null : summary.updateFor(copies.get(i), textsLeft).orElse(null);
-      if (update != null) {
+          summary == null ? null : summary.updateFor(copies.get(i), bytesLeft).orElse(null);
+      if (summary != null && update != null) {
         updates.add(update);
-        textsLeft -= update.to().count() - update.from();
+        bytesLeft -= summary.bytesOf(update, bytesLeft);
       }
     }
     return updates;

@@ -36,6 +36,7 @@ import io.skerry.storage.services.Removals;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
 import io.skerry.storage.services.StorageSettings;
+import io.skerry.storage.services.Turns;
 import io.skerry.write.PartEntry;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -99,6 +100,7 @@ public final class StorageNode implements Node {
             new Digests(loop.random().nextLong()),
             new Removals(),
             lineage,
+            new Turns(loop),
             new NamesKeptApart(loop));
     regions = new Regions(lineage, context.self().address(), services.log());
     snapshots = new Snapshots(services);

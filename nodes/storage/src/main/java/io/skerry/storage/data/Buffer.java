@@ -17,6 +17,10 @@ public final class Buffer {
   private final SeriesTable table;
   private @Nullable WriteBuffer writable;
   private @Nullable BufferSnapshot frozen;
+
+  /** What readers see while an entry is only partly appended. */
+  private @Nullable BufferSnapshot shown;
+
   private long bytes;
   private long pinnedBytes;
   private int readers;
@@ -77,6 +81,15 @@ public final class Buffer {
     return !buffer.isFull();
   }
 
+  /** Keeps what is appended from now on out of snapshots, until {@link #showAll}. */
+  void hideFurtherRows() {
+    shown = snapshot();
+  }
+
+  void showAll() {
+    shown = null;
+  }
+
   void freeze() {
     frozen = Objects.requireNonNull(writable).freeze();
     writable = null;
@@ -86,6 +99,8 @@ public final class Buffer {
   public BufferSnapshot snapshot() {
     if (writable == null) {
       return Objects.requireNonNull(frozen);
+    } else if (shown != null) {
+      return shown;
     }
     BufferSnapshot snapshot = writable.snapshot();
     resize(writable.memoryBytes());

@@ -14,6 +14,7 @@ import io.skerry.storage.manifest.StoredTable;
 import io.skerry.write.PartEntry;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -140,25 +141,62 @@ final class KnownNumbers {
 
   /** Takes in the next entry's definitions. It is {@link #adrift} if it cannot place them. */
   void learn(PartEntry part, long sequence) {
+    boolean doubtful = place(part, sequence);
+    if (!adrift && part.defines()) {
+      define(part.firstNumber(), part.definitions());
+    }
+    adrift |= doubtful && !DeltaRows.areBelow(part.rows(), count());
+  }
+
+  /**
+   * The same in steps. Each call of the result takes in about so many bytes, and says whether it
+   * must be called again.
+   */
+  BooleanSupplier learnInSlices(PartEntry part, long sequence, int sliceBytes) {
+    boolean doubtful = place(part, sequence);
+    ByteReader texts = new ByteReader(adrift ? Slice.EMPTY : part.definitions());
+    return new BooleanSupplier() {
+      private int number = part.firstNumber();
+
+      @Override
+      public boolean getAsBoolean() {
+        if (!texts.hasRemaining()) {
+          adrift |= doubtful && !DeltaRows.areBelow(part.rows(), count());
+          return false;
+        }
+        int first = number;
+        int from = texts.position();
+        for (; texts.hasRemaining() && texts.position() - from < sliceBytes; number++) {
+          texts.skip(texts.readVarInt());
+        }
+        define(first, new Slice(texts.array(), from, texts.position() - from));
+        return true;
+      }
+    };
+  }
+
+  /**
+   * Turns to an entry's numbers, or goes {@link #adrift}. Says whether the entry continues numbers
+   * that had no text yet, or ones that the manifest lacks.
+   */
+  private boolean place(PartEntry part, long sequence) {
     if (endBefore(part)) {
       begin(part, sequence);
-      if (adrift) {
-        return;
-      }
-    } else if (part.numbering() == 0 && (adrift || id != 0)) {
-      adrift = true;
-      return;
+    } else {
+      adrift = part.numbering() == 0 && (adrift || id != 0);
+    }
+    if (adrift) {
+      return false;
     }
     if (table == null) {
       table = new SeriesTable(SeriesTable.UNSTORED, hasher);
     }
-    // Such an entry continues numbers that had no text yet, or ones that the manifest lacks.
-    boolean doubtful = aliases == null && id == 0 && part.numbered() && !part.restartsNumbers();
-    if (part.defines()) {
-      addUnknown(part.firstNumber() - count());
-      add(part.firstNumber(), part.definitions());
-    }
-    adrift = doubtful && !DeltaRows.areBelow(part.rows(), count());
+    return aliases == null && id == 0 && part.numbered() && !part.restartsNumbers();
+  }
+
+  private void define(int first, Slice texts) {
+    addUnknown(first - count());
+    add(first, texts);
   }
 
   private void begin(PartEntry part, long sequence) {

@@ -8,6 +8,7 @@ import io.skerry.lsm.SeriesTable;
 import io.skerry.lsm.TombstoneIndex;
 import io.skerry.lsm.Tombstones;
 import io.skerry.lsm.Volumes;
+import io.skerry.rows.DeltaRows;
 import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.storage.manifest.Manifest;
@@ -16,10 +17,13 @@ import io.skerry.storage.manifest.StoredTable;
 import io.skerry.storage.services.Services;
 import io.skerry.write.PartEntry;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +66,7 @@ public final class RegionData {
   private final List<Frozen> frozen = new ArrayList<>();
   private final KnownNumbers numbers;
   private final RegionSummary summary;
+  private final EntryQueue queue;
   private Checkpoint checkpoint = Checkpoint.NONE;
   private Manifest manifest;
   private TombstoneIndex tombstones;
@@ -78,6 +83,7 @@ public final class RegionData {
   private long lostAt;
   private boolean awaitsLog;
   private boolean closed;
+  private boolean freezesAfterEntry;
   private long liveSinceNanos;
   private long definitionBytes;
 
@@ -94,8 +100,11 @@ public final class RegionData {
   /** The entry after which the buffer is frozen and provisional numbers end; -1 if none is set. */
   private long boundary = -1;
 
-  public RegionData(int region, Services services) {
+  /** Calls {@code onProgress} whenever {@linkplain #hasQueuedEntries queued entries} have gone. */
+  public RegionData(int region, Services services, Runnable onProgress) {
     this.services = services;
+    queue =
+        new EntryQueue(services, entry -> applyWhole(partOf(entry)), LargeEntry::new, onProgress);
     summary = new RegionSummary(this, services.files());
     numbers = new KnownNumbers(services.hasher());
     manifest = Manifest.empty(region);
@@ -259,6 +268,16 @@ public final class RegionData {
     return applied;
   }
 
+  /** The last entry that is applied or queued. */
+  public long received() {
+    return applied + queue.size();
+  }
+
+  /** Whether it has entries that it will apply over the loop's next turns, if memory allows. */
+  public boolean hasQueuedEntries() {
+    return queue.size() > 0;
+  }
+
   /** The last entry that is in files or frozen. */
   public long frozenThrough() {
     return frozenThrough;
@@ -296,32 +315,106 @@ public final class RegionData {
     return liveSinceNanos;
   }
 
-  /** Applies the entry after {@link #applied}, whole. */
+  /** Applies or queues the entry after {@link #received}. Readers see all of it, or none. */
   public void applyNext(Slice entry) {
-    PartEntry part = services.scratchEntry();
-    part.reset(entry);
-    applyNext(part);
+    applyNext(entry, partOf(entry));
   }
 
-  public void applyNext(PartEntry part) {
-    Invariant.check(!lacksTable, "entries follow their manifest's table");
-    if (table() != null && (numbers.endBefore(part) || part.followsFlush())) {
-      endBufferBefore(part);
+  /** The same, for a caller that has decoded it. */
+  public void applyNext(Slice entry, PartEntry part) {
+    if (!queue.takes(entry)) {
+      applyWhole(part);
     }
-    step();
+  }
+
+  private PartEntry partOf(Slice entry) {
+    PartEntry part = services.scratchEntry();
+    part.reset(entry);
+    return part;
+  }
+
+  private void applyWhole(PartEntry part) {
+    beginEntry(part);
     // A repeat's numbers count all the same, since its leader did not know it for one.
     learnNumbers(part);
     boolean hasRoom = true;
-    if (numbers.adrift()) {
-      LOG.debug("region {}: entry {} needs one that is lost", manifest.region(), applied);
-    } else if (part.isPart() && marks.advance(part.slot(), part.generation(), part.cut())) {
-      hasRoom = append(part);
-    } else if (part.isPart()) {
-      services.metrics().repeatsSkipped.increment();
+    Slice rows = rowsToAppend(part);
+    if (rows.length() > 0) {
+      noteChanges(part, rows);
+      hasRoom = append(part, rows);
     }
+    endEntry(hasRoom);
+  }
+
+  /** The steps of {@link #applyWhole}, with the definitions and then the rows in slices. */
+  private final class LargeEntry implements EntryQueue.Slices {
+    private final PartEntry part = new PartEntry();
+    private final int sliceBytes = services.memory().pageBytes();
+    private final boolean numbersWereWhole;
+    private final BooleanSupplier learning;
+    private Slice rows = Slice.EMPTY;
+
+    /** Null until the definitions are taken in. */
+    private @Nullable Iterator<Slice> rowsLeft;
+
+    private boolean hasRoom = true;
+
+    LargeEntry(Slice entry) {
+      part.reset(entry);
+      beginEntry(part);
+      numbersWereWhole = numbers.whole();
+      learning = numbers.learnInSlices(part, applied + 1, sliceBytes);
+    }
+
+    @Override
+    public boolean applyNext() {
+      if (rowsLeft == null) {
+        learnNext();
+      } else if (rowsLeft.hasNext()) {
+        hasRoom = append(part, rowsLeft.next());
+      } else {
+        return false;
+      }
+      return true;
+    }
+
+    private void learnNext() {
+      if (learning.getAsBoolean()) {
+        return;
+      }
+      onLearned(part, numbersWereWhole);
+      rows = rowsToAppend(part);
+      if (rows.length() == 0) {
+        rowsLeft = Collections.emptyIterator();
+      } else {
+        openBuffer().hideFurtherRows();
+        rowsLeft = part.numbered() ? DeltaRows.split(rows, sliceBytes) : List.of(rows).iterator();
+      }
+    }
+
+    @Override
+    public void end() {
+      if (rows.length() > 0) {
+        noteChanges(part, rows);
+        openBuffer().showAll();
+      }
+      endEntry(hasRoom);
+    }
+  }
+
+  private void beginEntry(PartEntry part) {
+    Invariant.check(!lacksTable, "entries follow their manifest's table");
+    freezesAfterEntry = false;
+    if (table() != null && (numbers.endBefore(part) || part.followsFlush())) {
+      endBufferBefore(part);
+    }
+  }
+
+  private void endEntry(boolean hasRoom) {
+    step();
     if (applied == boundary) {
       freezeAtBoundary();
-    } else if (!hasRoom) {
+    } else if (!hasRoom || freezesAfterEntry) {
       freeze();
     }
   }
@@ -344,6 +437,7 @@ public final class RegionData {
 
   /** Passes over the entries up to a sequence, which are lost and given up. */
   public void skipThrough(long sequence) {
+    Invariant.check(!hasQueuedEntries(), "an entry in hand is not lost");
     freeze();
     while (applied < sequence) {
       step();
@@ -362,25 +456,48 @@ public final class RegionData {
     applied++;
   }
 
-  private boolean append(PartEntry part) {
-    Slice rows =
-        part.numbered() ? numbers.readable(part.rows()) : new BatchUnpacker().unpack(part.rows());
-    if (rows.length() == 0) {
-      return true;
-    } else if (live == null) {
-      live = new Buffer(services.memory(), Objects.requireNonNull(table()), paidBytes, spellings);
+  /** Those of an entry whose numbers are learned. A repeat has none. */
+  private Slice rowsToAppend(PartEntry part) {
+    if (numbers.adrift()) {
+      LOG.debug("region {}: entry {} needs one that is lost", manifest.region(), applied + 1);
+    } else if (part.isPart() && marks.advance(part.slot(), part.generation(), part.cut())) {
+      return part.numbered()
+          ? numbers.readable(part.rows())
+          : new BatchUnpacker().unpack(part.rows());
+    } else if (part.isPart()) {
+      services.metrics().repeatsSkipped.increment();
     }
+    return Slice.EMPTY;
+  }
+
+  private void noteChanges(PartEntry part, Slice rows) {
     if (part.numbered()) {
       changes.onRows(rows);
     } else {
       changes.onUnknownChange();
     }
-    return part.numbered() ? live.append(numbers.tableNumbers(), rows) : live.append(rows);
+  }
+
+  private Buffer openBuffer() {
+    if (live == null) {
+      live = new Buffer(services.memory(), Objects.requireNonNull(table()), paidBytes, spellings);
+    }
+    return live;
+  }
+
+  /** Returns whether there is room for more. */
+  private boolean append(PartEntry part, Slice rows) {
+    Buffer buffer = openBuffer();
+    return part.numbered() ? buffer.append(numbers.tableNumbers(), rows) : buffer.append(rows);
   }
 
   private void learnNumbers(PartEntry part) {
     boolean whole = numbers.whole();
-    numbers.learn(part, applied);
+    numbers.learn(part, applied + 1);
+    onLearned(part, whole);
+  }
+
+  private void onLearned(PartEntry part, boolean whole) {
     if (part.defines()) {
       chargeNumbers();
       if (live != null) {
@@ -392,7 +509,7 @@ public final class RegionData {
           "region {}: entry {} builds on what a forced recovery gave up. Rows whose series"
               + " only that named are left out",
           manifest.region(),
-          applied);
+          applied + 1);
     }
   }
 
@@ -441,7 +558,12 @@ public final class RegionData {
     endProvisionalNumbers(true);
   }
 
+  /** Freezes what is applied, or waits for the end of an entry that is being applied. */
   public void freeze() {
+    if (queue.isInMidEntry()) {
+      freezesAfterEntry = true;
+      return;
+    }
     // A manifest could not say that the entries after it are unreadable. None has added a row.
     if (!hasLiveEntries() || numbers.adrift()) {
       return;
@@ -557,6 +679,7 @@ public final class RegionData {
 
   /** Goes back to the checkpoint. */
   public void dropBuffers() {
+    queue.clear();
     summary.forget();
     changes.onDropped(buffers());
     rewindTable();

@@ -9,6 +9,7 @@ import io.skerry.query.protocol.SummaryUpdate;
 import io.skerry.query.protocol.SummaryUpdate.Position;
 import io.skerry.series.LabelSummary;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -25,6 +26,9 @@ public final class RegionSummary {
 
   /** Every gateway needs a new copy after a move. One this small is sent as it stands. */
   private static final int WHOLE_COPY_BYTES_MAX = 256 << 10;
+
+  /** A shorter text counts as this long. */
+  private static final int TEXT_BYTES_MIN = 128;
 
   private final RegionData data;
   private final FileStore files;
@@ -102,10 +106,10 @@ public final class RegionSummary {
   }
 
   /**
-   * Further texts for a copy, of which it hashes up to so many. Empty unless it remembers, and its
-   * table lasts.
+   * Further texts for a copy, of which it hashes about so many bytes. Empty unless it remembers,
+   * and its table lasts.
    */
-  public Optional<SummaryUpdate> updateFor(Position copy, int textsMax) {
+  public Optional<SummaryUpdate> updateFor(Position copy, int bytesMax) {
     SeriesTable table = data.table();
     if (epoch == FORGOTTEN
         || (table != null && table.id() == SeriesTable.UNSTORED)
@@ -120,7 +124,10 @@ public final class RegionSummary {
             table == null ? 0 : table.count());
     int from = copy.isInTableOf(end) ? Math.min(copy.count(), end.count()) : 0;
     boolean whole = from == 0 && labels.heapBytes() <= WHOLE_COPY_BYTES_MAX;
-    int to = whole ? end.count() : Math.min(end.count(), from + textsMax);
+    int to = whole ? end.count() : from;
+    for (long bytes = 0; to < end.count() && bytes < bytesMax; to++) {
+      bytes += bytesOf(to);
+    }
     return Optional.of(
         new SummaryUpdate(
             from,
@@ -128,6 +135,19 @@ public final class RegionSummary {
             to == end.count() ? data.applied() : -1,
             describedAfterNanos,
             (whole || table == null ? labels : table.labelsOf(from, to)).toArray()));
+  }
+
+  /** What an update that it has just given counts for, up to about a limit. */
+  public int bytesOf(SummaryUpdate update, int bytesMax) {
+    int bytes = 0;
+    for (int text = update.from(); text < update.to().count() && bytes < bytesMax; text++) {
+      bytes += bytesOf(text);
+    }
+    return bytes;
+  }
+
+  private int bytesOf(int text) {
+    return Math.max(TEXT_BYTES_MIN, Objects.requireNonNull(data.table()).texts().length(text));
   }
 
   private LabelSummary labelsOfTable() {

@@ -49,9 +49,9 @@ final class Backlog {
 
   /** Applies the kept entries, if replay has reached them. */
   void applyTo(RegionData data) {
-    while (!newest.isEmpty() && newest.getFirst().sequence <= data.applied() + 1) {
+    while (!newest.isEmpty() && newest.getFirst().sequence <= data.received() + 1) {
       Entry entry = removeOldest();
-      if (entry.sequence > data.applied() && memory.mayApply()) {
+      if (entry.sequence > data.received() && memory.mayApply()) {
         data.applyNext(entry.bytes);
       }
     }

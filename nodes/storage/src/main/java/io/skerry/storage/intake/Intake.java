@@ -464,13 +464,13 @@ public final class Intake {
   private void commit(long sequence, Slice entry, PartEntry part) {
     Invariant.check(sequence == committed + 1, "entries are applied in order");
     committed = sequence;
-    if (sequence == data.applied() + 1 && memory.mayApply() && hasBase()) {
-      data.applyNext(part);
+    if (sequence == data.received() + 1 && memory.mayApply() && hasBase()) {
+      data.applyNext(entry, part);
       if (part.defines()) {
         followTable();
       }
       data.wakeWaiters();
-    } else if (sequence > data.applied()) {
+    } else if (sequence > data.received()) {
       if (backlog == null) {
         backlog = new Backlog(memory);
       }

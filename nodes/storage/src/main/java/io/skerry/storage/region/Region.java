@@ -63,7 +63,7 @@ public final class Region {
     this.services = services;
     this.workers = workers;
     order = new RegionOrder.Drop(id);
-    data = new RegionData(id, services);
+    data = new RegionData(id, services, this::onQueuedEntriesGone);
     reporter = new Reporter(id, workers.controller());
     epochCheck = new EpochCheck(id, services, this::learn);
     owedDeletes = new OwedDeletes(id, services);
@@ -494,6 +494,11 @@ public final class Region {
     var took = new PeerMessage.Took(id, leader.claimed());
     leader.claim().from().ifPresent(old -> workers.peers().send(old, took));
     reporter.leading(leader, held());
+  }
+
+  private void onQueuedEntriesGone() {
+    onReplayed();
+    replayer.proceed();
   }
 
   private void onInherited() {

@@ -71,6 +71,8 @@ final class Replayer {
       pause(LEADER_ROOM_POLL, this::proceed);
     } else if (lacksManifest) {
       load(wanted);
+    } else if (data.hasQueuedEntries()) {
+      return;
     } else if (data.applied() >= region.wantedSequence() && !data.lacksTable()) {
       if (!(region.role() instanceof Leader)) {
         tail();
@@ -281,7 +283,7 @@ final class Replayer {
     int bytes = 0;
     for (Slice entry : read.entries()) {
       bytes += entry.length();
-      if (sequence == data.applied() + 1
+      if (sequence == data.received() + 1
           && sequence <= last
           && !data.lacksTable()
           && services.memory().mayReplay()) {
@@ -390,7 +392,11 @@ final class Replayer {
 
     private void skipThrough(long last) {
       Leader leader = region.openLeader();
-      if (closed || leader == null || page == null || from != data.applied() + 1) {
+      if (closed
+          || leader == null
+          || page == null
+          || from != data.applied() + 1
+          || data.hasQueuedEntries()) {
         return;
       }
       LOG.warn(

@@ -267,7 +267,12 @@ public final class MemoryBudget {
   }
 
   public boolean mayApply() {
-    return used() < limit + lentBytesWith(0);
+    return mayApplyHeld(0);
+  }
+
+  /** The same for an entry that already counts as {@linkplain #inFlightBytes in flight}. */
+  public boolean mayApplyHeld(int entryBytes) {
+    return used() - entryBytes < limit + lentBytesWith(0);
   }
 
   public boolean mayReplay() {

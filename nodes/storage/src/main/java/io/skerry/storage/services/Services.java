@@ -28,6 +28,7 @@ public record Services(
     Digests hasher,
     Removals removals,
     Lineage lineage,
+    Turns turns,
     NamesKeptApart namesKeptApart) {
   public Loop loop() {
     return context.loop();
