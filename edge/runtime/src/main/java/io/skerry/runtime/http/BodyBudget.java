@@ -1,17 +1,40 @@
 package io.skerry.runtime.http;
 
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The memory that all of a server's unfinished request bodies share. Thread-safe. */
+/**
+ * Memory that a server's requests share, for their unfinished bodies or for their heads. Nobody is
+ * evicted until another needs the room, and then only for one of a higher {@link Standing}, or of
+ * the same and nearer to its end. So small requests pass, and some large ones always end.
+ * Thread-safe.
+ */
 final class BodyBudget {
-  private static final long SHED_INTERVAL_NANOS = 20_000_000;
+  /** In the order of eviction. */
+  private enum Standing {
+    /** Not light, and too slow to end in time. */
+    SLOW,
+    BULK,
+    HEAVY,
+    /** Holds at most half of an equal share, so all of these together leave half to the rest. */
+    LIGHT
+  }
 
-  /** How much sooner a body counts as slow once seven eighths of the budget are in use. */
-  private static final int URGENCY = 10;
+  /** A holder at one moment. */
+  private record Rank(Holder holder, Standing standing, int missingBytes) {}
 
-  private static final int FAR_BYTES = 1 << 20;
+  private static final Comparator<Rank> FIRST_TO_GO =
+      Comparator.comparing(Rank::standing).thenComparingInt(rank -> -rank.missingBytes);
+
+  /** The last such part of the budget is for light holders. */
+  private static final int LIGHT_DIVISOR = 16;
+
+  /** A search for victims frees up to such a part more than is needed, so that searches are few. */
+  private static final int SLACK_DIVISOR = 64;
 
   /** A few large bodies are no crowd. */
   private static final int CROWD = 128;
@@ -22,66 +45,96 @@ final class BodyBudget {
   /** Once half of the budget is in use, those that began so often are not ending. */
   private static final long TIGHT_BULK_INTERVAL_NANOS = 100_000_000;
 
-  private final HttpLimits limits;
+  private final long limitBytes;
+  private final long slowNanos;
   private final AtomicLong lastBulkNanos = new AtomicLong(System.nanoTime() - BULK_INTERVAL_NANOS);
   private final AtomicLong usedBytes = new AtomicLong();
-  private final AtomicLong lastShedNanos = new AtomicLong(System.nanoTime() - SHED_INTERVAL_NANOS);
-  private final Set<BodyBuffer> holders = ConcurrentHashMap.newKeySet();
+  private final Set<Holder> holders = ConcurrentHashMap.newKeySet();
 
   BodyBudget(HttpLimits limits) {
-    this.limits = limits;
+    this(limits.bodyBudgetBytes(), limits.slowBody());
+  }
+
+  /** A holder that has not advanced for the time {@code slow} is the first to go. */
+  BodyBudget(long limitBytes, Duration slow) {
+    this.limitBytes = limitBytes;
+    slowNanos = slow.toNanos();
   }
 
   /**
-   * Takes bytes if there are enough. Shedding starts at three quarters, so that prompt senders
-   * still find room while the slow ones are being turned out.
+   * Gives a holder more bytes, if there is room or can be. The caller must not hold its monitor.
    */
-  boolean reserve(BodyBuffer holder, int bytes) {
+  boolean reserve(Holder asker, int bytes) {
     long used = usedBytes.addAndGet(bytes);
-    if (used > limits.bodyBudgetBytes() / 4 * 3) {
-      shedSlowBodies(used > limits.bodyBudgetBytes() / 8 * 7 ? URGENCY : 1);
+    boolean fits = used <= heavyBytesMax() || makeRoom(asker, bytes);
+    if (fits && asker.take(bytes)) {
+      return true;
     }
-    if (used > roomFor(holder) && (holder.isBulk() || !makeRoomFor(holder))) {
-      usedBytes.addAndGet(-bytes);
-      return false;
-    }
-    holders.add(holder);
-    return true;
-  }
-
-  /**
-   * In a crowd, a body that is far from its end leaves a 16th to those that are about to end, and a
-   * bulk one an eighth to all others.
-   */
-  private long roomFor(BodyBuffer body) {
-    long budget = limits.bodyBudgetBytes();
-    if (body.isBulk()) {
-      return budget / 8 * 7;
-    }
-    return body.missingBytes() > FAR_BYTES && holders.size() > CROWD
-        ? budget - budget / 16
-        : budget;
-  }
-
-  /** A burst can fill the budget within one turn of a loop, before any shedding has run. */
-  private boolean makeRoomFor(BodyBuffer asker) {
-    for (BodyBuffer holder : holders) {
-      holder.yieldTo(asker);
-      if (usedBytes.get() <= roomFor(asker)) {
-        return true;
-      }
-    }
+    usedBytes.addAndGet(-bytes);
     return false;
   }
 
-  void release(BodyBuffer holder, int bytes) {
-    holders.remove(holder);
+  private long heavyBytesMax() {
+    return limitBytes - limitBytes / LIGHT_DIVISOR;
+  }
+
+  /** The asker's bytes already count as used, as do those that other threads are asking for. */
+  private boolean makeRoom(Holder asker, int bytes) {
+    long nowNanos = System.nanoTime();
+    int count = holders.size() + (asker.heldBytes() == 0 ? 1 : 0);
+    long lightBytes = count <= 1 ? limitBytes : limitBytes / (2L * count);
+    Rank own = rank(asker, lightBytes - bytes, nowNanos);
+    long room = own.standing == Standing.LIGHT ? limitBytes : heavyBytesMax();
+    long needed = Math.min(bytes, usedBytes.get() - room);
+    if (needed <= 0) {
+      return true;
+    }
+    List<Holder> victims =
+        holders.stream()
+            .filter(holder -> !holder.isInUse() && !holder.equals(asker))
+            .map(holder -> rank(holder, lightBytes, nowNanos))
+            .filter(rank -> FIRST_TO_GO.compare(rank, own) < 0)
+            .sorted(FIRST_TO_GO)
+            .map(Rank::holder)
+            .toList();
+    long freed = 0;
+    if (victims.stream().mapToLong(Holder::heldBytes).sum() >= needed) {
+      long slack = limitBytes / SLACK_DIVISOR;
+      for (Holder victim : victims) {
+        if (freed < needed + slack && usedBytes.get() > room - slack) {
+          freed += victim.evict();
+        }
+      }
+    }
+    return freed >= needed || usedBytes.get() <= room;
+  }
+
+  private Rank rank(Holder holder, long lightBytes, long nowNanos) {
+    Standing standing;
+    if (holder.heldBytes() <= lightBytes && !holder.isBulk()) {
+      standing = Standing.LIGHT;
+    } else if (nowNanos - holder.advancedNanos() > slowNanos) {
+      standing = Standing.SLOW;
+    } else {
+      standing = holder.isBulk() ? Standing.BULK : Standing.HEAVY;
+    }
+    return new Rank(holder, standing, holder.missingBytes());
+  }
+
+  void register(Holder holder) {
+    holders.add(holder);
+  }
+
+  void release(Holder holder, int bytes) {
+    if (holder.heldBytes() == 0) {
+      holders.remove(holder);
+    }
     usedBytes.addAndGet(-bytes);
   }
 
   /** Takes bytes for a pipelined request, unless the bodies in hand may need them. */
   boolean reserveParked(int bytes) {
-    if (usedBytes.addAndGet(bytes) > limits.bodyBudgetBytes() / 4 * 3) {
+    if (usedBytes.addAndGet(bytes) > limitBytes / 4 * 3) {
       releaseParked(bytes);
       return false;
     }
@@ -94,7 +147,7 @@ final class BodyBudget {
 
   /** Whether so many bodies are arriving that bulk ones must leave the rest of the room. */
   boolean crowded() {
-    return usedBytes.get() > limits.bodyBudgetBytes() / 8 && holders.size() > CROWD;
+    return usedBytes.get() > limitBytes / 8 && holders.size() > CROWD;
   }
 
   boolean takeTurnForBulk() {
@@ -103,18 +156,11 @@ final class BodyBudget {
 
   /** Whether bodies should take little more room than they need. */
   boolean tight() {
-    return usedBytes.get() > limits.bodyBudgetBytes() / 2;
+    return usedBytes.get() > limitBytes / 2;
   }
 
   long usedBytes() {
     return usedBytes.get();
-  }
-
-  private void shedSlowBodies(int urgency) {
-    if (takeTurn(lastShedNanos, SHED_INTERVAL_NANOS)) {
-      long startedBefore = System.nanoTime() - limits.slowBody().toNanos() / urgency;
-      holders.forEach(holder -> holder.shedIfStartedBefore(startedBefore));
-    }
   }
 
   private static boolean takeTurn(AtomicLong lastNanos, long intervalNanos) {

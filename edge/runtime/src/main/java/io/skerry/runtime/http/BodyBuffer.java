@@ -2,60 +2,74 @@ package io.skerry.runtime.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.EventLoop;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers one request's body in a pooled array. Room follows the bytes that really arrived, so
  * announcing a large body costs a client's neighbours nothing.
  */
-final class BodyBuffer {
+final class BodyBuffer extends Holder {
   static final String NO_ROOM = "too many request bodies are arriving at once";
 
   private static final int GROWTH = 4;
   private static final HttpExchange.Body EMPTY = new HttpExchange.Body(new byte[0], 0, 0);
 
-  private final BodyBudget budget;
+  /** A body advances with each such part of its length, or of what it has if that is unknown. */
+  private static final int ADVANCE_DIVISOR = 32;
+
   private final int limitBytes;
-  private final EventLoop loop;
-  private final Runnable shed;
-  private final long startedNanos = System.nanoTime();
+  private final boolean announced;
   private @Nullable ByteBuf bytes;
-  private boolean bulk;
+  private volatile int missingBytes;
+  private volatile long advancedNanos = System.nanoTime();
+  private volatile boolean bulk;
+  private int advancedAtBytes;
 
   /**
    * Starts empty.
    *
-   * @param limitBytes the announced length, or else the route's limit
-   * @param shed refuses the request and releases this body; run on the connection's loop
+   * @param limitBytes the length if it was {@code announced}, or else the route's limit
+   * @param onEvicted refuses the request; run on any thread
    */
-  BodyBuffer(BodyBudget budget, int limitBytes, EventLoop loop, Runnable shed) {
-    this.loop = loop;
-    this.budget = budget;
+  BodyBuffer(BodyBudget budget, int limitBytes, boolean announced, Runnable onEvicted) {
+    super(budget, onEvicted);
     this.limitBytes = limitBytes;
-    this.shed = shed;
+    this.announced = announced;
+    missingBytes = limitBytes;
   }
 
   /** Copies a part in, or throws the refusal. */
   void append(ByteBuf part) {
     if (!part.isReadable()) {
       return;
-    }
-    long needed = (long) part.readableBytes() + (bytes == null ? 0 : bytes.readableBytes());
-    if (needed > limitBytes) {
+    } else if (part.readableBytes() > missingBytes) {
       throw tooLarge(limitBytes);
     }
-    if (bytes == null || needed > bytes.capacity()) {
-      int capacity =
-          (int) Math.min(limitBytes, budget.tight() ? needed + needed / 4 : needed * GROWTH);
-      if (!budget.reserve(this, capacity - (bytes == null ? 0 : bytes.capacity()))) {
+    int needed = limitBytes - missingBytes + part.readableBytes();
+    missingBytes = limitBytes - needed;
+    if (needed - advancedAtBytes >= (announced ? limitBytes : needed) / ADVANCE_DIVISOR) {
+      advancedAtBytes = needed;
+      advancedNanos = System.nanoTime();
+    }
+    int held = heldBytes();
+    if (needed > held) {
+      long wanted = budget.tight() ? needed + needed / 4L : (long) needed * GROWTH;
+      if (isEvicted() || !budget.reserve(this, (int) Math.min(limitBytes, wanted) - held)) {
         throw new HttpException(503, NO_ROOM);
       }
-      bytes =
-          bytes == null
-              ? PooledByteBufAllocator.DEFAULT.heapBuffer(capacity)
-              : bytes.capacity(capacity);
     }
+    write(part);
+  }
+
+  private synchronized void write(ByteBuf part) {
+    if (isEvicted()) {
+      throw new HttpException(503, NO_ROOM);
+    }
+    bytes =
+        bytes == null
+            ? PooledByteBufAllocator.DEFAULT.heapBuffer(heldBytes())
+            : bytes.capacity(heldBytes());
     bytes.writeBytes(part);
   }
 
@@ -65,43 +79,51 @@ final class BodyBuffer {
         413, "unable to parse the request: the body is over the limit of " + limitBytes + " bytes");
   }
 
-  HttpExchange.Body view() {
+  /** The whole body, valid until it is released. Throws the refusal if it has been evicted. */
+  HttpExchange.Body use() {
+    if (!setInUse(true)) {
+      throw new HttpException(503, NO_ROOM);
+    }
+    return view();
+  }
+
+  /** Asks a question of what has arrived. False if it has been evicted. */
+  synchronized boolean startsWith(Predicate<HttpExchange.Body> test) {
+    return bytes != null && test.test(view());
+  }
+
+  int limitBytes() {
+    return limitBytes;
+  }
+
+  private synchronized HttpExchange.Body view() {
     return bytes == null
         ? EMPTY
         : new HttpExchange.Body(bytes.array(), bytes.arrayOffset(), bytes.readableBytes());
-  }
-
-  void shedIfStartedBefore(long nanos) {
-    if (startedNanos - nanos < 0) {
-      loop.execute(shed);
-    }
-  }
-
-  /**
-   * Gives up its memory at once, if it is on the caller's thread and further from its end than the
-   * other. The body nearest its end never yields, so some request always completes.
-   */
-  void yieldTo(BodyBuffer other) {
-    if (loop.inEventLoop() && missingBytes() > other.missingBytes()) {
-      shed.run();
-    }
   }
 
   void markBulk() {
     bulk = true;
   }
 
+  @Override
   boolean isBulk() {
     return bulk;
   }
 
+  @Override
   int missingBytes() {
-    return limitBytes - (bytes == null ? 0 : bytes.readableBytes());
+    return missingBytes;
   }
 
-  void release() {
+  @Override
+  long advancedNanos() {
+    return advancedNanos;
+  }
+
+  @Override
+  void free() {
     if (bytes != null) {
-      budget.release(this, bytes.capacity());
       bytes.release();
       bytes = null;
     }

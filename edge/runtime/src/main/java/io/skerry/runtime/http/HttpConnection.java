@@ -95,6 +95,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final SocketChannel channel;
   private final LoopChoice loops;
   private final UnreadBytes unread;
+  private final RequestDecoder decoder;
+  private final HeadMemory heads;
   private final ArrayDeque<ParkedPart> pipelined = new ArrayDeque<>(0);
   private @Nullable Call call;
   private @Nullable Future<?> deadlineCheck;
@@ -112,8 +114,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean moving;
   private boolean inputEnded;
 
-  HttpConnection(HttpServer server, SocketChannel channel) {
+  HttpConnection(HttpServer server, SocketChannel channel, RequestDecoder decoder) {
     this.server = server;
+    this.decoder = decoder;
+    heads = new HeadMemory(server.headBudget(), () -> onLoop(this::closeForRoom));
     this.channel = channel;
     unread = new UnreadBytes(channel);
     channel.pipeline().addFirst(unread);
@@ -182,6 +186,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    if (channel.isActive() && !heads.setDecoderBytes(decoder.heapBytes())) {
+      closeForRoom();
+    }
     if (call != null && call.body != null && !call.screened) {
       screen(call, call.body);
     }
@@ -221,6 +228,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     stopWatching();
     dropPipelined();
+    heads.release();
     if (slowAnswer != null) {
       slowAnswer.cancel(false);
     }
@@ -283,7 +291,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (current.body != null) {
         current.body.append(content.content());
         if (current.received) {
-          dispatch(current, requireNonNull(current.route), current.body.view());
+          dispatch(current, requireNonNull(current.route), current.body.use());
         }
       }
     }
@@ -294,12 +302,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
    * socket has not given whole would hold memory for long.
    */
   private void screen(Call current, BodyBuffer body) {
-    HttpExchange.Body start = body.view();
-    current.screened = start.length() >= SCREENED_BYTES;
+    Route route = requireNonNull(current.route);
+    current.screened = body.limitBytes() - body.missingBytes() >= SCREENED_BYTES;
     if (current.screened
-        && start.length() + body.missingBytes() > UNSCREENED_BODY_BYTES
+        && body.limitBytes() > UNSCREENED_BODY_BYTES
         && server.bodyBudget().crowded()
-        && requireNonNull(current.route).bulk().test(current.exchange, start)) {
+        && body.startsWith(start -> route.bulk().test(current.exchange, start))) {
       body.markBulk();
       current.exchange.markBulk();
       if (!server.bodyBudget().takeTurnForBulk()) {
@@ -315,6 +323,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean keepAlive = current.keepAlive;
     current.keepAlive = keepAlive && !waitsForLeave;
 
+    heads.addHead(request, decoder.lineBytes());
     Route route = server.admit(current.exchange);
     current.route = route;
     loops.noteRequest(route);
@@ -327,8 +336,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         new BodyBuffer(
             server.bodyBudget(),
             announced < 0 ? route.maxBodyBytes() : (int) announced,
-            channel.eventLoop(),
-            () -> shed(current));
+            announced >= 0,
+            () -> onLoop(() -> shed(current, BodyBuffer.NO_ROOM)));
     if (waitsForLeave) {
       var _ =
           channel.writeAndFlush(
@@ -339,12 +348,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void dispatch(Call current, Route route, HttpExchange.Body body) {
     HttpExchange exchange = current.exchange;
     allow(NO_DEADLINE);
+    if (!heads.setInUse(true)) {
+      throw new HttpException(503, HeadMemory.NO_ROOM);
+    }
     if (route.form() && body.length() > 0) {
       if (!isForm(exchange)) {
         throw new HttpException(
             400, "parameters in a body must be application/x-www-form-urlencoded, uncompressed");
       }
-      exchange.addParameters(new String(body.array(), body.offset(), body.length(), ISO_8859_1));
+      String form = new String(body.array(), body.offset(), body.length(), ISO_8859_1);
+      heads.addParameters(form);
+      exchange.addParameters(form);
     }
     // A write is refused by its handler, in the words that keep its clients from repeating it.
     if (route.access() != Access.WRITE) {
@@ -359,9 +373,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void shed(Call current) {
+  private static void shed(Call current, String cause) {
     if (current.body != null) {
-      refuse(current, 503, "the body is arriving too slowly");
+      refuse(current, 503, cause);
+    }
+  }
+
+  /** Only the connection's end frees a head. A request that is running still gets its answer. */
+  private void closeForRoom() {
+    Call current = call;
+    if (current != null) {
+      current.keepAlive = false;
+      shed(current, HeadMemory.NO_ROOM);
+    }
+    if (current == null || !current.received) {
+      close();
     }
   }
 
@@ -496,6 +522,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     call = null;
+    heads.endRequest();
     server.requestEnded();
     allow(server.limits().idle());
     if (!current.keepAlive && current.mayBeFollowed && !inputEnded && channel.isActive()) {
@@ -568,7 +595,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (System.nanoTime() - deadlineNanos > 0) {
       if (call != null) {
         call.keepAlive = false;
-        shed(call);
+        shed(call, "the body is arriving too slowly");
       }
       close();
     }

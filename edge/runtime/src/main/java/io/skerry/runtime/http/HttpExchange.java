@@ -39,7 +39,7 @@ public final class HttpExchange {
   /** The content type of JSON answers. */
   public static final String JSON = "application/json";
 
-  private static final int MAX_PARAMETERS = 10_000;
+  static final int MAX_PARAMETERS = 10_000;
 
   /** A view of a pooled array that is reused as soon as the handler returns. */
   public record Body(byte[] array, int offset, int length) {}

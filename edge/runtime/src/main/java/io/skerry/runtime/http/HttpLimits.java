@@ -8,7 +8,7 @@ import java.time.Duration;
  *
  * @param connections further connections are closed at once
  * @param bodyBudgetBytes memory for all bodies that are still arriving; past it a request gets 503
- * @param slowBody when that budget runs out, bodies older than this are refused to make room
+ * @param slowBody when that budget runs out, bodies that have hardly grown for this long go first
  * @param transfer the longest that a body may take to arrive, or a client may leave an answer
  *     unread
  * @param idle the longest wait for the whole head of the next request
@@ -26,6 +26,11 @@ public record HttpLimits(
 
   /** The most requests that one read of a connection may leave waiting for their turn. */
   static final int PIPELINED = 1024;
+
+  /** The memory for long heads and forms, until they are answered. Any one of them fits. */
+  long headBudgetBytes() {
+    return Math.max(bodyBudgetBytes / 2, 4 << 20);
+  }
 
   /**
    * The standard limits. The idle time is longer than the five minutes for which Prometheus keeps a

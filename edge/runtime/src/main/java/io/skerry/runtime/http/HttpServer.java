@@ -57,6 +57,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final Options options;
   private final BodyBudget bodyBudget;
+  private final BodyBudget headBudget;
   private final AnswerBudget answerBudget = new AnswerBudget(HttpLimits.UNSENT_BYTES);
   private final EventLoopGroup threads;
   private final EventLoopGroup bulkLoops;
@@ -77,6 +78,8 @@ public final class HttpServer implements AutoCloseable {
     this.options = options;
     this.router = new Router(routes);
     this.bodyBudget = new BodyBudget(options.limits());
+    this.headBudget =
+        new BodyBudget(options.limits().headBudgetBytes(), options.limits().slowBody());
     this.threads = Sockets.newPacedEventLoops("http", options.threads());
     this.bulkLoops = Sockets.newEventLoops("http-bulk", options.threads());
     this.batchingLoops = new BatchingLoops(options.threads(), System.nanoTime());
@@ -159,8 +162,9 @@ public final class HttpServer implements AutoCloseable {
             .setMaxInitialLineLength(HttpLimits.HEAD_BYTES)
             .setMaxHeaderSize(HttpLimits.HEAD_BYTES)
             .setMaxChunkSize(MAX_READ_BYTES);
-    HttpConnection connection = new HttpConnection(this, channel);
-    channel.pipeline().addLast(new RequestDecoder(decoding), connection.newEncoder(), connection);
+    RequestDecoder decoder = new RequestDecoder(decoding);
+    HttpConnection connection = new HttpConnection(this, channel, decoder);
+    channel.pipeline().addLast(decoder, connection.newEncoder(), connection);
     served.add(connection);
     var _ = channel.closeFuture().addListener(_ -> served.remove(connection));
   }
@@ -237,6 +241,10 @@ public final class HttpServer implements AutoCloseable {
 
   BodyBudget bodyBudget() {
     return bodyBudget;
+  }
+
+  BodyBudget headBudget() {
+    return headBudget;
   }
 
   boolean closing() {

@@ -1,18 +1,50 @@
 package io.skerry.runtime.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
+import java.util.List;
 
-/** Decodes requests, and holds little memory for one whose head is still arriving. */
+/** Decodes requests, and knows how much memory it holds between reads. */
 final class RequestDecoder extends HttpRequestDecoder {
   private int headers;
 
+  /** The heap of what it has decoded since it last gave out a part. */
+  private int unfinishedBytes;
+
+  /** Netty keeps room for the longest line that the connection has had. */
+  private int lineBytes;
+
+  /** Whether it has lost its place, and drops all further bytes. */
+  private boolean failed;
+
   RequestDecoder(HttpDecoderConfig config) {
     super(config);
+  }
+
+  int heapBytes() {
+    return lineBytes + unfinishedBytes + 2 * actualReadableBytes();
+  }
+
+  int lineBytes() {
+    return lineBytes;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> parts)
+      throws Exception {
+    int before = in.readableBytes();
+    super.decode(context, in, parts);
+    unfinishedBytes =
+        parts.isEmpty() && !failed ? unfinishedBytes + before - in.readableBytes() : 0;
+    for (Object part : parts) {
+      failed |= ((HttpObject) part).decoderResult().isFailure();
+    }
   }
 
   @Override
@@ -24,6 +56,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   @Override
   protected HttpMessage createMessage(String[] firstLine) throws Exception {
     headers = 0;
+    lineBytes = Math.max(lineBytes, 2 * firstLine[1].length());
     return super.createMessage(firstLine);
   }
 
@@ -32,6 +65,8 @@ final class RequestDecoder extends HttpRequestDecoder {
     if (++headers > HttpLimits.HEADERS) {
       throw new TooLongHttpHeaderException();
     }
+    lineBytes = Math.max(lineBytes, line.length);
+    unfinishedBytes += HeadMemory.HEADER_BYTES;
     return super.splitHeaderName(line, start, length);
   }
 }

@@ -2,7 +2,6 @@ package io.skerry.runtime.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -10,8 +9,8 @@ class BulkTurnsTest {
   @Test
   void aBulkBodyThatGrowsLeavesRoomForOthers() {
     var budget = new BodyBudget(HttpLimits.withBodyBudget(1_000));
-    var bulk = new BodyBuffer(budget, 1_000, new EmbeddedChannel().eventLoop(), () -> {});
-    var other = new BodyBuffer(budget, 1_000, new EmbeddedChannel().eventLoop(), () -> {});
+    var bulk = new BodyBuffer(budget, 1_000, true, () -> {});
+    var other = new BodyBuffer(budget, 1_000, true, () -> {});
     bulk.markBulk();
 
     assertThat(budget.reserve(bulk, 800)).isTrue();
