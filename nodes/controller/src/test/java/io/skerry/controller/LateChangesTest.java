@@ -389,8 +389,7 @@ class LateChangesTest {
   @Test
   void aControllerThatLosesTheSettingsToADeposedOneTakesThemBack() throws IOException {
     SettingsStore.update(
-        cluster.world.store(),
-        old -> old.with(SettingsClaim.SETTING, old.get(SettingsClaim.SETTING).claimedBy(1)));
+        cluster.world.store(), old -> old.with(SettingsClaim.SETTING, SettingsClaim.of(1)));
     assertThat(cluster.call(size(7))).isEqualTo(new AdminReply.Done());
     assertThat(stored().get(SIZE)).isEqualTo(7);
   }

@@ -3,7 +3,6 @@ package io.skerry.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSpec;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.rows.Keys;
 import io.skerry.storage.intake.HotKey;
 import io.skerry.storage.services.Lineage;
@@ -14,9 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class HotKeyTest {
   private final HotKey finder =
-      new HotKey(
-          new Lineage(new ClusterSpec("", 1, List.of("site"), List.of(List.of()))),
-          new FormatLevel(4));
+      new HotKey(new Lineage(new ClusterSpec("", 1, List.of("site"), List.of(List.of()))));
 
   private void write(int rows, IntFunction<String> site) {
     for (int row = 0; row < rows; row++) {

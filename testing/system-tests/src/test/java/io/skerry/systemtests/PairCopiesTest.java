@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.skerry.bench.check.ExportReader;
-import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
@@ -32,17 +31,11 @@ class PairCopiesTest {
   private static LocalCluster cluster;
 
   @BeforeAll
-  static void startAndFinalize() throws Exception {
+  static void start() throws Exception {
     String saved = "src/test/resources/clusters/0.6.0/saved.tar.gz";
     Programs.run("tar", "-xzf", saved, "-C", dir.toString());
     cluster = LocalCluster.start(dir, "--small --auto-split off");
-    String ofB = "node_load{job='steady0',replica='b'}";
-    assertThat(export(ofB)).as("before the finalize").isEmpty();
-    assertThatIOException()
-        .isThrownBy(() -> delete("node_load{replica!='a'}"))
-        .withMessageContaining("--finalize");
-    cluster.client().post("/admin/upgrade/finalize");
-    Await.until("the gateway knows of the finalize", () -> !export(ofB).isEmpty());
+    assertThat(export("node_load{job='steady0',replica='b'}")).isNotEmpty();
   }
 
   @AfterAll

@@ -98,10 +98,10 @@ final class FormatLevelTest {
     Incarnation paused = start(store, Role.STORAGE, OLD);
     assertThatThrownBy(levels::writableLevel).hasMessageContaining("skerry upgrade --stopped");
 
-    levels.raiseStopped(3);
+    levels.raiseStopped(Levels.OF_THIS_RELEASE.oldest());
     assertThat(isFenced(store, forgotten)).isTrue();
     assertThat(isFenced(store, paused)).isTrue();
-    assertThat(levels.writableLevel()).isEqualTo(3);
+    assertThat(levels.writableLevel()).isEqualTo(Levels.OF_THIS_RELEASE.oldest());
     assertThat(levels.firstLevel()).isEqualTo(1);
 
     Incarnation upgraded = start(store, Role.STORAGE, Levels.OF_THIS_RELEASE);

@@ -27,9 +27,6 @@ public record Splits(
 
   public static final Setting<Splits> SETTING = Setting.of("splits", Splits.class, NONE);
 
-  /** The format level that has a {@link #spread}. */
-  public static final int SPREAD_LEVEL = 4;
-
   public static final long ALL_PARTITIONS = 1L << 32;
 
   private static final int CALLS_KEPT = 64;

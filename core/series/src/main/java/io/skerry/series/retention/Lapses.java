@@ -1,11 +1,9 @@
 package io.skerry.series.retention;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.format.Since;
 import io.skerry.series.retention.AuditLine.MaskedSelector;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,8 +12,8 @@ import java.util.stream.Stream;
  * its clock went back. Compaction may have dropped any part of it, so the rest must never show.
  *
  * <p>A lapse is stored as a {@link Deletion}. Until every region has applied that, reads hide its
- * points and writes of them are refused. Below format level 4 it is numbered and kept in {@link
- * #SETTING} instead, where it hides only the points of files that are stamped with a lower number.
+ * points and writes of them are refused. Until 0.6.0 it was numbered and kept in {@link #SETTING}
+ * instead, where it hides only the points of files that are stamped with a lower number.
  *
  * @param list oldest first
  */
@@ -23,8 +21,6 @@ import java.util.stream.Stream;
 public record Lapses(List<Lapse> list) {
   public static final Lapses NONE = new Lapses(List.of());
   public static final Setting<Lapses> SETTING = Setting.of("retention-lapses", Lapses.class, NONE);
-
-  private static final int KEPT_MAX = 64;
 
   /**
    * The cutoffs by which files could drop points, up to one lengthening.
@@ -52,11 +48,6 @@ public record Lapses(List<Lapse> list) {
    * @param policy the position of the policy that it belongs to
    */
   public record MaskedRule(int policy, String salt, MaskedSelector selector, long periodMillis) {}
-
-  /** Whether a new lapse would be numbered, and not deleted. */
-  public static boolean areNumbered(FormatLevel formats) {
-    return formats.level() < 4;
-  }
 
   /** Those that some region may have no tombstone of, so that reads must go by the settings. */
   public static Lapses inForce(ClusterSettings settings) {
@@ -89,16 +80,5 @@ public record Lapses(List<Lapse> list) {
   /** Hides nothing, and keeps the number, so that stamps never fall. */
   Lapses emptied() {
     return new Lapses(List.of(new Lapse(last(), List.of(Policy.KEEP_ALL), 0)));
-  }
-
-  /** Adds one, and forgets those that hide nothing besides. */
-  Lapses with(Cutoffs dropped) {
-    List<Lapse> kept = new ArrayList<>(list);
-    kept.removeIf(
-        old ->
-            dropped.followFrom(old.cutoffs())
-                || old.cutoffs().latestNanos() <= dropped.earliestNanos());
-    kept.add(new Lapse(last() + 1, dropped.policies(), dropped.clockMillis()));
-    return new Lapses(List.copyOf(kept.subList(Math.max(0, kept.size() - KEPT_MAX), kept.size())));
   }
 }

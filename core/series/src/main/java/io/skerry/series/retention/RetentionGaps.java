@@ -1,7 +1,6 @@
 package io.skerry.series.retention;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.Setting;
 import io.skerry.series.retention.Lapses.Lapse;
 import java.time.Instant;
@@ -36,7 +35,7 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
    * @param wallMillis for the id of its delete
    */
   public static ClusterSettings withRetention(
-      ClusterSettings settings, Retention next, FormatLevel formats, long wallMillis) {
+      ClusterSettings settings, Retention next, long wallMillis) {
     Cutoffs dropped = settings.get(Retention.SETTING).purgeable();
     Cutoffs kept = next.purgeable();
     ClusterSettings changed = replacing(settings, next);
@@ -50,34 +49,32 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
                 settings.get(Lapses.SETTING).list().stream().map(Lapse::cutoffs))
             .mapToLong(each -> setBack ? each.latestNanos() : uncoveredUntil(each, next.policy()))
             .reduce(settings.get(FORGOTTEN), Math::max);
-    return warningUntil(withLapse(changed, dropped, formats, wallMillis), until);
+    return warningUntil(withLapse(changed, dropped, wallMillis), until);
   }
 
   /**
    * Forgets the label values of removed rules. Files then keep more until the grace has passed, so
    * this is a lapse too. Its delete has those values, and must be purged.
    */
-  public static ClusterSettings withoutRemovedRules(
-      ClusterSettings stored, FormatLevel formats, long wallMillis) {
-    ClusterSettings settings = deletingNumberedLapses(stored, formats, wallMillis);
+  public static ClusterSettings withoutRemovedRules(ClusterSettings stored, long wallMillis) {
+    ClusterSettings settings = deletingNumberedLapses(stored, wallMillis);
     Retention old = settings.get(Retention.SETTING);
     Retention next = old.withoutRemovedRules();
-    if (next.equals(old) || Lapses.areNumbered(formats)) {
+    if (next.equals(old)) {
       return settings;
     }
     ClusterSettings changed = forgetting(replacing(settings, next), old.purgeable());
-    return withLapse(changed, old.purgeable(), formats, wallMillis);
+    return withLapse(changed, old.purgeable(), wallMillis);
   }
 
   /** Whether {@link #deletingNumberedLapses} has anything to do. */
-  public static boolean hasLapsesToDelete(ClusterSettings settings, FormatLevel formats) {
-    return !Lapses.areNumbered(formats) && !settings.get(Lapses.SETTING).hiding().isEmpty();
+  public static boolean hasLapsesToDelete(ClusterSettings settings) {
+    return !settings.get(Lapses.SETTING).hiding().isEmpty();
   }
 
   /** Turns the lapses from below format level 4 into one delete, which spares what they spared. */
-  public static ClusterSettings deletingNumberedLapses(
-      ClusterSettings settings, FormatLevel formats, long wallMillis) {
-    if (!hasLapsesToDelete(settings, formats)) {
+  public static ClusterSettings deletingNumberedLapses(ClusterSettings settings, long wallMillis) {
+    if (!hasLapsesToDelete(settings)) {
       return settings;
     }
     Lapses numbered = settings.get(Lapses.SETTING);
@@ -106,11 +103,9 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
   }
 
   private static ClusterSettings withLapse(
-      ClusterSettings settings, Cutoffs dropped, FormatLevel formats, long wallMillis) {
+      ClusterSettings settings, Cutoffs dropped, long wallMillis) {
     if (dropped.latestNanos() == Cutoffs.NEVER) {
       return settings;
-    } else if (Lapses.areNumbered(formats)) {
-      return settings.with(Lapses.SETTING, settings.get(Lapses.SETTING).with(dropped));
     }
     Lapse lapse = new Lapse(Lapse.UNNUMBERED, dropped.policies(), dropped.clockMillis());
     return deleting(settings, List.of(lapse), wallMillis);

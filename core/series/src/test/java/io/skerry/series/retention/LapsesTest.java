@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.series.Matcher;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
@@ -35,7 +34,7 @@ class LapsesTest {
 
   private final List<SeriesKey> keys = keys();
   private ClusterSettings settings = ClusterSettings.NONE;
-  private FormatLevel level = new FormatLevel(4);
+
   private long wall = START;
 
   @Test
@@ -81,8 +80,10 @@ class LapsesTest {
       long[] dropped = new long[keys.size()];
       Arrays.fill(dropped, Cutoffs.NEVER);
       for (int step = 0; step < 80; step++) {
-        level = new FormatLevel(step < seed ? 3 : 4);
         takeAnyStep(random);
+        if (step == seed) {
+          numberTheLapses();
+        }
         Cutoffs purgeable = retention().purgeable();
         Cutoffs visible = retention().visible();
         List<Cutoffs> lapses =
@@ -108,20 +109,23 @@ class LapsesTest {
     change(new Policy(DAY, List.of()).withRule(removed, 9 * DAY).withRule(kept, 9 * DAY));
     run(2 * DAY);
     change(retention().policy().withoutRule(removed));
-    settings = RetentionGaps.withoutRemovedRules(settings, level, wall);
+    settings = RetentionGaps.withoutRemovedRules(settings, wall);
     assertThat(warns((wall - 5 * DAY) * 1_000_000)).isFalse();
   }
 
   @Test
   void aPurgeLeavesNoValueOfARemovedRuleInTheSettings() {
     Selector removed = Selector.of(List.of(Matcher.equal("db", "billing")));
-    for (int firstLevel : new int[] {3, 4}) {
+    for (boolean numbered : new boolean[] {true, false}) {
       for (long period : new long[] {HOUR, 9 * DAY}) {
-        level = new FormatLevel(firstLevel);
+
         change(new Policy(DAY, List.of()).withRule(removed, period));
         run(2 * DAY);
         change(retention().policy().withoutRule(removed));
-        settings = RetentionGaps.withoutRemovedRules(settings, new FormatLevel(4), wall);
+        if (numbered) {
+          numberTheLapses();
+        }
+        settings = RetentionGaps.withoutRemovedRules(settings, wall);
         Deletes deletes = settings.get(Deletes.SETTING);
         settings =
             settings.with(Deletes.SETTING, deletes.reached(deletes.lastId(), deletes.lastId()));
@@ -141,6 +145,16 @@ class LapsesTest {
     assertThat(settings.get(Deletes.SETTING).list()).isEmpty();
   }
 
+  /** Stores them as 0.6.0 did. */
+  private void numberTheLapses() {
+    List<Lapses.Lapse> numbered = new ArrayList<>();
+    for (Lapses.Lapse lapse : Lapses.inForce(settings).list()) {
+      numbered.add(new Lapses.Lapse(numbered.size() + 1, lapse.policies(), lapse.clockMillis()));
+    }
+    settings =
+        settings.with(Deletes.SETTING, Deletes.NONE).with(Lapses.SETTING, new Lapses(numbered));
+  }
+
   private void takeAnyStep(SplittableRandom random) {
     Policy policy = retention().policy();
     switch (random.nextInt(9)) {
@@ -150,7 +164,7 @@ class LapsesTest {
           policy.rules().stream()
               .findFirst()
               .ifPresent(rule -> change(policy.withoutRule(rule.selector())));
-      case 3 -> settings = RetentionGaps.withoutRemovedRules(settings, level, wall);
+      case 3 -> settings = RetentionGaps.withoutRemovedRules(settings, wall);
       case 4 -> wall -= random.nextLong(5 * DAY);
       default -> run(random.nextLong(1, 30) * HOUR);
     }
@@ -166,13 +180,12 @@ class LapsesTest {
 
   private void change(Policy policy) {
     Retention next = RetentionChange.NONE.applyTo(retention().withPolicy(policy), wall);
-    settings = RetentionGaps.withRetention(settings, next, level, wall);
+    settings = RetentionGaps.withRetention(settings, next, wall);
   }
 
   private void run(long millis) {
     wall += millis;
-    settings =
-        RetentionGaps.withRetention(settings, retention().advance(millis, wall), level, wall);
+    settings = RetentionGaps.withRetention(settings, retention().advance(millis, wall), wall);
   }
 
   private static Policy anyPolicy(SplittableRandom random) {

@@ -3,7 +3,6 @@ package io.skerry.series.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.series.Matcher;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
@@ -18,8 +17,6 @@ class RetentionTest {
   private static final long START = 1_800_000_000_000L;
   private static final List<String> METRICS = List.of("a", "b", "ab", "c");
 
-  private static final FormatLevel LEVEL = new FormatLevel(3);
-
   private Retention retention = RetentionChange.period(90 * DAY).applyTo(Retention.KEEP_ALL, START);
   private long wall = START;
 
@@ -33,7 +30,7 @@ class RetentionTest {
     assertThat(mayHaveGaps(longer, 100 * DAY)).isTrue();
     assertThat(mayHaveGaps(longer, 90 * DAY + HOUR)).as("still recoverable").isFalse();
     assertThat(mayHaveGaps(longer, 400 * DAY)).as("still hidden").isFalse();
-    assertThat(mayHaveGaps(RetentionGaps.withRetention(longer, retention, LEVEL, wall), 100 * DAY))
+    assertThat(mayHaveGaps(RetentionGaps.withRetention(longer, retention, wall), 100 * DAY))
         .as("hidden again")
         .isFalse();
   }
@@ -42,33 +39,22 @@ class RetentionTest {
     return RetentionGaps.withRetention(
         ClusterSettings.NONE.with(Retention.SETTING, retention),
         RetentionChange.period(365 * DAY).applyTo(retention, wall),
-        LEVEL,
         wall);
   }
 
   @Test
-  void aLengtheningAfterTheGraceIsANumberedLapseAtLevel3AndADeleteFromLevel4() {
+  void aLengtheningAfterTheGraceIsADelete() {
     run(HOUR);
-    assertThat(lengthened().has(Lapses.SETTING)).as("within the grace").isFalse();
+    assertThat(lengthened().has(Deletes.SETTING)).as("within the grace").isFalse();
     run(2 * DAY);
     ClusterSettings longer = lengthened();
-    assertThat(longer.get(Lapses.SETTING).list())
-        .singleElement()
-        .returns(1, Lapses.Lapse::number)
-        .returns(retention.purgeable().earliestNanos(), lapse -> lapse.cutoffs().latestNanos());
-    Retention next = longer.get(Retention.SETTING);
-    assertThat(RetentionGaps.withRetention(longer, next, LEVEL, wall).get(Lapses.SETTING).last())
-        .as("repeated")
-        .isEqualTo(1);
-    ClusterSettings before = ClusterSettings.NONE.with(Retention.SETTING, retention);
-    ClusterSettings finalized = RetentionGaps.withRetention(before, next, new FormatLevel(4), wall);
-    assertThat(finalized.has(Lapses.SETTING)).isFalse();
-    assertThat(Lapses.inForce(finalized).closed())
+
+    assertThat(longer.has(Lapses.SETTING)).isFalse();
+    assertThat(Lapses.inForce(longer).closed())
         .map(Cutoffs::latestNanos)
         .containsExactly(retention.purgeable().latestNanos());
-    Deletes deletes = finalized.get(Deletes.SETTING);
-    assertThat(
-            Lapses.inForce(finalized.with(Deletes.SETTING, deletes.reached(deletes.lastId(), 0))))
+    Deletes deletes = longer.get(Deletes.SETTING);
+    assertThat(Lapses.inForce(longer.with(Deletes.SETTING, deletes.reached(deletes.lastId(), 0))))
         .isEqualTo(Lapses.NONE);
   }
 
@@ -80,28 +66,12 @@ class RetentionTest {
     for (int days : new int[] {89, 88, 87, 86, 85, 84, 83, 82, 81, 365}) {
       Retention next =
           RetentionChange.period(days * DAY).applyTo(settings.get(Retention.SETTING), wall);
-      settings = RetentionGaps.withRetention(settings, next, LEVEL, wall);
+      settings = RetentionGaps.withRetention(settings, next, wall);
     }
     assertThat(mayHaveGaps(settings, 100 * DAY)).isTrue();
-    assertThat(settings.get(Lapses.SETTING).list())
+    assertThat(Lapses.inForce(settings).list())
         .map(lapse -> lapse.cutoffs().latestNanos())
         .containsExactly(dropped);
-  }
-
-  @Test
-  void aLapseStaysWhileItHidesMoreThanALaterOne() {
-    Selector metric = Selector.of(List.of(Matcher.metric("pmu")));
-    Selector customer = Selector.of(List.of(Matcher.equal("customer", "4711")));
-    Policy year = Policy.KEEP_ALL.withPeriod(365 * DAY);
-    Policy ruled = year.withRule(metric, DAY).withRule(customer, HOUR);
-    Lapses two =
-        Lapses.NONE
-            .with(new Cutoffs(List.of(ruled), START))
-            .with(new Cutoffs(List.of(year), START));
-    assertThat(two.list()).map(Lapses.Lapse::number).containsExactly(1, 2);
-    assertThat(two.with(new Cutoffs(List.of(year), START + 400 * DAY)).list())
-        .map(Lapses.Lapse::number)
-        .containsExactly(3);
   }
 
   private boolean mayHaveGaps(ClusterSettings settings, long ageMillis) {

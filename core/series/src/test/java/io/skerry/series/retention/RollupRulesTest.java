@@ -3,7 +3,6 @@ package io.skerry.series.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -19,7 +18,7 @@ class RollupRulesTest {
   private static final long MINUTE = 60_000;
   private static final long DAY = 24 * 60 * MINUTE;
   private static final long NOW = 20_000 * DAY;
-  private static final FormatLevel FORMATS = new FormatLevel(4);
+
   private static final List<String> METRICS = List.of("a", "b", "ab", "x");
   private static final List<Selector> SELECTORS =
       Stream.of(".*a.*", ".*b.*", "ab")
@@ -37,9 +36,7 @@ class RollupRulesTest {
 
   private void store(Retention next) {
     // As once the deletes of lapses are purged.
-    settings =
-        RetentionGaps.withRetention(settings, next, FORMATS, now)
-            .with(Deletes.SETTING, Deletes.NONE);
+    settings = RetentionGaps.withRetention(settings, next, now).with(Deletes.SETTING, Deletes.NONE);
   }
 
   private void set(Selector rule, long raw, Optional<RollupPeriods> rollups) {

@@ -178,7 +178,7 @@ public final class AdminApi {
   }
 
   private void changeRetention(HttpExchange exchange) {
-    AdminRequest.ChangeRetention request = RetentionApi.change(exchange, context.formats());
+    AdminRequest.ChangeRetention request = RetentionApi.change(exchange);
     request
         .change()
         .selector()

@@ -3,7 +3,6 @@ package io.skerry.api.admin;
 import io.skerry.api.read.PointCount;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.StoredPoints;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.model.QueryException;
@@ -12,7 +11,6 @@ import io.skerry.promql.syntax.Parser;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.Labels;
-import io.skerry.series.retention.FormerRollups;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RollupPeriods;
@@ -34,7 +32,7 @@ final class RetentionApi {
 
   private RetentionApi() {}
 
-  static AdminRequest.ChangeRetention change(HttpExchange exchange, FormatLevel formats) {
+  static AdminRequest.ChangeRetention change(HttpExchange exchange) {
     RemovalParameters.takeOnly(
         exchange,
         "period",
@@ -59,9 +57,7 @@ final class RetentionApi {
     Optional<RollupPeriods> rollups = single(exchange, "rollup").map(text -> rollups(text, period));
 
     var change = new RetentionChange(selector, period, remove, grace, acceptClock, rollups);
-    if (rollups.isPresent() && !formats.allows(FormerRollups.class)) {
-      throw new HttpException(400, "rollups need format level 4; run 'skerry upgrade --finalize'");
-    } else if (change.equals(RetentionChange.NONE)) {
+    if (change.equals(RetentionChange.NONE)) {
       throw new HttpException(400, "give a period, a grace or accept_clock");
     }
     return new AdminRequest.ChangeRetention(

@@ -1,7 +1,6 @@
 package io.skerry.cli.options;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
@@ -40,8 +39,8 @@ public record RetentionFlag(TimeSpan period) {
   /** For {@code init} and {@code up}, while no node runs. */
   public void lengthen(ObjectStore store) throws IOException {
     if (isLonger(SettingsStore.load(store))) {
-      FormatLevel formats = new FormatLevel(new LevelStore(store).readableLevel());
-      SettingsStore.update(store, old -> isLonger(old) ? withPeriod(old, millis(), formats) : old);
+      int _ = new LevelStore(store).writableLevel();
+      SettingsStore.update(store, old -> isLonger(old) ? withPeriod(old, millis()) : old);
       System.err.println("retention is lengthened to " + period);
     }
   }
@@ -83,14 +82,10 @@ public record RetentionFlag(TimeSpan period) {
     return settings.get(Retention.SETTING).policy().byDefault().rawMillis();
   }
 
-  private static ClusterSettings withPeriod(
-      ClusterSettings settings, long millis, FormatLevel formats) {
+  private static ClusterSettings withPeriod(ClusterSettings settings, long millis) {
     Retention old = settings.get(Retention.SETTING);
     return RetentionGaps.withRetention(
-        settings,
-        old.withPolicy(old.policy().withPeriod(millis)),
-        formats,
-        System.currentTimeMillis());
+        settings, old.withPolicy(old.policy().withPeriod(millis)), System.currentTimeMillis());
   }
 
   private static String describe(long millis) {

@@ -1,7 +1,6 @@
 package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.series.retention.AuditLine;
@@ -9,33 +8,28 @@ import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.RetentionGaps;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** One change to the settings that must agree: the deletes, their calls, backlog and audit. */
 final class DeleteBooks {
   private final String salt;
-  private final FormatLevel formats;
+
   private final List<AuditLine> audit;
   private final StoredCalls calls;
-
-  /** All that is known of repeats below format level 4. */
-  private final Set<Long> listed = new HashSet<>();
 
   private ClusterSettings stored;
   private Deletes deletes;
   private DeleteBacklog backlog;
 
-  DeleteBooks(ClusterSettings stored, String salt, FormatLevel formats) {
+  DeleteBooks(ClusterSettings stored, String salt) {
     this.stored = stored;
     this.salt = salt;
-    this.formats = formats;
-    calls = new StoredCalls(stored, formats);
+
+    calls = new StoredCalls(stored);
     audit = new ArrayList<>(stored.get(AuditLog.RECENT).lines());
     deletes = stored.get(Deletes.SETTING);
     backlog = stored.get(DeleteBacklog.SETTING);
-    deletes.list().forEach(delete -> listed.add(delete.callId()));
+
     countOthers();
   }
 
@@ -47,7 +41,7 @@ final class DeleteBooks {
 
   /** Records a delete unless it is a repeat. Returns false if the backlog has no room for it. */
   boolean add(Call call, AdminRequest.Delete request, long wallMillis) {
-    if (calls.has(call) || listed.contains(idOf(call))) {
+    if (calls.has(call)) {
       return true;
     }
     Deletes next = deletes.with(idOf(call), wallMillis, request.deletion(), request.reach());
@@ -92,9 +86,7 @@ final class DeleteBooks {
   }
 
   private void forgetRemovedRules(long wallMillis) {
-    stored =
-        RetentionGaps.withoutRemovedRules(
-            stored.with(Deletes.SETTING, deletes), formats, wallMillis);
+    stored = RetentionGaps.withoutRemovedRules(stored.with(Deletes.SETTING, deletes), wallMillis);
     deletes = stored.get(Deletes.SETTING);
     countOthers();
   }

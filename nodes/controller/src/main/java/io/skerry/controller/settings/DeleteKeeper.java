@@ -452,8 +452,7 @@ public final class DeleteKeeper {
   private void change(Consumer<DeleteBooks> change, Consumer<AdminReply> onStored) {
     settings.store(
         stored -> {
-          DeleteBooks books =
-              new DeleteBooks(stored, around.cluster().id(), around.context().formats());
+          DeleteBooks books = new DeleteBooks(stored, around.cluster().id());
           change.accept(books);
           return books.close();
         },

@@ -2,7 +2,6 @@ package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -142,12 +141,12 @@ public final class RetentionKeeper {
   }
 
   private void deleteNumberedLapses() {
-    FormatLevel formats = around.context().formats();
-    if (!converting && RetentionGaps.hasLapsesToDelete(settings.current(), formats)) {
+
+    if (!converting && RetentionGaps.hasLapsesToDelete(settings.current())) {
       converting = true;
       long wallMillis = around.loop().wallMillis();
       settings.store(
-          stored -> RetentionGaps.deletingNumberedLapses(stored, formats, wallMillis),
+          stored -> RetentionGaps.deletingNumberedLapses(stored, wallMillis),
           _ -> converting = false);
     }
   }
@@ -161,8 +160,7 @@ public final class RetentionKeeper {
     } else if (next.policy().rules().size() > Policy.RULES_MAX) {
       throw new SettingsKeeper.Refusal("retention has its limit of " + Policy.RULES_MAX + " rules");
     }
-    ClusterSettings changed =
-        RetentionGaps.withRetention(stored, next, around.context().formats(), wallMillis);
+    ClusterSettings changed = RetentionGaps.withRetention(stored, next, wallMillis);
     var rolledUp = new RolledUpTimes(changed);
     if (!rolledUp.resolutionsNest()) {
       throw new SettingsKeeper.Refusal(
@@ -197,10 +195,7 @@ public final class RetentionKeeper {
           // If the clock has moved, another attempt or controller has counted this time already.
           return latest.clock().equals(from.clock())
               ? RetentionGaps.withRetention(
-                  stored,
-                  latest.advance(elapsedMillis, wallMillis),
-                  around.context().formats(),
-                  wallMillis)
+                  stored, latest.advance(elapsedMillis, wallMillis), wallMillis)
               : stored;
         },
         reply -> {

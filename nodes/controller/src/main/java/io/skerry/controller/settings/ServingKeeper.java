@@ -39,11 +39,11 @@ public final class ServingKeeper {
 
   /** Whether any node may be answering as a follower, whichever controller made it one. */
   boolean followersMayAnswer() {
-    return isKept() ? !current().followersGone() : followers() > 0;
+    return !current().followersGone();
   }
 
   public void tick() {
-    if (!isKept() || !settings.claimed() || storing || around.ticks().now() < nextAttemptAt) {
+    if (!settings.claimed() || storing || around.ticks().now() < nextAttemptAt) {
       return;
     }
     Serving now = current();
@@ -64,10 +64,6 @@ public final class ServingKeeper {
             node -> SettingsLease.isNeededBy(node.role()), () -> inForce = Optional.of(now));
       }
     }
-  }
-
-  private boolean isKept() {
-    return around.context().formats().allows(Serving.class);
   }
 
   private void store(UnaryOperator<Serving> change) {

@@ -138,7 +138,7 @@ public final class SettingsKeeper {
    * Whether an earlier controller is known to have stored a call, so that its repeat does nothing.
    */
   public boolean wasInherited(ControlMessage.Call call) {
-    return new StoredCalls(inherited, around.context().formats()).has(call);
+    return new StoredCalls(inherited).has(call);
   }
 
   /** Why the settings are not {@link #claimed}; empty if the first attempt is still under way. */
@@ -188,15 +188,13 @@ public final class SettingsKeeper {
       Consumer<AdminReply> onDone) {
     store(
         stored -> {
-          SettingsClaim claim = stored.get(SettingsClaim.SETTING);
-          StoredCalls calls = new StoredCalls(stored, around.context().formats());
-          if (calls.has(call) || claim.calls().contains(call.id())) {
+          StoredCalls calls = new StoredCalls(stored);
+          if (calls.has(call)) {
             return stored;
           }
           ClusterSettings changed = change.apply(stored);
-          return calls.add(call)
-              ? calls.storedIn(changed)
-              : changed.with(SettingsClaim.SETTING, claim.withCall(call.id()));
+          calls.add(call);
+          return calls.storedIn(changed);
         },
         onDone);
   }
@@ -298,7 +296,7 @@ public final class SettingsKeeper {
         .offload(
             Loop.Pool.IO,
             () -> {
-              // How calls and lapses are stored depends on the level.
+              // What may be stored depends on the level.
               int _ = around.context().formats().refresh(around.context().store());
               return SettingsStore.update(
                   around.context().store(),
@@ -337,7 +335,7 @@ public final class SettingsKeeper {
     if (!claiming && claim.holder() != holder) {
       throw new Superseded();
     }
-    return stored.with(SettingsClaim.SETTING, claim.claimedBy(holder));
+    return stored.with(SettingsClaim.SETTING, SettingsClaim.of(holder));
   }
 
   private static ClusterSettings apply(

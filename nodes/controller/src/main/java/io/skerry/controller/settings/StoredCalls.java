@@ -1,7 +1,6 @@
 package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.format.Since;
 import io.skerry.control.admin.AdminRequest;
@@ -47,12 +46,11 @@ final class StoredCalls {
     long floor;
   }
 
-  private final boolean kept;
   private final SequencedMap<Long, Window> byProcess = new LinkedHashMap<>();
   private final SequencedSet<Long> requestKeys;
 
-  StoredCalls(ClusterSettings settings, FormatLevel formats) {
-    kept = formats.allows(Stored.class);
+  StoredCalls(ClusterSettings settings) {
+
     Stored stored = settings.get(SETTING);
     requestKeys = new LinkedHashSet<>(stored.requestKeys);
     for (Caller caller : stored.callers) {
@@ -78,12 +76,8 @@ final class StoredCalls {
         && (serial.number() < window.floor || window.numbers.contains(serial.number()));
   }
 
-  /** Returns false if the call cannot be kept, as before an upgrade from 0.6.0 is finalized. */
-  boolean add(Call call) {
-    if (!kept || call.serial().isEmpty()) {
-      return false;
-    }
-    Serial serial = call.serial().get();
+  void add(Call call) {
+    Serial serial = call.serial().orElseThrow();
     Window window = byProcess.computeIfAbsent(serial.process(), _ -> new Window());
     window.numbers.add(serial.number());
     window.floor = Math.max(window.floor, serial.floor());
@@ -96,7 +90,6 @@ final class StoredCalls {
     if (key != 0 && requestKeys.add(key) && requestKeys.size() > REQUEST_KEYS_KEPT) {
       requestKeys.removeFirst();
     }
-    return true;
   }
 
   ClusterSettings storedIn(ClusterSettings settings) {

@@ -281,14 +281,12 @@ public final class Splitter {
           "the new regions need a new topic, and so three log nodes that are up");
     }
     Splits begun = layout.splits().beginning(ids, needsTopic ? List.of(founders) : List.of());
-    return around.context().formats().level() < Splits.SPREAD_LEVEL
-        ? begun
-        : ids.stream()
-            .map(layout::range)
-            .filter(range -> range.contains(0))
-            .map(range -> begun.withSpread(range.partitionsEnd()))
-            .findAny()
-            .orElse(begun);
+    return ids.stream()
+        .map(layout::range)
+        .filter(range -> range.contains(0))
+        .map(range -> begun.withSpread(range.partitionsEnd()))
+        .findAny()
+        .orElse(begun);
   }
 
   /** Log nodes for the next topic: with room, in the most zones, and with the fewest replicas. */

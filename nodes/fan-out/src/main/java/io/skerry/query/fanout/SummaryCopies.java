@@ -2,7 +2,6 @@ package io.skerry.query.fanout;
 
 import static io.skerry.query.fanout.RegionFilters.REGIONS;
 
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.query.protocol.Sought;
@@ -74,7 +73,7 @@ final class SummaryCopies {
   }
 
   private final Confirmations confirmations;
-  private final FormatLevel formats;
+
   private final Metrics.Gauge bytesGauge;
   private final int bitsPerRegion;
   private final long blocksMax;
@@ -83,7 +82,7 @@ final class SummaryCopies {
   /** Half of {@code bytesMax} is left for regions that splits add. Further ones get no copy. */
   SummaryCopies(NodeContext context, Confirmations confirmations, long bytesMax) {
     this.confirmations = confirmations;
-    formats = context.formats();
+
     long words = bytesMax / Long.BYTES;
     int firstBlocks = Math.ceilDiv(context.cluster().regions(), REGIONS);
     bitsPerRegion = Math.clamp(words / 2 / firstBlocks, 1, BITS_PER_REGION_MAX);
@@ -143,8 +142,6 @@ final class SummaryCopies {
   }
 
   private boolean serve(List<Sought> sought, long round) {
-    return round != Confirmations.NO_ROUND
-        && !sought.isEmpty()
-        && formats.allows(SummaryUpdate.class);
+    return round != Confirmations.NO_ROUND && !sought.isEmpty();
   }
 }

@@ -16,9 +16,6 @@ import java.util.Optional;
 final class IndexFile {
   static final StoredFormat<Header> FORMAT = StoredFormat.of("skerry-log-index", 1, Header.class);
 
-  /** From this format level on, a header is valid only in a file of its own generation. */
-  private static final int BOUND_LEVEL = 4;
-
   record Header(Optional<Image> image, List<Run> runs) {}
 
   /**
@@ -48,9 +45,7 @@ final class IndexFile {
       throws IOException {
     long entryBytes = header.image.map(Image::unappliedBytes).orElse(0L);
     Slice encoded = FORMAT.encode(header, Math.toIntExact(entryBytes + entryBytes / 8));
-    if (context.formats().level() >= BOUND_LEVEL) {
-      Framed.bind(encoded, file.generation);
-    }
+    Framed.bind(encoded, file.generation);
     long size = Framed.write(context.disk(), file.name(), encoded, body);
     return layoutOf(header, Framed.sizeOf(encoded), size);
   }

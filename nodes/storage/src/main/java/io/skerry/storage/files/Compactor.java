@@ -232,9 +232,7 @@ public final class Compactor {
   private MergeChoice choiceFor(Checkpointer region, FileSet set) {
     Settling settling =
         services.removals().settling(services.settings().lsm(), services.loop().wallMillis());
-    boolean maySettle =
-        services.context().formats().level() >= 4
-            && services.removals().ignoresStampsOf(set.files());
+    boolean maySettle = services.removals().ignoresStampsOf(set.files());
     return new MergeChoice(
         set.files(),
         region.rewriteTurns().damaged.soundRuns(set.files(), services.loop().nowNanos()),

@@ -1,10 +1,8 @@
 package io.skerry.storage.files;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Loop;
 import io.skerry.lsm.BufferSnapshot;
-import io.skerry.series.retention.Lapses;
 import io.skerry.storage.data.Buffer;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.Backoff;
@@ -188,39 +186,11 @@ public final class Flusher {
     if (turn.failuresInARow > 0) {
       retrying.add(turn);
     }
-    if (Lapses.areNumbered(services.context().formats())) {
-      stamp(region, frozen);
-    } else {
-      write(region, frozen, services.removals().stamp());
-    }
+    write(region, frozen);
   }
 
-  /**
-   * Until an upgrade from 0.6.0 is finalized, asks the store for the latest lapse, since a gateway
-   * may have taken a backfill under a longer retention than this node has heard of.
-   */
-  private void stamp(Checkpointer region, RegionData.Frozen frozen) {
-    Turn turn = region.turn();
-    services
-        .loop()
-        .offload(
-            Loop.Pool.FLUSH,
-            () -> SettingsStore.load(services.context().store()).get(Lapses.SETTING).last(),
-            lapses -> {
-              if (region.closed() || !region.data().frozen().contains(frozen)) {
-                turn.running.remove(frozen.lastSequence());
-                freeSlot();
-              } else {
-                write(region, frozen, Math.max(lapses, services.removals().stamp()));
-              }
-            },
-            failure -> {
-              turn.running.remove(frozen.lastSequence());
-              onFailure(region, "read the settings for a flush", failure);
-            });
-  }
-
-  private void write(Checkpointer region, RegionData.Frozen frozen, int lapsesBefore) {
+  private void write(Checkpointer region, RegionData.Frozen frozen) {
+    int lapsesBefore = services.removals().stamp();
     Turn turn = region.turn();
     Buffer buffer = Objects.requireNonNull(frozen.buffer());
     buffer.pin();

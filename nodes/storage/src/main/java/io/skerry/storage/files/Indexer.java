@@ -30,9 +30,7 @@ record Indexer(Services services) {
 
   /** Starts a step, under the caller's right to rewrite, or returns false if none is due. */
   boolean start(Checkpointer region, Runnable onDone, Consumer<Exception> onFailure) {
-    if (!services.context().formats().allows(FileList.class)) {
-      return false;
-    }
+
     Manifest manifest = region.data().manifest();
     Indexing indexing = indexing(region);
     int mergeFiles = services.settings().lsm().mergeFiles();

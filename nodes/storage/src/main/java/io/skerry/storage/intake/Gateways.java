@@ -274,7 +274,7 @@ public final class Gateways {
               room,
               context.loop().nowNanos(),
               periods,
-              memory.mayFlushAtLeisure() || context.formats().allows(PartEntry.TablePlace.class),
+              true,
               true,
               session.topicsDone.stream()
                   .flatMap(topic -> log.lastCommit(topic).stream())

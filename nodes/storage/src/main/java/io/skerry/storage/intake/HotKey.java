@@ -1,8 +1,6 @@
 package io.skerry.storage.intake;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.cluster.FormatLevel;
-import io.skerry.base.cluster.Splits;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.ReplicaMarks;
@@ -22,7 +20,7 @@ public final class HotKey {
   private static final int HOT_SAMPLES = SAMPLES * 3 / 4;
 
   private final Lineage lineage;
-  private final FormatLevel formats;
+
   private final Partitioner spreading;
   private final int[] latest = new int[SAMPLES];
   private long samples;
@@ -32,17 +30,15 @@ public final class HotKey {
   private int candidatePartition;
   private int votes;
 
-  public HotKey(Lineage lineage, FormatLevel formats) {
-    this.formats = formats;
+  public HotKey(Lineage lineage) {
+
     this.lineage = lineage;
     spreading = new Partitioner(1, lineage.partitioner().partitionBy());
   }
 
   public void sample(Slice key) {
     // A split divides rows without partition labels, even while they all have one partition.
-    int partition =
-        (formats.level() >= Splits.SPREAD_LEVEL ? spreading : lineage.partitioner())
-            .partitionOf(key);
+    int partition = spreading.partitionOf(key);
     latest[(int) (samples++ % SAMPLES)] = partition;
     if (votes == 0) {
       candidate = Slice.of(key.toArray());

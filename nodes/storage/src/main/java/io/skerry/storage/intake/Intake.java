@@ -95,7 +95,7 @@ public final class Intake {
     this.inherited = inherited;
     this.gateways = gateways;
     memory = services.memory();
-    hotKeys = () -> new HotKey(services.lineage(), services.context().formats());
+    hotKeys = () -> new HotKey(services.lineage());
     loop = services.loop();
     claim = Owner.of(services.context()).claimOf(writer.epoch());
     numbers = new Numbers(services, inherited > 0);

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Tells the leaders of other regions which of their objects this node's readers still need. */
 public final class Reminders {
-  private static final int LEVEL = 4;
+
   private static final int PER_DELETION_DELAY = 4;
 
   private final Services services;
@@ -26,7 +26,7 @@ public final class Reminders {
 
   /** Goes on reminding for as long as there are readers. */
   public void onReader() {
-    if (!scheduled && services.context().formats().level() >= LEVEL) {
+    if (!scheduled) {
       scheduled = true;
       Duration period = services.settings().deletionDelay().dividedBy(PER_DELETION_DELAY);
       services.loop().after(period.plusMillis(10), this::remind);

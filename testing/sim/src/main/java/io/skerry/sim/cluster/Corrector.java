@@ -1,6 +1,5 @@
 package io.skerry.sim.cluster;
 
-import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.series.Matcher;
@@ -10,7 +9,6 @@ import io.skerry.series.retention.Selector;
 import io.skerry.sim.history.Cell;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Write;
-import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,8 +23,7 @@ import java.util.stream.IntStream;
  * lengthens retention again. None of them may show, since some may be gone. Those that are then
  * written again must, through flushes, merges and moves, until they too have lapsed.
  *
- * <p>A third of the runs begin at format level 3, where lapses are numbered, and are then
- * finalized. Another third lengthen retention with no lapse, as in the restore of a backup that
+ * <p>A third of the runs lengthen retention with no lapse, as in the restore of a backup that
  * missed one. Each point may then be gone, but none may show a value that was corrected.
  */
 public final class Corrector {
@@ -59,26 +56,15 @@ public final class Corrector {
       runWithoutLapses(rule);
       return;
     }
-    boolean finalized = world.chance(0.5);
-    if (!finalized) {
-      restartAt(3);
-    }
+
     retain(Optional.empty(), LONG_PERIOD);
     for (int round = 0; round < 2; round++) {
       writeOld();
       check();
-      if (!finalized) {
-        // A numbered lapse does not cover buffers.
-        operator.flush(PATIENCE);
-      }
+
       expireAndLengthen(rule);
       check();
-      if (!finalized) {
-        writeOld();
-        restartAt(4);
-        finalized = true;
-        check();
-      }
+
       if (world.chance(0.5)) {
         operator.await(new AdminRequest.Purge(), PATIENCE, AdminReply.Done.class::isInstance);
         check();
@@ -108,18 +94,6 @@ public final class Corrector {
     Map<Cell, Integer> shown = read();
     latest.keySet().removeIf(cell -> cell.metric().equals("c_old") && !shown.containsKey(cell));
     check(shown);
-  }
-
-  private void restartAt(int formatLevel) {
-    for (Role role : List.of(Role.CONTROLLER, Role.STORAGE)) {
-      for (SimHost host : world.hosts(role)) {
-        host.setFormatLevel(formatLevel);
-        host.kill();
-        cluster.start(host);
-      }
-    }
-    cluster.awaitReady(PATIENCE);
-    operator.awaitSettled(PATIENCE);
   }
 
   /** The last of them may stay in buffers. */

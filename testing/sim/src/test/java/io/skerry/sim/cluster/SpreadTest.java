@@ -42,17 +42,17 @@ final class SpreadTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void splitsAfterTheFinalizeDivideThemAndKeepEachSeriesWhole(long seed) throws IOException {
+  void splitsDivideThemAndKeepEachSeriesWhole(long seed) throws IOException {
     var spec = new ClusterSpec("old", 3, List.of("site"), SimWorld.spec(3, 1, 3).founders());
     cluster =
         new SimCluster(
             seed, new Shape(3, 3, 2, 1, 3, 1, 0, 4 << 20, 0), LogSettings.defaults(), spec);
     world = cluster.world();
-    restartAt(3);
-    splitUnderWrites(0);
+    restart();
+    write();
     assertThat(regionsWithSeries()).hasSize(1);
 
-    restartAt(4);
+    restart();
     // This gateway hears of splits from the storage nodes alone.
     world.network().cut("c1", "g2");
     splitUnderWrites(layout().regionOf(0));
@@ -66,16 +66,15 @@ final class SpreadTest {
     assertThat(regionsWithSeries()).hasSize(4);
 
     world.network().heal();
-    restartAt(4);
+    restart();
     write();
     assertThat(regionsWithSeries()).hasSize(4);
     assertThat(acknowledged).hasSize((int) sent);
   }
 
-  private void restartAt(int formatLevel) {
+  private void restart() {
     for (SimHost host : world.hosts()) {
       host.kill();
-      host.setFormatLevel(formatLevel);
     }
     world.hosts().forEach(cluster::start);
     cluster.awaitReady(PATIENCE);
