@@ -31,6 +31,12 @@ public record ClusterSettings(long version, Map<String, byte[]> values) {
     return withCoded(setting.name(), setting.codec().encode(value));
   }
 
+  public ClusterSettings without(Setting<?> setting) {
+    Map<String, byte[]> rest = new TreeMap<>(values);
+    rest.remove(setting.name());
+    return new ClusterSettings(version, Collections.unmodifiableMap(rest));
+  }
+
   /** Returns this very object if the value is already set so. */
   public ClusterSettings withCoded(String name, byte[] coded) {
     if (Arrays.equals(values.get(name), coded)) {

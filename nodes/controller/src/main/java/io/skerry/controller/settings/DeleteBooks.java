@@ -1,6 +1,7 @@
 package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.series.retention.AuditLine;
@@ -9,10 +10,12 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.RetentionGaps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** One change to the settings that must agree: the deletes, their calls, backlog and audit. */
 final class DeleteBooks {
   private final String salt;
+  private final FormatLevel formats;
 
   private final List<AuditLine> audit;
   private final StoredCalls calls;
@@ -21,9 +24,10 @@ final class DeleteBooks {
   private Deletes deletes;
   private DeleteBacklog backlog;
 
-  DeleteBooks(ClusterSettings stored, String salt) {
+  DeleteBooks(ClusterSettings stored, String salt, FormatLevel formats) {
     this.stored = stored;
     this.salt = salt;
+    this.formats = formats;
 
     calls = new StoredCalls(stored);
     audit = new ArrayList<>(stored.get(AuditLog.RECENT).lines());
@@ -39,19 +43,24 @@ final class DeleteBooks {
     return key == 0 ? call.id() : key;
   }
 
-  /** Records a delete unless it is a repeat. Returns false if the backlog has no room for it. */
-  boolean add(Call call, AdminRequest.Delete request, long wallMillis) {
+  /** Records a delete unless it is a repeat. Returns why there is no room for it, if so. */
+  Optional<String> add(Call call, AdminRequest.Delete request, long wallMillis) {
     if (calls.has(call)) {
-      return true;
+      return Optional.empty();
+    } else if (!calls.makeRoomFor(call, wallMillis)) {
+      return Optional.of(
+          "the cluster has had its limit of %d request ids in %d days; try again later"
+              .formatted(StoredCalls.KEYS_MAX, StoredCalls.KEYS_KEPT_FOR.toDays()));
     }
     Deletes next = deletes.with(idOf(call), wallMillis, request.deletion(), request.reach());
     if (backlog.with(next.list().getLast()).isOver(1)) {
-      return false;
+      return Optional.of("too many deletes wait for their purge; try again later");
     }
     calls.add(call);
+    calls.dateNewKeys(wallMillis, formats);
     deletes = next;
     count(next.list().getLast(), call.asker());
-    return true;
+    return Optional.empty();
   }
 
   /** An operator's purge of every delete so far. */

@@ -280,17 +280,16 @@ public final class DeleteKeeper {
     List<Asked> batch = List.copyOf(asked);
     asked.clear();
     long wallMillis = around.loop().wallMillis();
-    boolean[] taken = new boolean[batch.size()];
+    List<Optional<String>> refusals = new ArrayList<>();
     change(
         books -> {
-          for (int index = 0; index < taken.length; index++) {
-            taken[index] = books.add(batch.get(index).call, batch.get(index).request, wallMillis);
-          }
+          refusals.clear();
+          batch.forEach(each -> refusals.add(books.add(each.call, each.request, wallMillis)));
         },
         reply -> {
           recording = false;
           if (reply instanceof AdminReply.Done) {
-            onRecorded(batch, taken);
+            onRecorded(batch, refusals);
           } else {
             batch.forEach(each -> each.onDone.accept(reply));
           }
@@ -298,7 +297,7 @@ public final class DeleteKeeper {
         });
   }
 
-  private void onRecorded(List<Asked> batch, boolean[] taken) {
+  private void onRecorded(List<Asked> batch, List<Optional<String>> refusals) {
     long lastId = current().lastId();
     boolean followed = serving.followersMayAnswer();
     settings.whenInForce(
@@ -306,12 +305,10 @@ public final class DeleteKeeper {
         () -> knownToFollowers = Math.max(knownToFollowers, lastId));
     Map<Long, Long> idOfCall = new HashMap<>();
     current().list().forEach(delete -> idOfCall.put(delete.callId(), delete.id()));
-    for (int index = 0; index < taken.length; index++) {
+    for (int index = 0; index < batch.size(); index++) {
       Asked each = batch.get(index);
-      if (!taken[index]) {
-        each.onDone.accept(
-            new Failed(
-                Failed.Kind.UNAVAILABLE, "too many deletes wait for their purge; try again later"));
+      if (refusals.get(index).isPresent()) {
+        each.onDone.accept(new Failed(Failed.Kind.UNAVAILABLE, refusals.get(index).get()));
       } else {
         // A repeat whose delete has left the list is among those applied.
         long id = idOfCall.getOrDefault(DeleteBooks.idOf(each.call), current().appliedThrough());
@@ -452,7 +449,8 @@ public final class DeleteKeeper {
   private void change(Consumer<DeleteBooks> change, Consumer<AdminReply> onStored) {
     settings.store(
         stored -> {
-          DeleteBooks books = new DeleteBooks(stored, around.cluster().id());
+          DeleteBooks books =
+              new DeleteBooks(stored, around.cluster().id(), around.context().formats());
           change.accept(books);
           return books.close();
         },

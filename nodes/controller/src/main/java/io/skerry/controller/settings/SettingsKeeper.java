@@ -277,7 +277,8 @@ public final class SettingsKeeper {
   }
 
   private void send(Address node) {
-    around.link().send(node, new ControlMessage.Settings(current()));
+    // Only controllers need the calls, which can be many, and they read them from the store.
+    around.link().send(node, new ControlMessage.Settings(current().without(StoredCalls.SETTING)));
   }
 
   /** Stores all the changes that wait as one version. */

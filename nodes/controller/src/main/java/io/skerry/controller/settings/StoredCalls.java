@@ -1,11 +1,15 @@
 package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.format.Since;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.control.wire.ControlMessage.Serial;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,12 +27,25 @@ final class StoredCalls {
   /** A process is dropped once this many others have changed the settings since it last did. */
   private static final int PROCESSES_KEPT = 256;
 
-  /** A client's id has no floor, so the latest are kept. */
-  private static final int REQUEST_KEYS_KEPT = 4096;
+  /** A client's id has no floor, so it is kept for a time. */
+  static final Duration KEYS_KEPT_FOR = Duration.ofDays(7);
 
-  /** Both lists are oldest first. */
+  /** With this many that are too young to drop, no more are taken. */
+  static final int KEYS_MAX = 65_536;
+
+  /** These stay whatever the clock says. */
+  private static final int LATEST_KEYS_KEPT = 4096;
+
+  /**
+   * The lists are oldest first.
+   *
+   * @param keyHours when each request key came, in hours since 1970. A key without one is new
+   */
   @Since(4)
-  record Stored(List<Caller> callers, List<Long> requestKeys) {}
+  record Stored(
+      List<Caller> callers, List<Long> requestKeys, @Since(HOURS_LEVEL) List<Long> keyHours) {}
+
+  private static final int HOURS_LEVEL = 5;
 
   /**
    * One gateway process.
@@ -39,7 +56,7 @@ final class StoredCalls {
   record Caller(long process, long floor, List<Long> numbers) {}
 
   static final Setting<Stored> SETTING =
-      Setting.of("calls", Stored.class, new Stored(List.of(), List.of()));
+      Setting.of("calls", Stored.class, new Stored(List.of(), List.of(), List.of()));
 
   private static final class Window {
     final NavigableSet<Long> numbers = new TreeSet<>();
@@ -49,10 +66,14 @@ final class StoredCalls {
   private final SequencedMap<Long, Window> byProcess = new LinkedHashMap<>();
   private final SequencedSet<Long> requestKeys;
 
+  /** Those of the first request keys. */
+  private final Deque<Long> keyHours;
+
   StoredCalls(ClusterSettings settings) {
 
     Stored stored = settings.get(SETTING);
     requestKeys = new LinkedHashSet<>(stored.requestKeys);
+    keyHours = new ArrayDeque<>(stored.keyHours);
     for (Caller caller : stored.callers) {
       Window window = new Window();
       window.floor = caller.floor;
@@ -76,6 +97,27 @@ final class StoredCalls {
         && (serial.number() < window.floor || window.numbers.contains(serial.number()));
   }
 
+  /** Drops the request keys that have had their time, and says whether the call's own would fit. */
+  boolean makeRoomFor(Call call, long wallMillis) {
+    long oldestHour = Duration.ofMillis(wallMillis).minus(KEYS_KEPT_FOR).toHours();
+    while (requestKeys.size() > LATEST_KEYS_KEPT
+        && !keyHours.isEmpty()
+        && keyHours.getFirst() < oldestHour) {
+      keyHours.removeFirst();
+      requestKeys.removeFirst();
+    }
+    return requestKeyOf(call) == 0 || requestKeys.size() < KEYS_MAX;
+  }
+
+  /**
+   * Starts the time of each new request key. Until the format level allows that, none is dropped.
+   */
+  void dateNewKeys(long wallMillis, FormatLevel formats) {
+    while (formats.level() >= HOURS_LEVEL && keyHours.size() < requestKeys.size()) {
+      keyHours.add(Duration.ofMillis(wallMillis).toHours());
+    }
+  }
+
   void add(Call call) {
     Serial serial = call.serial().orElseThrow();
     Window window = byProcess.computeIfAbsent(serial.process(), _ -> new Window());
@@ -87,8 +129,8 @@ final class StoredCalls {
       byProcess.pollFirstEntry();
     }
     long key = requestKeyOf(call);
-    if (key != 0 && requestKeys.add(key) && requestKeys.size() > REQUEST_KEYS_KEPT) {
-      requestKeys.removeFirst();
+    if (key != 0) {
+      requestKeys.add(key);
     }
   }
 
@@ -102,6 +144,7 @@ final class StoredCalls {
             .toList();
     return callers.isEmpty()
         ? settings
-        : settings.with(SETTING, new Stored(callers, List.copyOf(requestKeys)));
+        : settings.with(
+            SETTING, new Stored(callers, List.copyOf(requestKeys), List.copyOf(keyHours)));
   }
 }
