@@ -11,6 +11,9 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
@@ -22,7 +25,7 @@ public final class OwnCertificate {
   private OwnCertificate() {}
 
   /**
-   * Returns when the first certificate of the node's chain expires.
+   * Returns when the first certificate of the node's chain expires, its authority included.
    *
    * @throws StartupException if a peer that dials this address would refuse the node
    */
@@ -39,7 +42,7 @@ public final class OwnCertificate {
         carry(client, server);
         carry(server, client);
       }
-      return firstExpiry(dialler.engine().getSession().getPeerCertificates());
+      return firstExpiry(dialler.engine().getSession().getPeerCertificates(), tls.authorities());
     } catch (DecoderException | SSLPeerUnverifiedException refusal) {
       throw new StartupException(
           "other nodes would refuse this node's certificate: %s. It must name the host %s, be in date, match an RSA or ECDSA --tls-key, and be signed by an authority in --tls-ca"
@@ -65,9 +68,16 @@ public final class OwnCertificate {
     channel.releaseOutbound();
   }
 
-  private static Instant firstExpiry(Certificate[] chain) {
-    return Arrays.stream(chain)
-        .map(certificate -> ((X509Certificate) certificate).getNotAfter().toInstant())
+  private static Instant firstExpiry(Certificate[] sent, List<X509Certificate> authorities) {
+    List<X509Certificate> chain = Arrays.stream(sent).map(X509Certificate.class::cast).toList();
+    var issuers = chain.stream().map(X509Certificate::getIssuerX500Principal).toList();
+    // A renewed authority may stand beside the old one.
+    Optional<X509Certificate> authority =
+        authorities.stream()
+            .filter(each -> issuers.contains(each.getSubjectX500Principal()))
+            .max(Comparator.comparing(X509Certificate::getNotAfter));
+    return Stream.concat(chain.stream(), authority.stream())
+        .map(certificate -> certificate.getNotAfter().toInstant())
         // One that the handshake could do without, such as an old cross-signature.
         .filter(Instant.now().minusSeconds(60)::isBefore)
         .min(Comparator.naturalOrder())

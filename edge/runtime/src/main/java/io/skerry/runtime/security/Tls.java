@@ -3,16 +3,22 @@ package io.skerry.runtime.security;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.skerry.runtime.StartupException;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
-import javax.net.ssl.SSLException;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's TLS material. A node that dials checks the certificate against the host that it dialled,
  * and the cluster secret tells the other end who is calling.
+ *
+ * @param authorities empty if they are the JDK's own
  */
-public record Tls(SslContext server, SslContext client) {
+public record Tls(SslContext server, SslContext client, List<X509Certificate> authorities) {
   /**
    * Reads PEM files.
    *
@@ -22,12 +28,20 @@ public record Tls(SslContext server, SslContext client) {
     try {
       SslContextBuilder client =
           SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+      List<X509Certificate> authorities = List.of();
       if (authority != null) {
-        client.trustManager(authority.toFile());
+        PemFile trusted = PemFile.read(authority);
+        client.trustManager(trusted.stream());
+        authorities = trusted.certificates();
       }
-      return new Tls(
-          SslContextBuilder.forServer(certificate.toFile(), key.toFile()).build(), client.build());
-    } catch (SSLException | IllegalArgumentException unusable) {
+      SslContextBuilder server =
+          SslContextBuilder.forServer(
+              PemFile.read(certificate).stream(), PemFile.read(key).stream());
+      return new Tls(server.build(), client.build(), authorities);
+    } catch (NoSuchFileException | AccessDeniedException unreadable) {
+      throw new StartupException(
+          "cannot set up TLS: cannot read " + unreadable.getFile(), unreadable);
+    } catch (IOException | CertificateException | IllegalArgumentException unusable) {
       throw new StartupException("cannot set up TLS: " + unusable.getMessage(), unusable);
     }
   }

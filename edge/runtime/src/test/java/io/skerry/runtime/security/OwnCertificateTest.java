@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.env.Address;
 import io.skerry.runtime.StartupException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,11 +24,12 @@ class OwnCertificateTest {
     String script =
         """
         openssl req -x509 KEY -days 9 -subj /CN=ca -keyout ca.key -out ca.pem
-        openssl req -x509 KEY -days 9 -subj /CN=other -keyout other.key -out other.pem
+        openssl req -x509 KEY -days 1 -subj /CN=other -keyout other.key -out other.pem
         openssl req KEY -subj /CN=node -keyout node.key -out node.csr
         echo 'subjectAltName=IP:127.0.0.1,IP:::1,DNS:*.example.com' > names
         sign() { openssl x509 -req -in node.csr -CA ca.pem -CAkey ca.key -extfile names "$@"; }
         sign -days 2 -out node.pem
+        sign -days 90 -out long.pem
         sign -days -1 -out expired.pem
         """
             .replace("KEY", key);
@@ -79,6 +81,33 @@ class OwnCertificateTest {
         .hasMessageContaining("certification path");
     assertThatThrownBy(() -> check("node.pem", "other.key", "ca.pem", "127.0.0.1"))
         .isInstanceOf(StartupException.class);
+  }
+
+  @Test
+  void itsOwnAuthorityCountsTowardItsExpiry() throws Exception {
+    Files.writeString(dir.resolve("both.pem"), read("other.pem") + read("ca.key") + read("ca.pem"));
+    assertThat(Duration.between(Instant.now(), check("long.pem", "node.key", "both.pem", "::1")))
+        .isBetween(Duration.ofDays(8), Duration.ofDays(9));
+  }
+
+  @Test
+  void aFileThatEndsWithinACertificateIsRefused() throws Exception {
+    String second = read("other.pem").strip();
+    for (int length :
+        new int[] {10, second.length() / 2, second.length() - 9, second.length() - 1}) {
+      Files.writeString(dir.resolve("cas"), read("ca.pem") + second.substring(0, length));
+      Files.writeString(dir.resolve("chain"), read("node.pem") + second.substring(0, length));
+      assertThatThrownBy(() -> check("node.pem", "node.key", "cas", "::1"))
+          .hasMessageContaining("cas ends in the middle");
+      assertThatThrownBy(() -> check("chain", "node.key", "ca.pem", "::1"))
+          .hasMessageContaining("chain ends in the middle");
+    }
+    Files.writeString(dir.resolve("cas"), read("ca.pem") + second);
+    assertThat(check("node.pem", "node.key", "cas", "::1")).isAfter(Instant.now());
+  }
+
+  private String read(String file) throws Exception {
+    return Files.readString(dir.resolve(file));
   }
 
   private Instant check(String certificate, String key, String authority, String host) {
