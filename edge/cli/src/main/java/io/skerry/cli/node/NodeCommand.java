@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
@@ -141,8 +142,11 @@ public abstract class NodeCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Sockets.warnOfMissingEpoll();
     PrometheusMetrics metrics = new PrometheusMetrics();
+    // A signal that comes while the files are first read must have them read again.
+    var loaded = new CompletableFuture<CredentialFiles>();
+    Hangup.handle(() -> loaded.join().reload());
     var credentials = new CredentialFiles(common.security, self.address(), metrics);
-    Hangup.handle(credentials::reload);
+    loaded.complete(credentials);
     HttpServer.Options serving =
         new HttpServer.Options(
             listen.resolve(),
