@@ -274,7 +274,7 @@ class ConsoleTest {
   @Test
   void staysUsableAtFullSizeBehindAToken() throws Exception {
     var local = HttpServer.Options.local();
-    Tokens tokens = Tokens.parse("tokens", "admin 0123456789abcdef0123");
+    Tokens tokens = Tokens.parse("tokens", "admin 0123456789abcdef0123\n");
     var options =
         new HttpServer.Options(
             local.address(), 1, local.limits(), () -> Credentials.withoutTls(tokens));

@@ -156,6 +156,39 @@ class DeploymentTest {
     assertReloadsAllOrNothing(gateway);
   }
 
+  @Test
+  void reloadsDoNotEndANodeThatIsStarting() throws Exception {
+    skerry = Programs.skerry();
+    String store = "--store=" + dir.resolve("store");
+    Programs.run(skerry, "init", store, "--log-nodes=l1,l2,l3", "--regions=1");
+    Path log = dir.resolve("l1.log");
+    running.add(
+        Programs.start(
+            log,
+            List.of(
+                skerry,
+                "log",
+                "--id=l1",
+                "--small",
+                store,
+                "--dir=" + dir.resolve("l1"),
+                "--listen=" + Programs.freePort(),
+                "--peer-listen=" + Programs.freePort())));
+    Process node = running.getLast().process();
+    Await.until(
+        "the launcher has started a JVM",
+        () ->
+            Stream.concat(Stream.of(node.toHandle()), node.descendants())
+                .anyMatch(each -> each.info().command().orElse("").endsWith("/java")));
+    Await.until(
+        "it listens or has ended",
+        () -> {
+          Programs.run("sh", "-c", "kill -HUP " + node.pid() + " || true");
+          return !node.isAlive() || Files.readString(log).contains("serves HTTP");
+        });
+    assertThat(node.isAlive()).isTrue();
+  }
+
   private void assertReloadsAllOrNothing(String gateway) throws Exception {
     String second = "the-token-of-a-second-team";
     String asAdmin = "--oauth2-bearer=" + ADMIN;
@@ -164,7 +197,7 @@ class DeploymentTest {
     Files.writeString(dir.resolve("tokens"), "write " + second + "\nadmin short\n");
     assertThat(curl(reload, "--data=", asAdmin)).contains("tokens, line 2").endsWith("500");
 
-    Files.writeString(dir.resolve("tokens"), "write " + second + " name=it\nadmin " + ADMIN);
+    Files.writeString(dir.resolve("tokens"), "write " + second + " name=it\nadmin " + ADMIN + "\n");
     Files.copy(dir.resolve("new-key.pem"), dir.resolve("key.pem"), REPLACE_EXISTING);
     assertThat(curl(reload, "--data=", asAdmin)).contains("stay in force").endsWith("500");
     assertThat(curl(gateway + "/metrics", asAdmin)).contains("\nskerry_reload_failed 1");

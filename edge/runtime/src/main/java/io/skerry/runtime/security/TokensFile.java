@@ -33,14 +33,22 @@ final class TokensFile {
   static List<Tokens.Listed> parse(String source, String text) {
     TokensFile file = new TokensFile(source);
     text.lines().forEachOrdered(file::read);
+    // Cut short, a line would confine its token to no db, or to another.
+    if (!bare(text.replaceFirst("(?s).*[\r\n]", "")).isEmpty()) {
+      throw file.mistake("no line break ends this line, so the file may be half written");
+    }
     return file.grants.entrySet().stream()
         .map(each -> new Tokens.Listed(each.getKey().getBytes(UTF_8), each.getValue()))
         .toList();
   }
 
+  private static String bare(String line) {
+    return line.replaceFirst("(^|\\h)#.*", "").replaceAll("\\h+", " ").strip();
+  }
+
   private void read(String line) {
     lineNumber++;
-    String bare = line.replaceFirst("(^|\\h)#.*", "").replaceAll("\\h+", " ").strip();
+    String bare = bare(line);
     if (bare.isEmpty()) {
       return;
     }

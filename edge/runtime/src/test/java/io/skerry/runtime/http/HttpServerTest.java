@@ -589,7 +589,8 @@ class HttpServerTest {
     assertThat(ask(server, "GET /later HTTP/1.1\r\n" + foreign + CLOSE)).startsWith("HTTP/1.1 204");
 
     String token = "r".repeat(16);
-    try (HttpServer guarded = start(Tokens.parse("test", "read " + token), Duration.ofHours(1))) {
+    try (HttpServer guarded =
+        start(Tokens.parse("test", "read " + token + "\n"), Duration.ofHours(1))) {
       assertThat(
               ask(guarded, read + "g1.example\r\nAuthorization: Token " + token + "\r\n" + CLOSE))
           .startsWith("HTTP/1.1 200");
@@ -623,7 +624,8 @@ class HttpServerTest {
     String write = "w".repeat(16);
     String admin = "a".repeat(16);
     String basic = Base64.getEncoder().encodeToString(("me:" + write).getBytes(UTF_8));
-    Tokens tokens = Tokens.parse("test", "write " + write + " # agents\r\n# note\nadmin " + admin);
+    Tokens tokens =
+        Tokens.parse("test", "write " + write + " # agents\r\n# note\nadmin " + admin + "\n");
     try (HttpServer guarded = start(tokens, Duration.ofSeconds(30))) {
       for (String form :
           List.of(

@@ -3,6 +3,7 @@ package io.skerry.runtime.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.runtime.StartupException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +48,23 @@ class TokensTest {
     }
   }
 
+  @Test
+  void noFileThatIsCutShortGrantsWhatTheWholeDoesNot() {
+    String whole =
+        "admin %s\r\nadmin %s-long name=acme db=acme-steel # theirs\n".formatted(ONE, TWO);
+    int refused = 0;
+    for (int length = 0; length <= whole.length(); length++) {
+      try {
+        Tokens cut = Tokens.parse("tokens", whole.substring(0, length));
+        assertThat(Tokens.parse("tokens", whole).writers()).containsAll(cut.writers());
+      } catch (StartupException _) {
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1, whole.length() - 1);
+  }
+
   private static Tokens parse(String text) {
-    return Tokens.parse("tokens", text.replace("ONE", ONE).replace("TWO", TWO));
+    return Tokens.parse("tokens", text.replace("ONE", ONE).replace("TWO", TWO) + "\n");
   }
 }
