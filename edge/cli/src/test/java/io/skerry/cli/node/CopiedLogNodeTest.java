@@ -79,6 +79,15 @@ class CopiedLogNodeTest {
     assertThatCode(() -> command.checkOptionsAgainst(store)).doesNotThrowAnyException();
   }
 
+  @Test
+  void aCopyIsRefusedIfTheLastAddressAcceptsConnectionsAndSaysNothing() throws Exception {
+    command.directory = copy();
+    close();
+    silent = new ServerSocket(silent.getLocalPort(), 50, InetAddress.getLoopbackAddress());
+    assertThatThrownBy(() -> command.checkOptionsAgainst(store))
+        .hasMessageContaining("--original-is-stopped");
+  }
+
   /** Copies until the file system's coarse clock has moved on. */
   private Path copy() throws IOException, InterruptedException {
     for (int attempt = 0; attempt < 100; attempt++) {

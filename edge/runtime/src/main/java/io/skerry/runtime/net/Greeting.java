@@ -56,12 +56,16 @@ public final class Greeting {
     return greet(process, loop, tls).join() || plain.join();
   }
 
-  /** Whether a connection to an address is neither accepted nor refused. Blocks. */
+  /**
+   * Whether an address neither refuses a connection nor says anything on it. A proxy or the kernel
+   * accepts connections for a process that is cut off or paused. Blocks.
+   */
   public static boolean isSilent(Address address) {
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
       socket.connect(
           new InetSocketAddress(address.host(), address.port()), (int) PATIENCE.toMillis());
-      return false;
+      socket.setSoTimeout((int) PATIENCE.toMillis());
+      return socket.getInputStream().read() < 0;
     } catch (IOException failure) {
       return !(failure instanceof ConnectException);
     }
