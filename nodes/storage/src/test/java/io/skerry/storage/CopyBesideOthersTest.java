@@ -2,6 +2,7 @@ package io.skerry.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.SettingsStore;
@@ -209,28 +210,36 @@ class CopyBesideOthersTest {
   }
 
   @Test
-  void aBackupOutlastsAnyNumberOfPurges() throws IOException {
-    SimStore store = source.copy();
+  void aBackupOutlastsManyPurges() throws IOException {
     long[] purges = {0};
-    ObjectStore purging =
-        new WatchedStore(
-            store,
-            key -> {
-              if (ObjectKeys.isData(key) && purges[0] < 30) {
-                long id = ++purges[0];
-                Deletes deletes = new Deletes(List.of(), id, id, id, id, 0);
-                SettingsStore.update(store, old -> old.with(Deletes.SETTING, deletes));
-                flushMore();
-                FileInfo rewritten = rig.manifest(0).files().getLast();
-                store.put(rewritten.name(), Slice.of(source.get(rewritten.name()).orElseThrow()));
-                new Manifest(0, id, List.of(rewritten), List.of())
-                    .save(store, ManifestKey.of(rig.world.cluster(), 0, 2, id, id + 1, id).key());
-                store.delete(key);
-              }
-            });
-    backUp(purging, backups);
+    backUp(purgedAtEachRead(purges, 30), backups);
     assertThat(purges[0]).isEqualTo(30);
     assertThat(verify(backups).problems()).isEmpty();
+  }
+
+  @Test
+  void aBackupThatPurgesAlwaysOvertakeEndsAndSaysSo() {
+    assertThatThrownBy(() -> backUp(purgedAtEachRead(new long[1], 200), backups))
+        .hasMessageContaining("purges have replaced the files of region 0");
+  }
+
+  private ObjectStore purgedAtEachRead(long[] purges, int most) {
+    SimStore store = source.copy();
+    return new WatchedStore(
+        store,
+        key -> {
+          if (ObjectKeys.isData(key) && purges[0] < most) {
+            long id = ++purges[0];
+            Deletes deletes = new Deletes(List.of(), id, id, id, id, 0);
+            SettingsStore.update(store, old -> old.with(Deletes.SETTING, deletes));
+            flushMore();
+            FileInfo rewritten = rig.manifest(0).files().getLast();
+            store.put(rewritten.name(), Slice.of(source.get(rewritten.name()).orElseThrow()));
+            new Manifest(0, id, List.of(rewritten), List.of())
+                .save(store, ManifestKey.of(rig.world.cluster(), 0, 2, id, id + 1, id).key());
+            store.delete(key);
+          }
+        });
   }
 
   @Test

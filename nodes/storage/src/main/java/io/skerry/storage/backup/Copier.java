@@ -36,6 +36,11 @@ public final class Copier {
   /** Two do, unless the hold lapses or cannot be taken. */
   private static final int ATTEMPTS = 20;
 
+  /** An erasure must not wait for a backup, so a steady stream of them can keep one from ending. */
+  private static final int ATTEMPTS_BESIDE_PURGES = 50;
+
+  private static final int ATTEMPTS_PER_WARNING = 5;
+
   private final ObjectStore source;
   private final ClaimedStore target;
   private final Workforce workforce;
@@ -121,6 +126,7 @@ public final class Copier {
       ClusterSpec cluster, StoredRegion region, Hold hold, RegionJob job) throws IOException {
     Optional<ManifestKey> newest = region.newest(source);
     int attempts = 0;
+    int purged = 0;
     long purgedBefore = 0;
     while (newest.isPresent()) {
       try {
@@ -141,11 +147,25 @@ public final class Copier {
         if (next.isEmpty() || next.equals(newest) || (!overruled && ++attempts == ATTEMPTS)) {
           throw failure;
         }
+        if (overruled && ++purged % ATTEMPTS_PER_WARNING == 0) {
+          onOvertaken(region.id(), purged);
+        }
         purgedBefore = deletes.purgedThrough();
         newest = next;
       }
     }
     return Optional.empty();
+  }
+
+  private static void onOvertaken(int region, int times) throws IOException {
+    String text =
+        ("purges have replaced the files of region %d before they were copied, %d times in a row."
+                + " Pause delete --purge until the copy is done")
+            .formatted(region, times);
+    if (times >= ATTEMPTS_BESIDE_PURGES) {
+      throw new IOException(text);
+    }
+    LOG.warn("{}", text);
   }
 
   /**
