@@ -86,7 +86,7 @@ class BackupOfCopyTest {
   }
 
   @Test
-  void backupsFromBeforeTheFinalizeGoOnAndAreToldByTheLocation() throws Exception {
+  void backupsFromBeforeTheFinalizeAreToldByTheLocationAndThenByTheOperator() throws Exception {
     SimStore old = rig.world.store().copy();
     new LevelStore(old).format(new Levels(3, 3));
     backUp(old, HERE);
@@ -94,7 +94,8 @@ class BackupOfCopyTest {
     assertThat(latest().source().token()).isEmpty();
     assertThatIOException().isThrownBy(() -> backUp(old.copy(), "/new"));
     new LevelStore(old).raise(4);
-    backUp(old, HERE);
+    assertThatIOException().isThrownBy(() -> backUp(old, HERE));
+    backUp(old, backups, HERE, latest().number());
     assertThat(old.list("cluster/backups/")).containsExactly(latest().source().token());
   }
 

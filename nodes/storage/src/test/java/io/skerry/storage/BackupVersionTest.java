@@ -84,6 +84,17 @@ class BackupVersionTest {
     assertThat(new Backups(backups).verify(2, Workforce.SERIAL).problems()).isEmpty();
   }
 
+  @Test
+  void aBackupThatLeftNoTokenIsFollowedOnlyOnTheOperatorsWord() throws Exception {
+    backUp();
+    new LevelStore(source).raise(4);
+    assertThatThrownBy(() -> new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0))
+        .hasMessageContaining("--moved-since 1");
+    backUp();
+    assertThat(new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0).number())
+        .isEqualTo(3);
+  }
+
   private List<String> keysThatHoldTheName() {
     return backups.list("").stream()
         .filter(key -> new String(backups.get(key).orElseThrow(), ISO_8859_1).contains(NAME))
@@ -95,6 +106,8 @@ class BackupVersionTest {
   }
 
   private void backUp() throws IOException {
-    new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0);
+    Backup backup = new Backup(new Copier(source, backups, Workforce.SERIAL));
+    backup.movedSince(new Backups(backups).numbers().size());
+    backup.run(0);
   }
 }

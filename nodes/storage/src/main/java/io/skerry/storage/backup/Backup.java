@@ -146,7 +146,10 @@ public final class Backup {
   /** A copy of a cluster has its id, and must not add to its backups or prune them. */
   private void requireSameCluster(Catalog latest, String location) throws IOException {
     String doubt;
-    if (!latest.isTakenFrom(copier.source())) {
+    if (latest.source().token().isEmpty()
+        && new LevelStore(copier.source()).level() >= Catalog.TOKEN_LEVEL) {
+      doubt = "that backup is from before format level 4, and left nothing to recognise it by";
+    } else if (!latest.isTakenFrom(copier.source())) {
       doubt =
           "its store lacks %s, which that backup left there, so it seems to be older"
               .formatted(latest.source().token());
@@ -157,7 +160,7 @@ public final class Backup {
     }
     throw new IOException(
         ("this may be a copy of the cluster of backup %1$d: %2$s. Back a copy up to another place."
-                + " If it is the same cluster, and has only moved, give --moved-since %1$d once")
+                + " If it is the same cluster, give --moved-since %1$d once")
             .formatted(latest.number(), doubt));
   }
 
