@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Which of its entries a forced topic keeps. Region 0 is in its second epoch, has ten entries, and
@@ -75,16 +76,14 @@ class BaselineTest {
    * The log's checkpoint names no origin, as after a restore. The manifest has a delete or none.
    */
   @ParameterizedTest
-  @CsvSource({"4, true", "3, true", "3, false"})
-  void entriesWaitAtEitherFormatLevelThoughOriginsAreMissing(int level, boolean hasDelete)
-      throws IOException {
+  @ValueSource(booleans = {true, false})
+  void entriesWaitThoughOriginsAreMissing(boolean hasDelete) throws IOException {
     Client.Lease lease = client.takeOver(0);
     Checkpoint plain = ManifestKey.of(world.cluster(), 0, 3, 1, 2, 5).checkpoint();
     client.call("a checkpoint", done -> lease.writer.publish(plain, () -> done.accept(1)));
     ManifestKey other = ManifestKey.of(world.cluster(), 0, 3, 2, 3, 6);
     ManifestKey manifest =
         hasDelete ? other.with(new Origin(state().owner().claimOf(3), 10, 8)) : other;
-    cluster.ids().forEach(id -> cluster.host(id).setFormatLevel(level));
     force(List.of(manifest));
 
     awaitQuestion().answer(world.store(), List.of(0));

@@ -11,10 +11,12 @@ import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.RecoveryBaseline;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
+import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +66,22 @@ class FirstManifestTest {
   void oneWithNoFileLeftIsPassedOver() throws IOException {
     files.forEach(file -> store.delete(file.name()));
     assertThat(forced()).isEmpty();
+  }
+
+  @Test
+  void theTableOfAFirstFlushThatWasCutShortShowsNoLoss() throws IOException {
+    Rig cut = new Rig(1, 1);
+    cluster.format(cut.world.store());
+    cut.world.store().delayPuts(key -> key.startsWith(ManifestKey.PREFIX), Duration.ofHours(1));
+    cut.host("g1").post(() -> cut.sender.write(0, Devices.batch(1, 1, 2, 3, 4, 5, 6, 7, 8, 9)));
+    cut.runMillis(100);
+    cut.askToFlush(0);
+    cut.await("a table", () -> cut.storedObjects(0).stream().anyMatch(ObjectKeys::isTable));
+
+    SimStore next = new SimWorld(0, cluster).store();
+    new Restore(new Copier(cut.world.store(), next, Workforce.SERIAL), OptionalLong.empty(), false)
+        .run("new", cluster.founders());
+    assertThat(Baseline.load(next, 0).manifests()).isEmpty();
   }
 
   private List<ManifestKey> forced() throws IOException {

@@ -83,24 +83,6 @@ class LostEntryTest {
   }
 
   @Test
-  void noRowShowsUnderAnotherSeriesIfItStartedTheNumbersAgain() throws IOException {
-    rig.restartAt(3);
-    rig.write(0, 2, 0);
-    rig.lead("s1", 0);
-    loseTheNextEntry();
-    Sender other = anotherSender();
-    write(other, 4);
-    rig.lead("s1", 0);
-    write(other, 1);
-    waiveThrough(7);
-    takeOver();
-
-    assertThat(values("left", rig.sender)).containsExactly(1, 2);
-    assertThat(values("last", rig.sender)).containsExactly(2);
-    assertThat(values("left", other)).containsExactly(5);
-  }
-
-  @Test
   void theRegionTakesWritesAgainIfItWasTheLast() throws IOException {
     rig.write(0, 2, 0);
     loseTheNextEntry();

@@ -12,6 +12,7 @@ import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Digests;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
@@ -20,6 +21,7 @@ import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.Selector;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.manifest.FileSet;
+import io.skerry.storage.manifest.KeptTables;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.manifest.SharedFiles;
@@ -112,18 +114,17 @@ class PurgeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void noManifestKeepsTheKeysOfABufferThatFilledUp(int formatLevel) throws IOException {
-    rig.restartAt(formatLevel);
+  @ValueSource(booleans = {false, true})
+  void noManifestKeepsTheKeysOfABufferThatFilledUp(boolean recovered) throws IOException {
     rig.write(0, 5, 100);
     rig.host("s1").post(() -> rig.node("s1").regions().get(0).data().freeze());
     rig.host("s1").post(() -> rig.node("s1").regions().get(0).openLeader().flushThrough(0));
-    rig.await(
-        "a flush in mid-numbering",
-        () ->
-            formatLevel == 3
-                ? rig.manifest(0).definitions().length() > 0
-                : rig.manifest(0).table().isPresent());
+    rig.await("a flush in mid-numbering", () -> rig.manifest(0).table().isPresent());
+    if (recovered) {
+      var table = rig.manifest(0).loadTable(rig.world.store(), new Digests(0), _ -> {});
+      KeptTables.keep(rig.world.store(), 0, rig.manifest(0), table);
+      assertThat(KeptTables.of(rig.world.store(), 0)).hasSize(1);
+    }
     purgePadding();
     for (String key : rig.storedObjects(0)) {
       assertThat(new String(rig.world.store().get(key).orElseThrow(), ISO_8859_1))

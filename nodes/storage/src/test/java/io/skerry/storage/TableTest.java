@@ -6,29 +6,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.Baseline;
+import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Waiver;
-import io.skerry.rows.BatchBuilder;
-import io.skerry.series.Matcher;
-import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
-import io.skerry.series.SeriesCursor;
-import io.skerry.series.SeriesSnapshot;
+import io.skerry.storage.backup.RecoveryBaseline;
 import io.skerry.storage.data.LoggedPoints;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.StorageSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableTest {
   private static final StorageSettings SETTINGS =
       StorageSettings.tiny().withWriteBufferBytes(1 << 20).withFlushAge(Duration.ofHours(1));
-  private static final String LONG = "x".repeat(100);
 
   private final Set<String> written = new TreeSet<>();
   private Rig rig = new Rig(1, 1, SETTINGS);
@@ -49,27 +47,6 @@ class TableTest {
     rig.flush(0);
     assertAllShow();
     assertThat(rig.manifest(0).files()).allMatch(data("s3")::describes);
-  }
-
-  @Test
-  void belowLevel4TheTableEndsAtEachFlushAndIsNotStored() {
-    rig.restartAt(3);
-    write(0, 100);
-    rig.flush(0);
-    assertThat(data("s1").table()).isNull();
-    assertThat(loggedBytes(0, 100)).isGreaterThan(10_000);
-    assertThat(rig.manifest(0).table()).isEmpty();
-    assertThat(rig.manifest(0).files()).allMatch(file -> file.table() == 0);
-
-    rig.restartAt(4);
-    write(50, 150);
-    assertAllShow();
-    rig.flush(0);
-    write(0, 150);
-    rig.flush(0);
-    assertThat(loggedBytes(0, 150)).isLessThan(1_500);
-    rig.lead("s2", 0);
-    assertAllShow();
   }
 
   @Test
@@ -123,7 +100,7 @@ class TableTest {
     for (int round = 0; round < 100; round++) {
       write(5 * round, 5 * round + 5);
       rig.flush(0);
-      assertThat(rig.manifest(0).tableObjects()).hasSizeBetween(1, 4);
+      assertThat(rig.manifest(0).table().orElseThrow().segments()).hasSizeBetween(1, 4);
     }
     List<String> objects = rig.manifest(0).tableObjects();
     write(0, 500);
@@ -180,7 +157,8 @@ class TableTest {
   @Test
   void aMoveMendsADamagedTable() {
     writeAroundAFlush();
-    storedTables().forEach(key -> rig.world.store().put(key, Slice.of(LONG.getBytes(ISO_8859_1))));
+    storedTables()
+        .forEach(key -> rig.world.store().put(key, Slice.of("damaged".getBytes(ISO_8859_1))));
     rig.move(0, "s2");
     assertAllShow();
   }
@@ -218,8 +196,9 @@ class TableTest {
     written.removeIf(point -> point.endsWith("@" + nanos));
     failOverWithoutTheTable();
 
-    new Baseline(100, List.of()).store(rig.world.store(), 0);
-    new Waiver(List.of(new Waiver.Region(0, 2))).store(rig.world.store(), 0, 100);
+    assertThat(RecoveryBaseline.lostTables(rig.world.store(), rig.world.cluster(), 0).get(0))
+        .contains(rig.manifest(0).tableObjects());
+    forceRecovery();
     rig.await("the replay", () -> !data("s2").unreadable());
     write(0, 200);
     assertAllShow();
@@ -244,6 +223,123 @@ class TableTest {
     rig.flush(0);
     rig.await("the manifest to go", () -> !rig.storedObjects(0).contains(checkpoint.key()));
 
+    assertThat(export(checkpoint, entries)).isEqualTo(unflushed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldLogWithProvisionalEntriesIsExported(boolean tableRestarts) throws IOException {
+    write(0, 100);
+    rig.flush(0);
+    var checkpoint = rig.log.state(0).checkpoint();
+    written.clear();
+    rig.world.store().delayGets(key -> key.endsWith(".table"), Duration.ofSeconds(1));
+    rig.lead("s2", 0);
+    write(95, 105);
+    rig.await("the table", () -> !data("s2").lacksTable());
+    write(0, 150);
+    Set<String> unflushed = Set.copyOf(written);
+    List<Slice> entries = rig.log.entries(0);
+
+    if (tableRestarts) {
+      forceRecovery();
+      rig.host("s2").post(rig.node("s2").regions().get(0).openLeader()::restartTable);
+    }
+    write(300, 400);
+    rig.flush(0);
+    rig.lead("s3", 0);
+    write(0, 1);
+    rig.flush(0);
+    rig.runMillis(10_000);
+    assertThat(rig.storedObjects(0)).doesNotContain(checkpoint.key());
+    assertThat(export(checkpoint, entries)).isEqualTo(unflushed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void eitherCopyOfATableWillDoAndTheNextFlushMakesAnother(int lost) {
+    writeAroundAFlush();
+    rig.world.store().delete(rig.manifest(0).tableObjects().get(lost));
+    rig.host("s1").kill();
+    rig.lead("s2", 0);
+    assertAllShow();
+
+    rig.runMillis(5_000);
+    write(0, 1);
+    rig.flush(0);
+    assertThat(storedTables()).containsAll(rig.manifest(0).tableObjects());
+  }
+
+  @Test
+  void aDamagedCopyIsReplaced() {
+    write(0, 100);
+    rig.flush(0);
+    String damaged = rig.manifest(0).tableObjects().getFirst();
+    rig.world.store().put(damaged, Slice.of(new byte[100]));
+    write(0, 100);
+    rig.lead("s2", 0);
+    assertAllShow();
+    rig.flush(0);
+    assertThat(rig.manifest(0).tableObjects()).hasSize(2).doesNotContain(damaged);
+  }
+
+  @Test
+  void aTableGetsItsSecondCopyAtTheFirstFlushAfterTheFinalize() {
+    rig.restartAt(4);
+    write(0, 100);
+    rig.flush(0);
+    assertThat(rig.manifest(0).tableObjects()).hasSize(1);
+    rig.restartAt(5);
+    write(0, 100);
+    rig.flush(0);
+    assertThat(rig.manifest(0).tableObjects()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecoveryGivesUpNeitherASoundTableNorLaterWrites(boolean foundLost) throws IOException {
+    writeAroundAFlush();
+    String key = storedTables().getFirst();
+    Slice saved = Slice.of(rig.world.store().get(key).orElseThrow());
+    if (foundLost) {
+      storedTables().forEach(rig.world.store()::delete);
+    }
+    forceRecovery();
+    if (foundLost) {
+      write(0, 100);
+    }
+    failOverWithoutTheTable();
+    assertThat(data("s2").loss()).contains(key);
+
+    rig.world.store().put(key, saved);
+    rig.await("the replay", () -> !data("s2").unreadable());
+    assertAllShow();
+  }
+
+  @Test
+  void entriesThatDoNotUseALostTableDoNotWaitForIt() {
+    write(0, 100);
+    rig.flush(0);
+    storedTables().forEach(rig.world.store()::delete);
+    rig.world.store().failPuts(key -> key.startsWith("regions/"));
+    rig.host("s1").kill();
+    rig.lead("s2", 0);
+    write(50, 150);
+    assertAllShow();
+    write(0, 60);
+    rig.lead("s3", 0);
+    assertAllShow();
+  }
+
+  /** What the command and then the log store. */
+  private void forceRecovery() throws IOException {
+    Baseline baseline = RecoveryBaseline.prepare(rig.world.store(), rig.world.cluster(), 0);
+    baseline.store(rig.world.store(), 0);
+    new Waiver(List.of(new Waiver.Region(0, rig.log.state(0).nextSequence() - 1)))
+        .store(rig.world.store(), 0, baseline.epoch());
+  }
+
+  private Set<String> export(Checkpoint checkpoint, List<Slice> entries) throws IOException {
     Set<String> exported = new TreeSet<>();
     var points =
         new LoggedPoints(
@@ -251,11 +347,12 @@ class TableTest {
             rig.world.cluster(),
             0,
             checkpoint,
-            buffer -> exported.addAll(pointsOf(buffer.scan(Selection.of()))));
-    points.add(entries.get(1), 2);
-    points.add(entries.get(2), 3);
-    assertThat(points.finish(3)).isTrue();
-    assertThat(exported).isEqualTo(unflushed);
+            buffer -> exported.addAll(Devices.pointsOf(buffer.scan(Selection.of()))));
+    for (int at = (int) checkpoint.sequence(); at < entries.size(); at++) {
+      points.add(entries.get(at), at + 1);
+    }
+    assertThat(points.finish(entries.size())).isTrue();
+    return exported;
   }
 
   private void writeAroundAFlush() {
@@ -299,15 +396,12 @@ class TableTest {
   }
 
   private void send(int region, int from, int to) {
-    BatchBuilder batch = new BatchBuilder();
     nanos++;
-    for (long device = from; device < to; device++) {
-      batch.point("kwh", Map.of("device", device + LONG), nanos, device);
-      if (region == 0) {
-        written.add(device + LONG + "=" + device + "@" + nanos);
-      }
+    if (region == 0) {
+      IntStream.range(from, to).forEach(device -> written.add(Devices.point(device, nanos)));
     }
-    rig.host("g1").post(() -> rig.sender.write(region, batch.build()));
+    Slice batch = Devices.batch(nanos, IntStream.range(from, to).toArray());
+    rig.host("g1").post(() -> rig.sender.write(region, batch));
   }
 
   private void assertAllShow() {
@@ -315,24 +409,7 @@ class TableTest {
   }
 
   private void assertAllShowOn(String node) {
-    try (SeriesSnapshot snapshot = rig.pin(node, 0, !node.equals(rig.owner(0))).orElseThrow()) {
-      assertThat(pointsOf(snapshot.open(Selection.of(Matcher.metric("kwh")), ScanGuard.NONE)))
-          .isEqualTo(written);
-    }
-  }
-
-  private static Set<String> pointsOf(SeriesCursor cursor) {
-    Set<String> shown = new TreeSet<>();
-    try (cursor) {
-      while (cursor.next()) {
-        String device = cursor.key().toLabels().get("device");
-        var points = cursor.points();
-        for (int at = 0; at < points.size(); at++) {
-          shown.add(device + "=" + points.values()[at] + "@" + points.timestamps()[at]);
-        }
-      }
-    }
-    return shown;
+    assertThat(Devices.shownBy(rig, node)).isEqualTo(written);
   }
 
   private List<String> storedTables() {

@@ -45,7 +45,10 @@ public final class PartEntry {
     NOTHING,
     /** A numbering from 0. If the numbers are the table's, that starts again. */
     AFRESH,
-    /** A numbering that goes on from the table which earlier leaders have left. */
+    /**
+     * A numbering that goes on from the table which earlier leaders have left. Its later entries
+     * may say so again.
+     */
     FROM_TABLE,
     /** Only a buffer of the leader's. */
     BUFFER
@@ -115,12 +118,19 @@ public final class PartEntry {
 
   /** An entry that is no part, and only starts the table again. */
   public static Slice startingTable(int numbering) {
+    return withoutPart(new TablePlace(Start.AFRESH, numbering, 0, numbering, 0), Slice.EMPTY);
+  }
+
+  /** An entry that is no part, and only has a place in the table, and perhaps definitions. */
+  public static Slice withoutPart(TablePlace place, Slice definitions) {
     ByteWriter out = new ByteWriter();
-    var place = new TablePlace(Start.AFRESH, numbering, 0, numbering, 0);
-    // It is not routine, so it gives the length of its definitions though it has none.
+    // It is not routine, so it gives the length of its definitions even if it has none.
     writeSender(out, versionOf(place, 0) & ~AppendRecords.ROUTINE, 0, 0, 0);
-    out.writeVarInt(0);
-    writePlace(out, place, 0);
+    if (definitions.length() == 0) {
+      out.writeVarInt(0);
+    }
+    writePlace(out, place, definitions.length());
+    out.write(definitions);
     return out.slice();
   }
 
@@ -181,7 +191,7 @@ public final class PartEntry {
     definitionsOffset = in.skip(definitionsLength);
   }
 
-  /** False for one that is only {@linkplain #startingTable starting the table}. */
+  /** False for one that is {@link #withoutPart}. */
   public boolean isPart() {
     return cut != 0 || in.hasRemaining();
   }

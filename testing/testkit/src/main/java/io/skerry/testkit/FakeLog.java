@@ -28,6 +28,7 @@ public final class FakeLog {
   private static final class Region {
     RegionState state = RegionState.INITIAL;
     boolean damaged;
+    List<Long> lost = List.of();
     final List<Slice> entries = new ArrayList<>();
     final List<Waiter> waiters = new ArrayList<>();
   }
@@ -63,6 +64,11 @@ public final class FakeLog {
   /** Has the region's entries fail their checksums on every replica, or pass again. */
   public void setDamaged(int region, boolean damaged) {
     region(region).damaged = damaged;
+  }
+
+  /** Has every replica lack just these entries of the region. */
+  public void setLost(int region, List<Long> sequences) {
+    region(region).lost = sequences;
   }
 
   public void askToFlush(int region) {
@@ -161,7 +167,7 @@ public final class FakeLog {
   private void read(Waiter waiter) {
     LogMessage.Read read = waiter.read;
     Region region = region(read.region());
-    if (region.damaged && read.replay()) {
+    if ((region.damaged || region.lost.contains(read.fromSequence())) && read.replay()) {
       var gap = LogMessage.Unserved.Cause.GAP;
       List<Address> replicas = List.of(context.self().address());
       channel.send(waiter.client, new LogMessage.Unserved(read.topic(), read.id(), gap, replicas));
@@ -192,7 +198,9 @@ public final class FakeLog {
     ByteWriter out = new ByteWriter();
     if (read.fromSequence() > region.state.checkpoint().sequence()) {
       for (long sequence = read.fromSequence();
-          sequence < region.state.nextSequence() && out.size() < read.maxBytes();
+          sequence < region.state.nextSequence()
+              && out.size() < read.maxBytes()
+              && !region.lost.contains(sequence);
           sequence++) {
         out.writeSized(region.entries.get((int) sequence - 1));
       }

@@ -96,6 +96,13 @@ public final class ForceRecoveryCommand implements Callable<Integer> {
                       "region %d will not be readable in full: the store has lost %s. Put that"
                           + " back, or restore a backup%n",
                       region, String.join(", ", keys)));
+      RecoveryBaseline.lostTables(objects, cluster, id)
+          .forEach(
+              (region, loss) ->
+                  System.out.printf(
+                      "region %d loses any unflushed writes to the series in its table: %s. Put"
+                          + " that back to keep them%n",
+                      region, loss));
       for (LostEntry lost : RecoveryBaseline.lostEntries(objects, cluster, id)) {
         System.out.printf(
             "region %d loses entry %d, which every replica lacks, and %s%n",

@@ -115,6 +115,15 @@ public final class Problems {
         "Put the object back, or follow \"Force a recovery\" in the runbook.");
   }
 
+  static Problem ofStuckReplays(List<Integer> regions, String firstCause) {
+    return new Problem(
+        true,
+        "Writes and reads of " + named("region", regions) + " are blocked.",
+        "Region %d cannot replay its unflushed writes: %s."
+            .formatted(regions.getFirst(), firstCause),
+        "Put the object or a sound log disk back, or follow \"Force a recovery\" in the runbook.");
+  }
+
   static Problem ofNameKeptApart(String name) {
     return new Problem(
         false,

@@ -33,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The cluster as operators see it, in answers and in metrics. */
@@ -48,6 +50,10 @@ public final class Views {
   private final WaitBoard waits;
   private final Set<Region> unserved = new HashSet<>();
   private final Set<Region> held = new HashSet<>();
+
+  /** By region, what its leader's replay waits for in vain. */
+  private final SortedMap<Integer, String> stuck = new TreeMap<>();
+
   private final BitSet blockedTopics = new BitSet();
 
   public Views(Surroundings around, Roster roster, RegionMap regions, WaitBoard waits) {
@@ -68,6 +74,12 @@ public final class Views {
       unserved.remove(region);
     } else {
       unserved.add(region);
+    }
+    RegionReport report = region.holder == null ? null : region.holder.report(region.id);
+    if (report != null && report.isStuck() && region.served() && !region.retired) {
+      stuck.put(region.id, report.cause());
+    } else {
+      stuck.remove(region.id);
     }
   }
 
@@ -169,6 +181,7 @@ public final class Views {
         .ifPresent(problems::add);
     around.storeAccess().problem().ifPresent(problems::add);
     firstDamage().ifPresent(problems::add);
+    stuckReplays().ifPresent(problems::add);
     around.certificates().problem().ifPresent(problems::add);
     problems.sort(Comparator.comparing(problem -> !problem.blocking()));
     return new AdminReply.Problems(problems);
@@ -184,6 +197,7 @@ public final class Views {
       problems.addAll(new Problems(logNodes, topicViews(topics)).ofBlockedTopics());
     }
     firstDamage().ifPresent(problems::add);
+    stuckReplays().ifPresent(problems::add);
     if (!problems.isEmpty()) {
       var outage =
           new ControlMessage.Outage(
@@ -203,6 +217,11 @@ public final class Views {
         .filter(RegionReport::showsDamage)
         .min(Comparator.comparingInt(RegionReport::region))
         .map(report -> Problems.ofLostManifest(report.region(), report.cause()));
+  }
+
+  private Optional<Problem> stuckReplays() {
+    return Optional.ofNullable(stuck.firstEntry())
+        .map(first -> Problems.ofStuckReplays(List.copyOf(stuck.keySet()), first.getValue()));
   }
 
   private List<NodeView> nodeViews(Topics topics) {
@@ -312,7 +331,7 @@ public final class Views {
   private RegionView view(Region region, Topics topics) {
     boolean blocked = topics.blocked(region.topic);
     String state;
-    if (blocked) {
+    if (blocked || stuck.containsKey(region.id)) {
       state = "blocked";
     } else if (awaitsSeal(region.id)) {
       state = "splitting";
@@ -338,7 +357,9 @@ public final class Views {
         state,
         region.bufferBytes,
         blocked || !region.served() ? 0 : Math.max(0, region.bytesPerSecond),
-        blocked ? "its log topic commits nothing" : Quarantine.cause(region));
+        blocked
+            ? "its log topic commits nothing"
+            : stuck.getOrDefault(region.id, Quarantine.cause(region)));
   }
 
   private NodeView view(Member node, Topics topics, int regionsLed, boolean outage) {

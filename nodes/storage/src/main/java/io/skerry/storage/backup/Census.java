@@ -48,7 +48,8 @@ record Census(Set<Integer> written) {
       }
     }
     return unexplained.stream()
-        .anyMatch(key -> !ObjectKeys.isFlag(key) && ObjectKeys.epochOf(key).isPresent());
+        .filter(key -> !ObjectKeys.isFlag(key) && !ObjectKeys.isTable(key))
+        .anyMatch(key -> ObjectKeys.epochOf(key).isPresent());
   }
 
   /** The regions that were written to, and whose points are in none of these manifests. */

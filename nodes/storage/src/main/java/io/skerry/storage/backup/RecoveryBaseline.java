@@ -12,11 +12,16 @@ import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.LostEntry;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.logclient.Origin;
+import io.skerry.logclient.Waiver;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.SeriesTable;
+import io.skerry.rows.Digests;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
+import io.skerry.storage.manifest.KeptTables;
+import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
 import java.io.IOException;
@@ -75,7 +80,43 @@ public final class RecoveryBaseline {
             .ifPresent(mended -> byRegion.put(region, mended));
       }
     }
+    keepTables(store, recovery.layout, topic, found);
     return new Baseline(found.epoch(), List.copyOf(byRegion.values()));
+  }
+
+  /** Keeps the sound tables for disks that turn up later, and gives up the others. */
+  private static void keepTables(ObjectStore store, RegionLayout layout, int topic, Baseline found)
+      throws IOException {
+    Map<Integer, Long> lost = new TreeMap<>();
+    for (ManifestKey key : ofPoints(found, layout)) {
+      Manifest manifest = Manifest.loadIfStored(store, key.region(), key.checkpoint());
+      Optional<SeriesTable> table = manifest.loadTable(store, new Digests(0), _ -> {});
+      KeptTables.keep(store, found.epoch(), manifest, table);
+      if (table.isEmpty()) {
+        manifest.table().ifPresent(stored -> lost.put(key.region(), stored.state().id()));
+      }
+    }
+    Waiver.giveUpTables(store, topic, lost);
+  }
+
+  /** Blocks. By region, what is wrong with the table of the manifest that it would use. */
+  public static Map<Integer, String> lostTables(ObjectStore store, ClusterSpec cluster, int topic)
+      throws IOException {
+    Map<Integer, String> lost = new TreeMap<>();
+    Baseline found = StoredRegion.baseline(store, cluster, topic);
+    for (ManifestKey key : ofPoints(found, RegionLayout.load(cluster, store))) {
+      var _ =
+          Manifest.loadIfStored(store, key.region(), key.checkpoint())
+              .loadTable(store, new Digests(0), loss -> lost.put(key.region(), loss));
+    }
+    return lost;
+  }
+
+  private static List<ManifestKey> ofPoints(Baseline baseline, RegionLayout layout) {
+    return baseline.manifests().stream()
+        .filter(key -> key.region() != layout.cluster().controlRegion())
+        .filter(key -> !layout.isRetired(key.region()))
+        .toList();
   }
 
   /** Blocks. The unflushed entries that a topic's leader has found every replica to lack. */
@@ -98,14 +139,12 @@ public final class RecoveryBaseline {
       ObjectStore store, ClusterSpec cluster, int topic) throws IOException {
     RegionLayout layout = RegionLayout.load(cluster, store);
     Map<Integer, List<String>> lost = new TreeMap<>();
-    for (ManifestKey key : StoredRegion.baseline(store, cluster, topic).manifests()) {
-      if (key.region() != cluster.controlRegion() && !layout.isRetired(key.region())) {
-        try {
-          List<FileInfo> missing = StoredManifest.load(store, key).missingFrom(store);
-          lost.put(key.region(), missing.stream().map(FileInfo::name).toList());
-        } catch (MalformedException _) {
-          lost.put(key.region(), List.of(key.checkpoint().key()));
-        }
+    for (ManifestKey key : ofPoints(StoredRegion.baseline(store, cluster, topic), layout)) {
+      try {
+        List<FileInfo> missing = StoredManifest.load(store, key).missingFrom(store);
+        lost.put(key.region(), missing.stream().map(FileInfo::name).toList());
+      } catch (MalformedException _) {
+        lost.put(key.region(), List.of(key.checkpoint().key()));
       }
     }
     for (ManifestKey key : CheckpointNote.committed(store, topic, Baseline.load(store, topic))) {

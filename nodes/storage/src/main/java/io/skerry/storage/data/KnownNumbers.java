@@ -12,6 +12,8 @@ import io.skerry.rows.Digests;
 import io.skerry.rows.NumberedTexts;
 import io.skerry.storage.manifest.StoredTable;
 import io.skerry.write.PartEntry;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * has started is stored. Any other ends with its buffers.
  *
  * <p>All numbers are known, unless a forced recovery has given up an entry that may have defined
- * some, or started them again. A row is read only if its numbers are certain.
+ * some, or started them again. A row is read only if its numbers are certain. Provisional texts
+ * join a table in order, so after a loss none may join it: nothing would say where.
  */
 final class KnownNumbers {
   /** No key or schema of under 128 bytes begins with this byte. */
@@ -54,6 +57,8 @@ final class KnownNumbers {
   /** A table with holes, while entries cannot use it. A later one may say that it does. */
   private @Nullable SeriesTable setAside;
 
+  private int stated;
+
   KnownNumbers(Digests hasher) {
     this.hasher = hasher;
   }
@@ -69,6 +74,16 @@ final class KnownNumbers {
 
   @Nullable SeriesTable table() {
     return table;
+  }
+
+  /** The one that the log has started, even while it is set aside. */
+  @Nullable SeriesTable storedTable() {
+    return isStored() ? table : setAside;
+  }
+
+  /** How many texts of the {@link #wholeTable} did not come from the latest provisional entries. */
+  int stated() {
+    return ofTable ? texts().count() : stated;
   }
 
   /** The table, if it is a stored one and its next number is certain. */
@@ -126,7 +141,44 @@ final class KnownNumbers {
     setAside = null;
   }
 
-  void endTable() {
+  /** For an entry that {@linkplain #tableEndsBefore needs another table}. */
+  void endTableBefore(PartEntry part) {
+    if (setAside != null) {
+      var _ = completes(setAside, part);
+    }
+    endTable();
+  }
+
+  /** Takes another copy of the table, if that is the one which the entry goes on from. */
+  boolean adopt(SeriesTable other, PartEntry part) {
+    if (!completes(other, part)) {
+      return false;
+    }
+    clear();
+    table = other;
+    return true;
+  }
+
+  /** Has the provisional texts join a table, if the entry's checksum shows that no others did. */
+  private boolean completes(SeriesTable other, PartEntry part) {
+    List<Slice> joining = new ArrayList<>();
+    int checksum = other.texts().checksum();
+    for (int number = 0; table != null && !isStored() && number < table.count(); number++) {
+      Slice text = texts().text(number, new ByteWriter(0));
+      if (texts().isKnown(number) && other.texts().tryFind(text) < 0) {
+        joining.add(text);
+        checksum = NumberedTexts.checksumWith(checksum, text);
+      }
+    }
+    if (!part.continues(other.count() + joining.size(), checksum)) {
+      return false;
+    }
+    joining.forEach(other.texts()::intern);
+    other.summarize();
+    return true;
+  }
+
+  private void endTable() {
     forget();
     setAside = tableHoles ? table : setAside;
     table = null;
@@ -134,9 +186,12 @@ final class KnownNumbers {
   }
 
   void onEntryLost() {
+    tableHoles = isStored();
+    if (tableHoles) {
+      load(save());
+    }
     holes = true;
     adrift = true;
-    tableHoles = isStored();
   }
 
   /** Takes in the next entry's definitions. It is {@link #adrift} if it cannot place them. */
@@ -200,8 +255,9 @@ final class KnownNumbers {
   }
 
   private void begin(PartEntry part, long sequence) {
+    stated = stated();
     if (tableEndsBefore(part)) {
-      endTable();
+      endTableBefore(part);
     }
     forget();
     if (part.usesTable() && part.table() == 0) {
@@ -210,18 +266,27 @@ final class KnownNumbers {
     }
     id = part.numbering();
     ofTable = part.usesTable();
-    holes = part.numbered() && !part.restartsNumbers() && !(ofTable && table != null);
-    tableHoles = ofTable && holes;
     if (ofTable && table == null) {
-      boolean resumes =
-          holes
-              && setAside != null
-              && setAside.startedBy() == part.table()
-              && setAside.count() <= part.firstNumber();
       table =
-          resumes ? setAside : new SeriesTable(SeriesTable.idOf(part.table(), sequence), hasher);
+          setAside != null && resumes(setAside, part)
+              ? setAside
+              : new SeriesTable(SeriesTable.idOf(part.table(), sequence), hasher);
       setAside = null;
     }
+    holes =
+        part.numbered()
+            && !part.restartsNumbers()
+            && !(ofTable && part.continues(texts().count(), texts().checksum()));
+    tableHoles = ofTable && holes;
+  }
+
+  private static boolean resumes(SeriesTable earlier, PartEntry part) {
+    return !part.restartsNumbers()
+        && earlier.startedBy() == part.table()
+        && (earlier.count() <= part.firstNumber()
+            || (part.defines()
+                && earlier.texts().tryFind(new ByteReader(part.definitions()).readSized())
+                    == part.firstNumber()));
   }
 
   /** Those rows of the entry just learned whose numbers are known. */
@@ -234,11 +299,15 @@ final class KnownNumbers {
 
   /** What a manifest is to say of the table. */
   Optional<StoredTable.State> tableState() {
-    return table == null || !isStored()
-        ? Optional.empty()
-        : Optional.of(
-            new StoredTable.State(
-                table.id(), table.count(), texts().checksum(), tableNumbering(), tableHoles));
+    return Optional.ofNullable(storedTable())
+        .map(
+            stored ->
+                new StoredTable.State(
+                    stored.id(),
+                    stored.count(),
+                    stored.texts().checksum(),
+                    tableNumbering(),
+                    wholeTable() == null));
   }
 
   /** The provisional numbers, for a manifest. It must not be {@link #adrift}. */
@@ -264,6 +333,7 @@ final class KnownNumbers {
   void loadTable(SeriesTable loaded, StoredTable.State state) {
     clear();
     table = loaded;
+    stated = loaded.count();
     tableHoles = state.holes();
     id = state.numbering();
     ofTable = id != 0;
@@ -274,7 +344,10 @@ final class KnownNumbers {
   void load(Slice saved) {
     if (saved.length() == 0) {
       return;
-    } else if (table == null) {
+    } else if (tableHoles) {
+      endTable();
+    }
+    if (table == null) {
       table = new SeriesTable(SeriesTable.UNSTORED, hasher);
     }
     byte[] bytes = saved.array();

@@ -1,6 +1,5 @@
 package io.skerry.storage.data;
 
-import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
@@ -12,12 +11,13 @@ import io.skerry.lsm.WriteBuffer;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
+import io.skerry.storage.manifest.KeptTables;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.StoredRegion;
 import io.skerry.storage.manifest.StoredTable;
 import io.skerry.write.PartEntry;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,14 +28,16 @@ import org.jspecify.annotations.Nullable;
 public final class LoggedPoints {
   private static final long BUFFER_BYTES = 64 << 20;
 
+  /** A later manifest, whose numbers may still be those of entries that have lost their own. */
+  private record Lender(Manifest manifest, Optional<SeriesTable> table) {}
+
   private final Digests hasher = new Digests(0);
-  private final KnownNumbers numbers = new KnownNumbers(hasher);
+  private KnownNumbers numbers = new KnownNumbers(hasher);
   private final PartEntry part = new PartEntry();
   private final Marks marks;
   private final Consumer<BufferSnapshot> sink;
   private final Spellings spellings;
-  private final Optional<SeriesTable> newestTable;
-  private final List<StoredTable.State> newestStates;
+  private final List<Lender> lenders = new ArrayList<>();
   private @Nullable WriteBuffer buffer;
   private long last;
   private boolean whole = true;
@@ -60,52 +62,44 @@ public final class LoggedPoints {
             .newest(store)
             .map(ManifestKey::checkpoint)
             .orElse(checkpoint);
-    Manifest latest = loadIfStored(store, region, newest);
+    Manifest latest = Manifest.loadIfStored(store, region, newest);
     spellings = new Spellings(latest.spellings(), _ -> {});
-    Manifest manifest = loadIfStored(store, region, checkpoint);
+    Manifest manifest = Manifest.loadIfStored(store, region, checkpoint);
     marks = new Marks(manifest.marks());
-    Optional<SeriesTable> own = tableIfStored(store, manifest);
+    Optional<SeriesTable> own = manifest.loadTable(store, hasher, _ -> {});
     own.ifPresent(table -> numbers.loadTable(table, manifest.table().orElseThrow().state()));
-    newestTable = own.isPresent() ? Optional.empty() : tableIfStored(store, latest);
-    newestStates = latest.table().map(StoredTable::states).orElse(List.of());
+    if (own.isEmpty() && checkpoint.version() > 0) {
+      List<Manifest> others = new ArrayList<>(KeptTables.of(store, region));
+      others.add(latest);
+      for (Manifest other : others) {
+        lenders.add(new Lender(other, other.loadTable(store, hasher, _ -> {})));
+      }
+    }
     numbers.load(manifest.definitions());
     last = checkpoint.sequence();
   }
 
-  private Optional<SeriesTable> tableIfStored(ObjectStore store, Manifest manifest)
-      throws IOException {
-    try {
-      return manifest.table().isEmpty()
-          ? Optional.empty()
-          : Optional.of(manifest.table().get().load(store, hasher, null));
-    } catch (NoSuchFileException | MalformedException _) {
-      return Optional.empty();
+  /** Takes a lender's numbers if the entry names them, or their checksum. Says whether it does. */
+  private boolean borrowFrom(Lender lender) {
+    if (!part.usesTable()) {
+      KnownNumbers provisional = new KnownNumbers(hasher);
+      provisional.load(lender.manifest.definitions());
+      numbers = provisional.endBefore(part) ? numbers : provisional;
+      return !numbers.endBefore(part);
+    } else if (lender.table.isEmpty()) {
+      return false;
     }
-  }
-
-  /**
-   * Without its own table, an entry may still be of a leader whose numbers the newest begins with.
-   */
-  private void borrowFrom(SeriesTable newest) {
-    for (StoredTable.State state : newestStates) {
-      if (state.numbering() == part.numbering()
-          || part.continues(state.count(), state.checksum())) {
-        numbers.loadTable(
-            new StoredTable.Prefix(newest, newest.count()).copy(state.count(), hasher), state);
+    var all = new StoredTable.Prefix(lender.table.get(), lender.table.get().count());
+    for (StoredTable.State state : lender.manifest.table().orElseThrow().states()) {
+      if (state.numbering() == part.numbering()) {
+        numbers.loadTable(all.copy(state.count(), hasher), state);
+        return true;
+      } else if (part.table() == all.table().startedBy()
+          && numbers.adopt(all.copy(state.count(), hasher), part)) {
+        return true;
       }
     }
-  }
-
-  /** Entries that need what is missing show it. */
-  private static Manifest loadIfStored(ObjectStore store, int region, Checkpoint checkpoint)
-      throws IOException {
-    try {
-      return checkpoint.version() == 0
-          ? Manifest.empty(region)
-          : Manifest.load(store, region, checkpoint);
-    } catch (NoSuchFileException | MalformedException _) {
-      return Manifest.empty(region);
-    }
+    return false;
   }
 
   /** Takes the next entry that is left. */
@@ -116,12 +110,14 @@ public final class LoggedPoints {
     }
     last = sequence;
     part.reset(entry);
-    if (numbers.table() == null) {
-      newestTable.ifPresent(this::borrowFrom);
+    if (numbers.endBefore(part) && !part.restartsNumbers()) {
+      var _ = lenders.stream().anyMatch(this::borrowFrom);
     }
     numbers.learn(part, sequence);
     whole &= numbers.whole();
-    if (numbers.adrift() || !marks.advance(part.slot(), part.generation(), part.cut())) {
+    if (numbers.adrift()
+        || !part.isPart()
+        || !marks.advance(part.slot(), part.generation(), part.cut())) {
       return;
     }
     Slice rows =

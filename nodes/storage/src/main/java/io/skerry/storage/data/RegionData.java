@@ -22,7 +22,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +68,7 @@ public final class RegionData {
   private final List<Frozen> frozen = new ArrayList<>();
   private final KnownNumbers numbers;
   private final RegionSummary summary;
+  private final Set<String> unsoundTableObjects = ConcurrentHashMap.newKeySet();
   private final EntryQueue queue;
   private Checkpoint checkpoint = Checkpoint.NONE;
   private Manifest manifest;
@@ -81,6 +84,7 @@ public final class RegionData {
   private long fileBytes;
   private long applied;
   private long lostAt;
+  private String loss = "";
   private boolean awaitsLog;
   private boolean closed;
   private boolean freezesAfterEntry;
@@ -167,6 +171,21 @@ public final class RegionData {
     return hasTable(file.table());
   }
 
+  /** The one that the next manifest would record. */
+  public @Nullable SeriesTable storedTable() {
+    return numbers.storedTable();
+  }
+
+  /** How many texts of the {@link #wholeTable} did not come from the latest provisional entries. */
+  public int statedTexts() {
+    return numbers.stated();
+  }
+
+  /** Those of the manifest that were found missing or damaged. Any thread may add to it. */
+  public Set<String> unsoundTableObjects() {
+    return unsoundTableObjects;
+  }
+
   /** The table, if a leader can go on with its numbers. */
   public @Nullable SeriesTable wholeTable() {
     return numbers.wholeTable();
@@ -187,7 +206,8 @@ public final class RegionData {
     StoredTable stored = manifest.table().orElseThrow();
     StoredTable.Prefix known = formerTable;
     chargeTable(stored.heapBytes());
-    return () -> stored.load(services.context().store(), services.hasher(), known);
+    return () ->
+        stored.load(services.context().store(), services.hasher(), known, unsoundTableObjects::add);
   }
 
   /** Does nothing if it has gone on to another manifest's meanwhile. */
@@ -197,7 +217,7 @@ public final class RegionData {
       formerTable = null;
       numbers.loadTable(table, manifest.table().orElseThrow().state());
       numbers.load(manifest.definitions());
-      paidBytes = table.heapBytes();
+      paidBytes = heapOfTable();
       chargeNumbers();
     }
   }
@@ -226,10 +246,14 @@ public final class RegionData {
   /** Tells the budget of the table's size, which readers' indexes add to. */
   public void measureTable() {
     if (!lacksTable) {
-      SeriesTable table = table();
-      chargeTable(
-          table != null && hasTable(table.id()) && table.count() > 0 ? table.heapBytes() : 0);
+      SeriesTable table = storedTable();
+      chargeTable(table != null && table.count() > 0 ? table.heapBytes() : 0);
     }
+  }
+
+  private long heapOfTable() {
+    SeriesTable table = table();
+    return table == null ? 0 : table.heapBytes();
   }
 
   private void chargeTable(long bytes) {
@@ -254,9 +278,15 @@ public final class RegionData {
     awaitsLog = awaits;
   }
 
-  /** Notes that no replica of the log has a sound copy of an entry. */
-  public void markLost(long sequence) {
+  /** Notes that an entry cannot be replayed, and tells operators why. */
+  public void markLost(long sequence, String why) {
     lostAt = sequence;
+    loss = why;
+  }
+
+  /** Why it is {@link #unreadable}; empty if it is not. */
+  public String loss() {
+    return unreadable() ? loss : "";
   }
 
   /** Whether the replay is stuck at such an entry, so that nothing written now could be read. */
@@ -424,7 +454,7 @@ public final class RegionData {
       if (wholeTable() != null) {
         services.metrics().tablesRestarted.increment();
       }
-      numbers.endTable();
+      numbers.endTableBefore(part);
       paidBytes = 0;
       chargeNumbers();
       freeze();
@@ -442,6 +472,7 @@ public final class RegionData {
     while (applied < sequence) {
       step();
       numbers.onEntryLost();
+      paidBytes = heapOfTable();
       if (applied == boundary) {
         freezeAtBoundary();
       }
@@ -572,7 +603,6 @@ public final class RegionData {
       live.freeze();
       frozenBytes += live.bytes();
     }
-    SeriesTable table = table();
     frozen.add(
         new Frozen(
             live,
@@ -580,9 +610,9 @@ public final class RegionData {
             marks.toList(),
             numbers.save(),
             numbers.tableState(),
-            table,
+            storedTable(),
             spellings.save()));
-    paidBytes = table == null ? 0 : table.heapBytes();
+    paidBytes = heapOfTable();
     frozenThrough = applied;
     live = null;
   }
@@ -660,6 +690,7 @@ public final class RegionData {
     manifest = nextManifest.sharing(services.removals().selectors());
     hold(closed ? Tombstones.NONE : manifest.tombstones());
     tombstones = tombstones.updatedTo(manifest.tombstones());
+    unsoundTableObjects.retainAll(manifest.tableObjects());
     volumes = volumes.updatedTo(manifest.volumes());
     fileBytes =
         manifest.files().stream()
@@ -694,7 +725,7 @@ public final class RegionData {
   }
 
   private void rewindTable() {
-    SeriesTable table = table();
+    SeriesTable table = storedTable();
     StoredTable.Prefix former =
         table == null ? formerTable : new StoredTable.Prefix(table, table.count());
     if (manifest.table().isEmpty() || closed) {

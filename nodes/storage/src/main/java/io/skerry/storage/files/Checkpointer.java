@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -320,16 +321,19 @@ public final class Checkpointer {
 
   private void storeTable(RegionData.Frozen entries) {
     publishing = true;
-    String key = objects.reserve(ObjectKeys.Kind.TABLE);
+    List<String> keys =
+        Stream.generate(() -> objects.reserve(ObjectKeys.Kind.TABLE))
+            .limit(tables.copies())
+            .toList();
     upload(
         Loop.Pool.IO,
-        tables.storing(entries, key),
+        tables.storing(entries, keys),
         segments -> {
           tables.onStored(entries, segments);
           stopPublishing();
           workers.flusher().fillSlots();
         },
-        failure -> onFailure(key, failure));
+        failure -> onFailure(keys, failure));
   }
 
   /** A sealed region keeps them all, since its children log parts before they have the marks. */
@@ -363,7 +367,7 @@ public final class Checkpointer {
         failure -> {
           putInDoubt = true;
           workers.janitor().deleteLater(key);
-          onFailure(key, failure);
+          onFailure(List.of(key), failure);
         });
   }
 
@@ -382,12 +386,13 @@ public final class Checkpointer {
     }
   }
 
-  private void onFailure(String key, Exception failure) {
+  private void onFailure(List<String> keys, Exception failure) {
     services.metrics().storeFailures.increment();
     if (!backoff.failing()) {
-      LOG.warn("region {}: cannot store {}: {}", region, key, failure.toString());
+      LOG.warn(
+          "region {}: cannot store {}: {}", region, String.join(" or ", keys), failure.toString());
     }
-    abandon(key);
+    keys.forEach(this::abandon);
     services.loop().after(backoff.next(), this::stopPublishing);
   }
 

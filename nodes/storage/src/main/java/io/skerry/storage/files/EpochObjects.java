@@ -99,6 +99,9 @@ final class EpochObjects {
    */
   List<String> garbageAmong(List<String> stored) {
     missingCopies = copiesOfList().stream().filter(key -> !stored.contains(key)).toList();
+    data.manifest().tableObjects().stream()
+        .filter(key -> !stored.contains(key))
+        .forEach(data.unsoundTableObjects()::add);
     Set<String> listed = objectsOf(data.checkpoint(), data.manifest());
     unlisted.stream().filter(ObjectKeys::isData).map(ObjectKeys::firstFlagOf).forEach(listed::add);
     return stored.stream()

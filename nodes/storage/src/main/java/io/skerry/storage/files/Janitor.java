@@ -5,6 +5,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.manifest.Holds;
+import io.skerry.storage.manifest.KeptTables;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.services.Services;
@@ -246,10 +247,7 @@ public final class Janitor {
   }
 
   private void sweep(
-      Checkpointer region,
-      boolean everyAncestor,
-      Consumer<Leftovers> onGarbage,
-      Runnable tryAgain) {
+      Checkpointer region, boolean forPurge, Consumer<Leftovers> onGarbage, Runnable tryAgain) {
     busy = true;
     ObjectStore store = services.context().store();
     RegionLayout layout = services.lineage().layout();
@@ -260,11 +258,14 @@ public final class Janitor {
             () ->
                 new Found(
                     ObjectKeys.list(store, layout.cluster(), region.region()),
-                    SharedFiles.list(store, layout, region.region(), everyAncestor)),
+                    SharedFiles.list(store, layout, region.region(), forPurge)),
             found -> {
               found.ofAncestors.garbage().forEach(this::deleteLater);
               if (!region.closed()) {
-                List<String> garbage = region.objects().garbageAmong(found.own);
+                List<String> garbage =
+                    region.objects().garbageAmong(found.own).stream()
+                        .filter(key -> forPurge || !KeptTables.isKept(key))
+                        .toList();
                 region.discard(garbage);
                 onGarbage.accept(new Leftovers(garbage, found.ofAncestors));
               }

@@ -7,6 +7,7 @@ import io.skerry.storage.manifest.StoredTable;
 import io.skerry.storage.manifest.StoredTable.Segment;
 import io.skerry.storage.services.Services;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,7 +16,8 @@ import java.util.concurrent.Callable;
 /**
  * Brings the stored table level with flushed entries, for one epoch. A few new texts go into the
  * manifest itself. More become a segment, which also takes in the last segments unless they are far
- * longer. So a table has few objects, and a text is written few times.
+ * longer. So a table has few objects, and a text is written few times. A segment that lacks a copy
+ * is stored again.
  */
 final class TableStorer {
   private static final int SEGMENT_RATIO = 4;
@@ -52,8 +54,13 @@ final class TableStorer {
     return room < 0;
   }
 
+  /** How many keys {@link #storing} takes. */
+  int copies() {
+    return services.context().formats().level() >= StoredTable.COPY_LEVEL ? 2 : 1;
+  }
+
   /** A job that stores a segment, and returns all of the table's. */
-  Callable<List<Segment>> storing(RegionData.Frozen entries, String name) {
+  Callable<List<Segment>> storing(RegionData.Frozen entries, List<String> keys) {
     int count = entries.tableState().orElseThrow().count();
     List<Segment> kept = new ArrayList<>(segmentsOf(entries));
     while (!kept.isEmpty()
@@ -63,7 +70,7 @@ final class TableStorer {
     }
     SeriesTable table = Objects.requireNonNull(entries.table());
     return () -> {
-      kept.add(StoredTable.store(services.context().store(), name, table, endOf(kept), count));
+      kept.add(StoredTable.store(services.context().store(), keys, table, endOf(kept), count));
       return List.copyOf(kept);
     };
   }
@@ -109,7 +116,15 @@ final class TableStorer {
   private List<Segment> segmentsOf(RegionData.Frozen entries) {
     return entries.lastSequence() == storedFor
         ? stored
-        : committed(entries).map(StoredTable::segments).orElse(List.of());
+        : committed(entries).stream()
+            .flatMap(table -> table.segments().stream())
+            .takeWhile(this::hasAllCopies)
+            .toList();
+  }
+
+  private boolean hasAllCopies(Segment segment) {
+    return segment.copies().size() >= copies()
+        && Collections.disjoint(segment.copies(), data.unsoundTableObjects());
   }
 
   /** The manifest's record, if it is of the table that these entries have. */

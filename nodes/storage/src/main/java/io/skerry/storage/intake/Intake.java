@@ -296,6 +296,10 @@ public final class Intake {
   }
 
   private void log(Arrival arrival, int part) {
+    if (numbers.hasUnstated()) {
+      numbers.stateNumbers(nextNumbering()).forEach(entry -> append(entry, null, 0));
+      onDefining();
+    }
     Slice entry = arrival.encode(part, numbers, numbers.begin() ? nextNumbering() : 0);
     append(entry, arrival.recipient(), arrival.cut());
     if (arrival.defined()) {
@@ -493,7 +497,7 @@ public final class Intake {
 
   private void followTable() {
     if (numbers.awaitTable() && hasEarlierMarks()) {
-      numbers.continueFrom(data.wholeTable());
+      numbers.continueFrom(data.wholeTable(), data.statedTexts());
     } else if (numbers.awaitApply()) {
       numbers.onApplied(data.wholeTable(), data.tableNumbering());
     }

@@ -17,7 +17,9 @@ import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.PartEntry;
 import io.skerry.write.PartEntry.Start;
 import io.skerry.write.WriteMessage;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +29,14 @@ import org.jspecify.annotations.Nullable;
  * numbers mean in them.
  *
  * <p>They are those of the region's table, which outlive flushes. But a new leader takes writes
- * before it knows that table, and until then its numbers are <i>provisional</i>. Below format level
- * 4 they always are, and end at each flush, so that a checkpoint needs none.
+ * before it knows that table, and until then its numbers are <i>provisional</i>. If there is no
+ * table to go on with, they stay so until its first flush.
  */
 final class Numbers {
   private static final Translation[] NONE = {};
+
+  /** So many of a leader's first entries name the table, and then each whose count is 2^n. */
+  private static final int ENTRIES_NAMING_TABLE = 16;
 
   private final Services services;
   private final MemoryBudget memory;
@@ -60,10 +65,18 @@ final class Numbers {
   /** While the earlier epochs' table may yet be continued: every definition logged so far. */
   private @Nullable ByteWriter provisionalTexts;
 
+  /** How many entries have gone on from the earlier epochs' table; -1 if it is not that one. */
+  private long continuedFor = -1;
+
+  /** The table's last texts, whose numbers no entry has stated yet. */
+  private Slice unstated = Slice.EMPTY;
+
+  private int firstUnstated;
+
   Numbers(Services services, boolean inherits) {
     this.services = services;
     memory = services.memory();
-    provisionalTexts = inherits && services.storesTables() ? new ByteWriter(0) : null;
+    provisionalTexts = inherits ? new ByteWriter(0) : null;
   }
 
   /** What a flush would free. */
@@ -97,8 +110,10 @@ final class Numbers {
   /**
    * Goes on with the numbers of a table that has all entries of the earlier epochs, if there is
    * one. Applying this epoch's entries adds their texts to it in the order that is followed here.
+   *
+   * @param stated how many of its texts did not come from provisional entries since
    */
-  void continueFrom(@Nullable SeriesTable table) {
+  void continueFrom(@Nullable SeriesTable table, int stated) {
     ByteReader texts = new ByteReader(Objects.requireNonNull(provisionalTexts).slice());
     provisionalTexts = null;
     if (table == null) {
@@ -110,6 +125,10 @@ final class Numbers {
     int[] numbers = new int[own == null ? 0 : own.count()];
     HashedRows hashed = new HashedRows(services.hasher());
     ByteWriter added = new ByteWriter();
+    ByteWriter joined = new ByteWriter();
+    for (int number = stated; number < table.count(); number++) {
+      joined.writeSized(table.texts().text(number, added));
+    }
     for (int number = 0; number < numbers.length; number++) {
       Slice text = texts.readSized();
       hashed.clear();
@@ -117,7 +136,11 @@ final class Numbers {
       added.reset();
       numbers[number] = continued.number(hashed, 0, added);
       checksum = added.size() > 0 ? NumberedTexts.checksumWith(checksum, text) : checksum;
+      joined.write(added.slice());
     }
+    unstated = joined.slice();
+    firstUnstated = stated;
+    continuedFor = 0;
     for (Translation each : translations) {
       if (each != null) {
         each.renumber(number -> numbers[number]);
@@ -128,6 +151,50 @@ final class Numbers {
     ofTable = true;
     start = Start.FROM_TABLE;
     measure();
+  }
+
+  /** Whether {@link #stateNumbers} must come before the next {@link #write}. */
+  boolean hasUnstated() {
+    return unstated.length() > 0;
+  }
+
+  /**
+   * The entries that begin the table's numbers with this id, and say which ones provisional texts
+   * got. Those follow from all earlier entries, but a forced recovery may lack some of them.
+   */
+  List<Slice> stateNumbers(int nextId) {
+    id = nextId;
+    start = Start.NOTHING;
+    List<Slice> entries = new ArrayList<>();
+    int count = Objects.requireNonNull(own).count();
+    entries.add(PartEntry.withoutPart(place(Start.FROM_TABLE, count), Slice.EMPTY));
+    ByteWriter some = new ByteWriter();
+    int number = firstUnstated;
+    for (ByteReader texts = new ByteReader(unstated); texts.hasRemaining(); some.reset()) {
+      var place = place(Start.NOTHING, number);
+      for (; texts.hasRemaining() && some.size() < memory.pageBytes(); number++) {
+        some.writeSized(texts.readSized());
+      }
+      entries.add(PartEntry.withoutPart(place, some.slice()));
+    }
+    unstated = Slice.EMPTY;
+    measure();
+    return entries;
+  }
+
+  private PartEntry.TablePlace place(Start begins, int first) {
+    return new PartEntry.TablePlace(begins, id, first, tableStart, checksum);
+  }
+
+  /** If only the first entry named the table, none could be read without that one. */
+  private Start nextStart() {
+    if (continuedFor < 0 || start != Start.NOTHING) {
+      return start;
+    }
+    continuedFor++;
+    return continuedFor < ENTRIES_NAMING_TABLE || Long.bitCount(continuedFor) == 1
+        ? Start.FROM_TABLE
+        : start;
   }
 
   /** Whether it holds texts that the table may have by now. */
@@ -208,7 +275,7 @@ final class Numbers {
       Invariant.check(
           translations.length == 0, "no translation outlives the numbers that it gives");
       own = new Numbering();
-      ofTable = provisionalTexts == null && services.storesTables();
+      ofTable = provisionalTexts == null;
     }
     Numbering numbering = own;
     id = begin() ? nextId : id;
@@ -217,12 +284,7 @@ final class Numbers {
     WriteMessage.Frame frame = arrival.frame();
     boolean grew = writeRows(numbering, arrival, part, definitions, rows);
     if (ofTable) {
-      PartEntry.write(
-          entry,
-          frame,
-          new PartEntry.TablePlace(start, id, first, tableStart, checksum),
-          definitions,
-          arrival.deltas());
+      PartEntry.write(entry, frame, place(nextStart(), first), definitions, arrival.deltas());
     } else {
       PartEntry.write(entry, frame, begin(), new PartEntry.Place(id, first), definitions, rows);
     }
@@ -295,6 +357,8 @@ final class Numbers {
 
   void end() {
     provisionalTexts = null;
+    unstated = Slice.EMPTY;
+    continuedFor = -1;
     start = Start.AFRESH;
     own = null;
     forgetTranslations();
@@ -317,6 +381,7 @@ final class Numbers {
 
   private void measure() {
     long bytes = own == null ? 0 : own.heapBytes();
+    bytes += unstated.length();
     bytes += provisionalTexts == null ? 0 : provisionalTexts.array().length;
     for (Translation each : translations) {
       bytes += each == null ? 0 : each.heapBytes();

@@ -11,9 +11,11 @@ import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.logclient.Origin;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.SeriesTable;
 import io.skerry.lsm.SharedSelectors;
 import io.skerry.lsm.Tombstones;
 import io.skerry.lsm.Volume;
+import io.skerry.rows.Digests;
 import io.skerry.storage.migration.EarlierManifest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -22,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * A region as of one entry of its log. It counts only once a committed checkpoint names it.
@@ -128,6 +131,27 @@ public record Manifest(
         volumes,
         list,
         Optional.empty());
+  }
+
+  /** One with its provisional numbers and the given table, and nothing else. */
+  Manifest numbersOnly(Optional<StoredTable> kept) {
+    return new Manifest(
+        region,
+        sequence,
+        List.of(),
+        List.of(),
+        definitions,
+        Tombstones.NONE,
+        RulePurge.Progress.NONE,
+        Slice.EMPTY,
+        0,
+        List.of(),
+        Optional.empty(),
+        kept);
+  }
+
+  static Manifest decodeUntraced(Slice bytes) {
+    return FORMAT.decode(bytes);
   }
 
   /** The keys of all that it names. */
@@ -254,6 +278,29 @@ public record Manifest(
       stored = decode(bytes, region, checkpoint).sharing(shared);
     }
     return stored.filledIn(store);
+  }
+
+  /** Blocks. An empty one if there is none, or it is lost or damaged. */
+  public static Manifest loadIfStored(ObjectStore store, int region, Checkpoint checkpoint)
+      throws IOException {
+    try {
+      return checkpoint.version() == 0 ? empty(region) : load(store, region, checkpoint);
+    } catch (NoSuchFileException | MalformedException _) {
+      return empty(region);
+    }
+  }
+
+  /** Blocks. Empty if it has none, or if it has told {@code onLoss} what the store has lost. */
+  public Optional<SeriesTable> loadTable(ObjectStore store, Digests hasher, Consumer<String> onLoss)
+      throws IOException {
+    try {
+      return table.isEmpty()
+          ? Optional.empty()
+          : Optional.of(table.get().load(store, hasher, null, _ -> {}));
+    } catch (MalformedException loss) {
+      onLoss.accept(String.valueOf(loss.getMessage()));
+      return Optional.empty();
+    }
   }
 
   /** Blocks. Empty if the manifest does not say. */

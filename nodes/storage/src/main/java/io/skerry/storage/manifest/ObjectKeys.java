@@ -94,9 +94,13 @@ public final class ObjectKeys {
     return key.endsWith(DATA);
   }
 
+  public static boolean isTable(String key) {
+    return key.endsWith(Kind.TABLE.ending());
+  }
+
   /** Whether a manifest that names it is of no use without it. */
   public static boolean isNeeded(String key) {
-    return isData(key) || key.endsWith(Kind.LIST.ending()) || key.endsWith(Kind.TABLE.ending());
+    return isData(key) || key.endsWith(Kind.LIST.ending()) || isTable(key);
   }
 
   /** The epoch that wrote an object; empty if the key is not one of ours. */

@@ -85,7 +85,8 @@ public final class SharedFiles {
   /**
    * Looks into a region's ancestors' folders. Blocks.
    *
-   * @param all if false, only those of which it is the first descendant, so each is listed once
+   * @param all if false, only those of which it is the first descendant, so each is listed once,
+   *     and without the {@link KeptTables}
    */
   public static Listing list(ObjectStore store, RegionLayout layout, int region, boolean all)
       throws IOException {
@@ -100,6 +101,7 @@ public final class SharedFiles {
       List<String> keys =
           ObjectKeys.list(store, layout.cluster(), ancestor).stream()
               .filter(key -> ObjectKeys.epochOf(key).isPresent())
+              .filter(key -> all || !KeptTables.isKept(key))
               .filter(
                   key ->
                       ManifestKey.parse(key)

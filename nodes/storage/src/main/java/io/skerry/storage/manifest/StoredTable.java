@@ -10,9 +10,9 @@ import io.skerry.lsm.SeriesTable;
 import io.skerry.rows.Digests;
 import io.skerry.rows.PackedTexts;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +34,9 @@ public record StoredTable(
     Slice tail,
     long sinceMillis,
     int busiest) {
+  /** From this format level a segment is stored twice, since the log cannot be read without it. */
+  public static final int COPY_LEVEL = 5;
+
   private static final StoredFormat<Texts> FORMAT = StoredFormat.of("skerry-table", 1, Texts.class);
 
   /** About the heap that a text takes beside its packed bytes. */
@@ -52,8 +55,14 @@ public record StoredTable(
 
   /**
    * An object with the texts from the end of the segment before it, up to the number {@code end}.
+   *
+   * @param copy the key of a second such object; empty if there is none
    */
-  public record Segment(String name, int end, int bytes) {}
+  public record Segment(String name, int end, int bytes, @Since(COPY_LEVEL) String copy) {
+    public List<String> copies() {
+      return copy.isEmpty() ? List.of(name) : List.of(name, copy);
+    }
+  }
 
   /** The first texts of a table that another thread may be adding to. */
   public record Prefix(SeriesTable table, int count) {
@@ -70,16 +79,26 @@ public record StoredTable(
   @Since(4)
   record Texts(Slice packed) {}
 
-  /** Blocks. Stores a range of a table's texts. */
-  public static Segment store(ObjectStore store, String name, SeriesTable table, int from, int to)
+  /** Blocks. Stores a range of a table's texts under one key or two. */
+  public static Segment store(
+      ObjectStore store, List<String> keys, SeriesTable table, int from, int to)
       throws IOException {
     Slice packed = table.texts().pack(from, to);
-    store.put(name, FORMAT.encode(new Texts(packed), packed.length()));
-    return new Segment(name, to, packed.length());
+    Slice bytes = FORMAT.encode(new Texts(packed), packed.length());
+    for (String key : keys) {
+      store.put(key, bytes);
+    }
+    return new Segment(keys.getFirst(), to, packed.length(), keys.size() > 1 ? keys.get(1) : "");
   }
 
   public List<String> objects() {
-    return segments.stream().map(Segment::name).toList();
+    return segments.stream().flatMap(segment -> segment.copies().stream()).toList();
+  }
+
+  /** The same, in a form that needs no other object. */
+  StoredTable withAllInTail(SeriesTable table) {
+    Slice all = table.texts().pack(0, state.count);
+    return new StoredTable(state, earlier, List.of(), all, sinceMillis, busiest);
   }
 
   /** The present state and the earlier ones, oldest first. */
@@ -119,9 +138,11 @@ public record StoredTable(
    * Blocks if it has segments.
    *
    * @param known an earlier or later copy, which spares fetching what that has
-   * @throws NoSuchFileException or {@link MalformedException} if the store has lost some of it
+   * @param onUnsound gets the key of each copy that it finds missing or damaged
+   * @throws MalformedException if the store has lost some of it, with a message that says what
    */
-  public SeriesTable load(ObjectStore store, Digests hasher, @Nullable Prefix known)
+  public SeriesTable load(
+      ObjectStore store, Digests hasher, @Nullable Prefix known, Consumer<String> onUnsound)
       throws IOException {
     Optional<Prefix> usable =
         Optional.ofNullable(known).filter(prefix -> prefix.table.id() == state.id);
@@ -132,9 +153,7 @@ public record StoredTable(
     int first = 0;
     for (Segment segment : segments) {
       if (table.count() < segment.end) {
-        byte[] bytes =
-            store.get(segment.name).orElseThrow(() -> new NoSuchFileException(segment.name));
-        add(FORMAT.decode(bytes).packed, first, table);
+        add(fetch(store, segment, onUnsound), first, table);
       }
       first = segment.end;
     }
@@ -143,9 +162,24 @@ public record StoredTable(
       table.summarize();
       return table;
     } else if (usable.isPresent()) {
-      return load(store, hasher, null);
+      return load(store, hasher, null, onUnsound);
     }
     throw new MalformedException(objects() + " are not the table that their manifest describes");
+  }
+
+  private static Slice fetch(ObjectStore store, Segment segment, Consumer<String> onUnsound)
+      throws IOException {
+    for (String key : segment.copies()) {
+      try {
+        return FORMAT.decode(store.get(key).orElse(new byte[0])).packed;
+      } catch (MalformedException _) {
+        onUnsound.accept(key);
+      }
+    }
+    throw new MalformedException(
+        String.join(" and its copy ", segment.copies())
+            + (segment.copy.isEmpty() ? " is" : " are")
+            + " missing or damaged");
   }
 
   /** Whether a table has these very texts. */

@@ -226,7 +226,7 @@ public final class Leader implements Role {
 
   /** Flushes, and begins an empty table. The keys that are still written are then logged again. */
   public void restartTable() {
-    restartWanted = services.storesTables();
+    restartWanted = true;
     flush();
   }
 
@@ -249,7 +249,7 @@ public final class Leader implements Role {
       purge = purgeId;
       loggedAtPurge = intake.logged();
     }
-    if (data.manifest().table().isPresent() || data.wholeTable() != null) {
+    if (data.manifest().table().isPresent() || data.storedTable() != null) {
       if (restartedAt <= loggedAtPurge) {
         restartTable();
       }

@@ -343,6 +343,18 @@ public final class Region {
     }
   }
 
+  /** The replay cannot get past an entry. */
+  void onLost(long sequence, String why) {
+    if (!data.unreadable()) {
+      LOG.warn(
+          "region {}: {}. No writes until it is back, or force-recovery has given it up", id, why);
+    }
+    data.markLost(sequence, why);
+    if (role instanceof Leader leader) {
+      reporter.afterReplay(leader, held());
+    }
+  }
+
   void reportLostTable() {
     if (known.owned()) {
       workers

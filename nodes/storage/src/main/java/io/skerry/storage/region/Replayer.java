@@ -16,6 +16,7 @@ import io.skerry.storage.services.Services;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -181,10 +182,10 @@ final class Replayer {
                     region.id(),
                     failure.toString());
               }
-              if (isLoss(failure)) {
-                onTableLost();
-              }
               stepEnded();
+              if (isLoss(failure) && !closed && data.lacksTable()) {
+                onTableLost(String.valueOf(failure.getMessage()));
+              }
               pause(backoff.next(), this::describe);
             });
   }
@@ -193,23 +194,24 @@ final class Replayer {
    * A leader that has the table in memory, or has no entries that need it, loses nothing by a new
    * one. Otherwise the region waits as it does for a lost entry.
    */
-  private void onTableLost() {
+  private void onTableLost(String loss) {
     Leader leader = region.openLeader();
     if (leader == null) {
       region.reportLostTable();
-    } else if (!leader.replaying()) {
-      giveUpTable();
-    } else {
-      if (!data.unreadable()) {
-        LOG.warn(
-            "region {}: the store has lost some of {}, which names the series of its unflushed"
-                + " writes. No writes until it is back, or force-recovery has given it up",
-            region.id(),
-            data.manifest().tableObjects());
-      }
-      data.markLost(data.applied() + 1);
-      waiver.ifWaived(data.applied() + 1, this::giveUpTable);
+      return;
     }
+    Consumer<TableLoss.Verdict> onVerdict =
+        verdict -> {
+          stepEnded();
+          pause(backoff.next(), this::describe);
+          switch (verdict) {
+            case NEEDED ->
+                region.onLost(data.applied() + 1, "its table of series is lost: " + loss);
+            case NOT_NEEDED -> giveUpTable();
+            case UNKNOWN -> {}
+          }
+        };
+    waitFor(new TableLoss(leader, services, onVerdict)::cancel);
   }
 
   /** Only once a new table is committed, or the next leader might go on with the old one. */
@@ -376,14 +378,9 @@ final class Replayer {
 
     @Override
     public void onLost(long through) {
-      if (!data.unreadable() && from > waiver.through()) {
-        LOG.warn(
-            "region {}: no log replica has a sound copy of entry {}. No writes until one has, or"
-                + " force-recovery has given it up",
-            region.id(),
-            from);
+      if (from > waiver.through()) {
+        region.onLost(from, "no log replica has a sound copy of entry " + from);
       }
-      data.markLost(from);
       // Followers get past the entry with the leader's checkpoint.
       if (region.role() instanceof Leader) {
         waiver.ifWaived(from, () -> skipThrough(Math.min(through, waiver.through())));

@@ -32,13 +32,18 @@ final class Reporter {
     send(
         leader.open()
             ? RegionReport.leading(
-                region, leader.epoch(), leader.pauseNanos() / 1_000, leader.replaying(), held)
+                    region, leader.epoch(), leader.pauseNanos() / 1_000, leader.replaying(), held)
+                .stuckFor(leader.data().loss())
             : RegionReport.of(region, Phase.OPENING, leader.epoch()));
   }
 
-  /** Reports again if the leader has finished the replay that it last reported. */
+  /**
+   * Reports again if the leader has finished the replay that it last reported, or is stuck or
+   * freed.
+   */
   void afterReplay(Leader leader, boolean held) {
-    if (last.replaying() && !leader.replaying()) {
+    if ((last.replaying() && !leader.replaying())
+        || (last.phase() == Phase.LEADING && !last.cause().equals(leader.data().loss()))) {
       leading(leader, held);
     }
   }

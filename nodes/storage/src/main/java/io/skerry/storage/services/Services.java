@@ -34,11 +34,6 @@ public record Services(
     return context.loop();
   }
 
-  /** Whether the log may use the numbers of a table. */
-  public boolean storesTables() {
-    return context.formats().allows(PartEntry.TablePlace.class);
-  }
-
   /** The unpurged deletes that reach a region and that its manifest does not have, oldest first. */
   public List<Delete> deletesLacking(int region, Tombstones tombstones) {
     Deletes deletes = removals.deletes();

@@ -7,7 +7,8 @@ import io.skerry.base.codec.Tag;
  *
  * @param epoch as each {@link Phase} says; otherwise 0
  * @param pauseMicros when leading after a move, the time from the claim until taking writes
- * @param cause why an order was declined, or what damage keeps the region from opening
+ * @param cause why an order was declined, or what damage keeps the region from opening or a leader
+ *     from replaying
  * @param replaying whether a leader has yet to apply the entries of earlier epochs
  * @param held whether a leader has been told not to
  */
@@ -59,6 +60,15 @@ public record RegionReport(
 
   public boolean showsDamage() {
     return phase == Phase.CATCHING_UP && !cause.isEmpty();
+  }
+
+  /** The same, for a leader whose replay waits for something that is lost. */
+  public RegionReport stuckFor(String loss) {
+    return new RegionReport(region, phase, epoch, pauseMicros, loss, replaying, held);
+  }
+
+  public boolean isStuck() {
+    return phase == Phase.LEADING && !cause.isEmpty();
   }
 
   /** Whether the node believes that {@code epoch} is its own. */
