@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class JoinTest {
   private static final QueryTimes HOURS = new QueryTimes(0, 7_200_000, 120_000);
@@ -46,6 +47,29 @@ class JoinTest {
       }
     }
     assertThat(answered).isGreaterThan(1000);
+  }
+
+  /** Walking every partner at every step of every series would take hours. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void partnersThatCameAndWentTogetherCostAsMuchAsOne() {
+    var times = new QueryTimes(0, 2_000 * 600_000L, 600_000);
+    var store = new TestStore();
+    for (int id = 0; id < 20_000; id++) {
+      store.add(Labels.of("__name__", "p", "zone", "z", "id", "" + id), 0, 1);
+      store.add(Labels.of("__name__", "m", "zone", "z", "id", "" + id), 1_200_000, 1);
+    }
+    store.add(Labels.of("__name__", "p", "zone", "z", "id", "later"), 1_800_000, 3);
+    String text = "sum(last_over_time(m[100d]) * on (zone) group_left p)";
+
+    Result sum =
+        TestStore.run(text, times, true, store.shards(1, random), TestStore.budget()).result();
+
+    assertThat(Results.series(sum).getFirst().values()).containsExactly(60_000);
+    store.add(Labels.of("__name__", "m", "zone", "z", "id", "early"), 0, 1);
+    assertThatThrownBy(
+            () -> TestStore.run(text, times, true, store.shards(1, random), TestStore.budget()))
+        .hasMessageContaining("found duplicate series");
   }
 
   @Test

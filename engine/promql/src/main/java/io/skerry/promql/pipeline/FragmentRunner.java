@@ -98,6 +98,7 @@ public final class FragmentRunner {
   private final Window window = new Window();
   private final BucketWindows overBuckets = new BucketWindows();
   private final SeriesKey current = new SeriesKey();
+  private long joinWork;
 
   public FragmentRunner(List<Pipeline> pipelines, QueryBudget budget) {
     this(pipelines, budget, budget);
@@ -164,10 +165,12 @@ public final class FragmentRunner {
       if (lane.pipeline.stages().get(stage) instanceof Stage.Joined joined) {
         int next = stage + 1;
         if (Row.anyPresent(values)) {
-          lanes
-              .get(joined.fragment())
-              .join()
-              .pair(current, values, result -> run(fragment, next, toStage, result, sink));
+          long work =
+              lanes
+                  .get(joined.fragment())
+                  .join()
+                  .pair(current, values, result -> run(fragment, next, toStage, result, sink));
+          joinWork += work;
         }
         return;
       }
@@ -213,7 +216,7 @@ public final class FragmentRunner {
 
   /** A measure of the arithmetic done so far, in points. */
   public long work() {
-    return window.work();
+    return window.work() + joinWork;
   }
 
   public void endRegion(Partial.Sink sink) {

@@ -22,9 +22,10 @@ public final class Partners {
    * A link in the chain of those with one signature.
    *
    * @param copied the labels that a result takes from it
+   * @param several whether it stands for several with one array, which no series can be paired with
    */
   private record Partner(
-      Labels copied, boolean dropName, double[] values, @Nullable Partner next) {}
+      Labels copied, boolean dropName, double[] values, boolean several, @Nullable Partner next) {}
 
   private final Operator operator;
   private final boolean returnBool;
@@ -36,6 +37,7 @@ public final class Partners {
   private final List<Labels> copied = new ArrayList<>();
   private final TakenSteps taken;
   private final SeriesKey scratch = new SeriesKey();
+  private long work;
 
   /** The budget pays for the tables, and not for the values. */
   public Partners(Operator operator, boolean returnBool, Matching matching, QueryBudget budget) {
@@ -57,15 +59,27 @@ public final class Partners {
       copied.add(copiedNumbers.labels(number));
     }
     if (signature == bySignature.size()) {
-      bySignature.add(new Partner(copied.get(number), row.dropName(), row.values(), null));
+      bySignature.add(new Partner(copied.get(number), row.dropName(), row.values(), false, null));
     } else if (operator.isSetOperator()) {
       bySignature.set(signature, union(bySignature.get(signature), row.values()));
     } else {
+      Partner head = bySignature.get(signature);
+      // So a chain is no longer than the arrays that have been paid for.
+      boolean several = head.values == row.values();
       bySignature.set(
           signature,
           new Partner(
-              copied.get(number), row.dropName(), row.values(), bySignature.get(signature)));
+              copied.get(number),
+              row.dropName(),
+              row.values(),
+              several,
+              several ? head.next : head));
     }
+  }
+
+  /** A measure of the pairing done so far, in points. */
+  public long work() {
+    return work;
   }
 
   /**
@@ -75,7 +89,7 @@ public final class Partners {
     Partner union = head;
     if (head.next == null) {
       budget.reserve(8L * more.length);
-      union = new Partner(Labels.EMPTY, false, head.values.clone(), head);
+      union = new Partner(Labels.EMPTY, false, head.values.clone(), false, head);
     }
     for (int step = 0; step < more.length; step++) {
       if (Row.present(more[step])) {
@@ -104,10 +118,11 @@ public final class Partners {
       sink.accept(row);
       return;
     }
-    if (first != null && first.next != null) {
+    if (first != null && (first.several || first.next != null)) {
       refuseDuplicates(values, first, signature);
     }
     for (Partner partner = first; partner != null; partner = partner.next) {
+      work += values.length;
       if (shareAStep(values, partner.values)) {
         double[] out = partner.next == null ? values : results.doubles(values.length);
         combine(values, partner.values, signature, out);
@@ -134,7 +149,7 @@ public final class Partners {
     for (int step = 0; step < values.length; step++) {
       int count = 0;
       for (Partner each = first; each != null && Row.present(values[step]); each = each.next) {
-        count += Row.present(each.values[step]) ? 1 : 0;
+        count += !Row.present(each.values[step]) ? 0 : each.several ? 2 : 1;
       }
       if (count > 1) {
         throw QueryException.execution(

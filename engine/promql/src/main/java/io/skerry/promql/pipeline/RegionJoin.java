@@ -37,8 +37,12 @@ final class RegionJoin implements AutoCloseable {
     partners.add(new Row(key.toLabels(), false, lastValues));
   }
 
-  /** Yields the values of each result, with the key pointed at its labels. */
-  void pair(SeriesKey key, double[] values, Consumer<double[]> sink) {
+  /**
+   * Yields the values of each result, with the key pointed at its labels. Returns the {@linkplain
+   * Partners#work work}.
+   */
+  long pair(SeriesKey key, double[] values, Consumer<double[]> sink) {
+    long workBefore = partners.work();
     partners.pair(
         new Row(key.toLabels(), false, values),
         budget,
@@ -49,7 +53,11 @@ final class RegionJoin implements AutoCloseable {
           }
           key.set(result.labels().metric(), labels, 0, labels.length);
           sink.accept(result.values());
+          if (result.values() != values) {
+            budget.release(16 + 8L * values.length);
+          }
         });
+    return partners.work() - workBefore;
   }
 
   private void refuseCollision(byte[] labels, double[] values) {
