@@ -31,6 +31,11 @@ public final class Query {
   /** A query is planned once for each run of equal steps. This bounds the characters in all. */
   private static final int PLANNED_TEXT_MAX = 1 << 18;
 
+  /** Roughly the heap of a slice's plan without its fragments, and more for each character. */
+  private static final int SLICE_BYTES = 1 << 10;
+
+  private static final int BYTES_PER_CHARACTER = 32;
+
   private final List<Fragment> fragments = new ArrayList<>();
   private final List<Function<Run, Result>> slices = new ArrayList<>();
   private final List<Integer> sliceOfFragment = new ArrayList<>();
@@ -87,6 +92,8 @@ public final class Query {
 
   private void addSlice(
       String text, QueryTimes times, Grid steps, long lookback, PushDown pushDown) {
+    budget.reserve(
+        SLICE_BYTES + (long) BYTES_PER_CHARACTER * Math.min(text.length(), Parser.LENGTH_MAX));
     var planner = new Planner(times, lookback, pushDown, fragments, budget, notes);
     Expr expr = Parser.parse(text, times);
     Function<Run, Result> slice =

@@ -3,10 +3,12 @@ package io.skerry.api.read;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Notes;
 import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.MetricNames;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Labels;
 import io.skerry.series.Selection;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -18,6 +20,8 @@ import java.util.regex.Pattern;
 final class LabelEndpoints {
   private static final Pattern ESCAPE = Pattern.compile("_(0{0,5}[0-9a-fA-F]{1,5}|)_");
 
+  private static final int TREE_NODE_BYTES = 40;
+
   private LabelEndpoints() {}
 
   static void series(Request request, JsonResponse out) throws IOException {
@@ -25,12 +29,14 @@ final class LabelEndpoints {
     int limit = request.parameters().limit();
     // A series that is stored twice is listed by two regions.
     NavigableSet<Labels> found = new TreeSet<>();
+    var names = new MetricNames(request.budget());
     request.stream(
         new ReadTask.ListSeries(request.throughBuckets(filters)),
         chunk -> {
           for (Labels series : Chunks.readLabels(chunk)) {
-            if (found.size() <= limit && found.add(series)) {
-              request.budget().reserve(series.heapBytes());
+            if (found.size() <= limit
+                && found.add(Labels.wrap(names.share(series.metric()), series.key()))) {
+              request.budget().reserve(TREE_NODE_BYTES + series.heapBytes());
             }
           }
           return found.size() <= limit;
@@ -57,7 +63,13 @@ final class LabelEndpoints {
       throws IOException {
     int limit = request.parameters().limit();
     SortedSet<String> texts = find(request, label);
-    out.beginData().strings(texts.stream().limit(limit).toList());
+    out.beginData().raw('[');
+    Iterator<String> next = texts.iterator();
+    for (int i = 0; i < limit && next.hasNext(); i++) {
+      out.comma(i).string(next.next());
+      out.sendIfFull();
+    }
+    out.raw(']');
     out.endData(new Notes(), texts.size() > limit);
   }
 

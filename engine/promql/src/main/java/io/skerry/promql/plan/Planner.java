@@ -21,6 +21,7 @@ import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.syntax.Expr;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.promql.vector.RowSet;
+import io.skerry.series.Matcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -45,6 +46,9 @@ public final class Planner {
    * enough for a year of minutes, and leave room in a request for all else.
    */
   private static final int SENT_VALUES_MAX = 600_000;
+
+  /** Roughly the heap of a fragment, with its place in the plan, its filter and its coded form. */
+  private static final int FRAGMENT_BYTES = 768;
 
   private final long lookbackMillis;
   private final PushDown pushDown;
@@ -228,6 +232,12 @@ public final class Planner {
 
   /** Adds a fragment, and returns the index of its output. */
   int fetch(Fragment fragment) {
+    long bytes = FRAGMENT_BYTES;
+    // Fragments share a carried matcher, but each has its text when the plan is coded.
+    for (Matcher matcher : fragment.matchers()) {
+      bytes += 3L * (matcher.name().length() + matcher.value().length());
+    }
+    budget.reserve(bytes);
     fragments.add(fragment);
     return fragments.size() - 1;
   }

@@ -54,14 +54,12 @@ public final class Chunks {
       List<Slice> chunks, int fragments, QueryBudget budget) {
     List<List<Partial>> outputs =
         Stream.<List<Partial>>generate(ArrayList::new).limit(fragments).toList();
-    String metric = "";
+    var names = new MetricNames(budget);
     while (!chunks.isEmpty()) {
       Slice chunk = chunks.removeLast();
       for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
         int fragment = in.readVarInt() % fragments;
-        String name = in.readString();
-        metric = name.equals(metric) ? metric : name;
-        Labels labels = Labels.wrap(metric, in.readSized().toArray());
+        Labels labels = Labels.wrap(names.share(in.readString()), in.readSized().toArray());
         int pointCount = in.readCount();
         long[] nanos = pointCount == 0 ? Partial.NO_NANOS : new long[pointCount];
         readDeltas(nanos, nanos.length, in);

@@ -49,6 +49,12 @@ public sealed interface ReadTask {
   @Tag(1)
   record Evaluate(List<Filter> filters, List<Pipeline> pipelines) implements ReadTask {
     public static Evaluate of(List<Fragment> fragments) {
+      // Fragments share a carried matcher, so coding them could take far more than they do.
+      checkSize(
+          fragments.stream()
+              .flatMap(fragment -> fragment.matchers().stream())
+              .mapToLong(matcher -> (long) matcher.name().length() + matcher.value().length())
+              .sum());
       return new Evaluate(
           fragments.stream().map(fragment -> Filter.of(fragment.selection())).toList(),
           fragments.stream().map(Fragment::pipeline).toList());
