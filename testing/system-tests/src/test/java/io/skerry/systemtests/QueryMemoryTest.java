@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.skerry.bench.store.StoreClient;
 import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.harness.LocalCluster;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +66,32 @@ class QueryMemoryTest {
         .get("/api/v1/" + path + "&query=" + StoreClient.escape(query))
         .path("data")
         .path("result");
+  }
+
+  @Test
+  void aRuleGetsTheMemoryOfAnswersThatNobodyReads(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.start(
+                dir, "--storage 1 --regions 8 --controllers 1 --query-memory 64MiB");
+        Socket first = new Socket();
+        Socket second = new Socket()) {
+      String lines =
+          IntStream.range(0, 50_000)
+              .mapToObj(id -> "m,id=%d,site=%d f=1234.56789012 1".formatted(id, id / 110))
+              .collect(joining("\n"));
+      assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
+      String panel =
+          "GET /api/v1/query_range?start=1&end=11000&step=1&lookback_delta=1d&query=%s HTTP/1.1\r\n\r\n"
+              .formatted(StoreClient.escape("m_f{site=~'1|2'}"));
+      for (Socket stalled : List.of(first, second)) {
+        stalled.setReceiveBufferSize(4 << 10);
+        stalled.connect(new InetSocketAddress(cluster.url().getHost(), cluster.url().getPort()));
+        stalled.getOutputStream().write(panel.getBytes(UTF_8));
+        assertThat(stalled.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+      }
+
+      assertThat(result(cluster, "query?time=1&timeout=20s", "m_f > 0")).hasSize(50_000);
+    }
   }
 
   @Test

@@ -25,9 +25,11 @@ final class MemoryTurns {
   private static final long POLL_MILLIS = 50;
 
   private final QueryMemory memory;
+  private final UnreadAnswers unread;
   private final Deque<QueryBudget> queue = new ArrayDeque<>();
 
-  MemoryTurns(QueryMemory memory) {
+  MemoryTurns(QueryMemory memory, UnreadAnswers unread) {
+    this.unread = unread;
     this.memory = memory;
   }
 
@@ -41,9 +43,15 @@ final class MemoryTurns {
           return attempt.run();
         } catch (QueryException failure) {
           long refusedBytes = budget.takeRefusedBytes();
-          // A small query's client is better off asking again than waiting behind large ones.
-          if (refusedBytes <= (queued ? 0 : memory.smallQueryBytes())) {
+          if (refusedBytes == 0) {
             throw failure;
+          } else if (!queued && refusedBytes <= memory.smallQueryBytes()) {
+            // A small query's client is better off asking again than waiting behind large ones.
+            if (!unread.breakOffFor(budget, refusedBytes)) {
+              throw failure;
+            }
+            budget.release(budget.reservedBytes());
+            continue;
           }
           budget.release(budget.reservedBytes());
           budget.setGivesWay(false);
@@ -74,12 +82,23 @@ final class MemoryTurns {
       while (!budget.equals(queue.getFirst()) || !memory.hasRoomFor(roomBytes)) {
         request.noteQueued();
         budget.check();
-        wait(POLL_MILLIS);
+        if (!budget.equals(queue.getFirst()) || !freesRoomForRules()) {
+          wait(POLL_MILLIS);
+        }
       }
     } catch (InterruptedException stopping) {
       Thread.currentThread().interrupt();
       throw new IOException(stopping);
     }
+  }
+
+  /** A rule that waits anywhere in the queue needs the first to get its turn. */
+  private boolean freesRoomForRules() {
+    return queue.stream()
+        .filter(unread::isUrgent)
+        .findFirst()
+        .filter(rule -> unread.breakOffFor(rule, memory.smallQueryBytes()))
+        .isPresent();
   }
 
   private synchronized void leave(QueryBudget budget) {

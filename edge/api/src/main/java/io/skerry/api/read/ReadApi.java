@@ -68,6 +68,7 @@ public final class ReadApi {
   private final GatewayLink link;
   private final ClusterReader reader;
   private final QueryMemory memory;
+  private final UnreadAnswers unread = new UnreadAnswers();
   private final MemoryTurns turns;
   private final QueryEndpoints queryEndpoints;
   private final ExportEndpoint exportEndpoint;
@@ -110,7 +111,7 @@ public final class ReadApi {
     clusterSettings = link.settings();
     link.watchSettings(changed -> clusterSettings = changed);
     memory = new QueryMemory(settings.memoryBytes());
-    turns = new MemoryTurns(memory);
+    turns = new MemoryTurns(memory, unread);
     queryEndpoints = new QueryEndpoints(turns, settings.memoryBytes());
     exportEndpoint = new ExportEndpoint(queryEndpoints, settings.memoryBytes());
     deadlines.setRemoveOnCancelPolicy(true);
@@ -240,6 +241,7 @@ public final class ReadApi {
             gaps,
             rolledUp,
             replicas.atLevel(context.formats().level()));
+    unread.add(request.budget(), exchange, limits.client().rank(), export);
     try (request;
         var _ = running.add(exchange, request, export)) {
       request.parameters().refuseUnsupported();
@@ -254,6 +256,8 @@ public final class ReadApi {
     } catch (RuntimeException | Error e) {
       LOG.error("A read of {} failed", exchange.path(), e);
       exchange.fail(500, "internal error: " + e);
+    } finally {
+      unread.remove(request.budget());
     }
   }
 

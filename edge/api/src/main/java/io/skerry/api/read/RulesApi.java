@@ -12,9 +12,11 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Passes {@code rules} and {@code alerts} on to the program that evaluates the rules. */
@@ -27,7 +29,7 @@ public final class RulesApi {
       List.of("extra_label", "extra_filters", Scope.PARAMETER);
 
   private final @Nullable URI evaluator;
-  private final Semaphore calls = new Semaphore(CALLS_MAX);
+  private final Set<HttpExchange> calls = new HashSet<>();
 
   /** Without an evaluator, both lists are empty. */
   public RulesApi(@Nullable URI evaluator) {
@@ -66,8 +68,24 @@ public final class RulesApi {
     return query.toString();
   }
 
+  /** A call that waits for its client, and not for the evaluator, gives up its place. */
+  private synchronized boolean admit(HttpExchange exchange) {
+    if (calls.size() == CALLS_MAX) {
+      calls.stream()
+          .filter(call -> call.waitForClient().compareTo(UnreadAnswers.PATIENCE) >= 0)
+          .max(Comparator.comparing(HttpExchange::waitForClient))
+          .filter(HttpExchange::stopWaitingForClient)
+          .ifPresent(calls::remove);
+    }
+    return calls.size() < CALLS_MAX && calls.add(exchange);
+  }
+
+  private synchronized void leave(HttpExchange exchange) {
+    calls.remove(exchange);
+  }
+
   private void start(HttpExchange exchange, String url) {
-    if (!calls.tryAcquire()) {
+    if (!admit(exchange)) {
       throw new HttpException(503, CALLS_MAX + " calls already wait for the evaluator of rules");
     }
     Thread.startVirtualThread(
@@ -77,7 +95,7 @@ public final class RulesApi {
           } catch (IOException | RuntimeException failure) {
             exchange.fail(502, "the evaluator at --rules-url failed: " + failure.getMessage());
           } finally {
-            calls.release();
+            leave(exchange);
           }
         });
   }

@@ -62,6 +62,7 @@ public final class HttpExchange {
   private String path = "";
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
+  private volatile @Nullable ResponseStream streamed;
   private Caller caller = Caller.ANONYMOUS;
 
   HttpExchange(HttpConnection connection, HttpRequest request, long idleSinceNanos) {
@@ -237,7 +238,20 @@ public final class HttpExchange {
     if (gzip) {
       stream.compress();
     }
+    streamed = stream;
     return stream;
+  }
+
+  /** How long in all a streamed answer has waited for its client; zero unless it is waiting now. */
+  public Duration waitForClient() {
+    ResponseStream stream = streamed;
+    return stream == null ? Duration.ZERO : stream.waitForClient();
+  }
+
+  /** Breaks the answer off if it is waiting for its client, and says whether it did. */
+  public boolean stopWaitingForClient() {
+    ResponseStream stream = streamed;
+    return stream != null && stream.stopWaiting();
   }
 
   public boolean answered() {

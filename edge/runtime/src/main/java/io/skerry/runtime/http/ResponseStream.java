@@ -6,11 +6,14 @@ import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.skerry.base.bytes.ByteWriter;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,14 @@ public final class ResponseStream extends OutputStream {
   private final ByteWriter unsent = new ByteWriter();
   private @Nullable GZIPOutputStream gzip;
   private boolean over;
+
+  /** Completes with whether the client took the chunk. Null unless the writer is waiting. */
+  private volatile @Nullable CompletableFuture<Boolean> taken;
+
+  /** While it waits: when it would have begun to, had all its waits been one. */
+  private volatile long waitingSinceNanos;
+
+  private long waitedNanos;
 
   ResponseStream(Channel channel, Duration patience, Runnable end) {
     this.channel = channel;
@@ -139,16 +150,38 @@ public final class ResponseStream extends OutputStream {
     }
   }
 
+  /** See {@link HttpExchange#waitForClient}. */
+  Duration waitForClient() {
+    return taken == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - waitingSinceNanos);
+  }
+
+  /** See {@link HttpExchange#stopWaitingForClient}. */
+  boolean stopWaiting() {
+    CompletableFuture<Boolean> awaited = taken;
+    return awaited != null && awaited.complete(false);
+  }
+
   private void await(ChannelFuture write) throws IOException {
+    if (write.isSuccess()) {
+      return;
+    }
+    var awaited = new CompletableFuture<Boolean>();
+    var _ = write.addListener(_ -> awaited.complete(write.isSuccess()));
+    waitingSinceNanos = System.nanoTime() - waitedNanos;
+    taken = awaited;
     try {
-      if (!write.await(patience.toMillis()) || !write.isSuccess()) {
-        close();
-        throw new IOException("the client left or stopped reading", write.cause());
+      if (awaited.get(patience.toMillis(), TimeUnit.MILLISECONDS)) {
+        return;
       }
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
-      close();
-      throw new InterruptedIOException("interrupted while waiting for the client");
+    } catch (TimeoutException | ExecutionException tooSlow) {
+      // It ends as for a client that left.
+    } finally {
+      taken = null;
+      waitedNanos = System.nanoTime() - waitingSinceNanos;
     }
+    close();
+    throw new IOException("the client left or stopped reading", write.cause());
   }
 }
