@@ -67,6 +67,15 @@ class TokenSightTest {
   }
 
   @Test
+  void onlyATokenThatMayReadLearnsOfOtherDbs() throws Exception {
+    assertThat(post(ROOT, "hospital", "/write", "listed v=1 1").statusCode()).isEqualTo(204);
+    assertThat(as(ROOT).get("/query?q=SHOW+DATABASES").toString()).contains("hospital");
+    assertThat(as(WRITER).get("/query?q=SHOW+DATABASES").toString())
+        .contains("databases")
+        .doesNotContain("hospital");
+  }
+
+  @Test
   void aDbsTokenSeesItsOwnPurgedDeletesAndNoOthers() throws IOException {
     delete(ROOT, "start=1&extra_label=db=staff");
     delete(GRID, "start=2");
@@ -170,7 +179,9 @@ class TokenSightTest {
     String export = "/api/v1/export?match=tenant_v";
     assertThat(post(WRITER, "a", "/write", "tenant v=1 1").statusCode()).isEqualTo(204);
     assertThat(post(WRITER, "b", "/write", "tenant v=2 1").statusCode()).isEqualTo(204);
-    assertThat(post(ROOT, "", export, "").body().lines()).hasSize(2);
+    assertThat(post(ROOT, null, export, "").body().lines()).hasSize(2);
+    assertThat(post(ROOT, "", export, "").statusCode()).isEqualTo(400);
+    assertThat(post(GRID, "", export, "").statusCode()).isEqualTo(200);
     assertThat(post(ROOT, "a", export, "").body().lines())
         .singleElement()
         .asString()

@@ -3,6 +3,8 @@ package io.skerry.api.read;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.runtime.http.HttpExchange;
+import io.skerry.runtime.security.Access;
 import io.skerry.series.Selection;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,11 +46,11 @@ final class InfluxQueryEndpoint {
 
   private InfluxQueryEndpoint() {}
 
-  static void serve(Request request, JsonResponse out) throws IOException {
+  static void serve(Request request, JsonResponse out, HttpExchange exchange) throws IOException {
     List<Statement> statements =
         parse(request.parameters().text("q").orElseThrow(() -> Parameters.missing("q")));
     Set<String> databases =
-        statements.contains(Statement.SHOW_DATABASES) ? databases(request) : Set.of();
+        statements.contains(Statement.SHOW_DATABASES) ? databases(request, exchange) : Set.of();
     out.raw("{\"results\":[");
     for (int index = 0; index < statements.size(); index++) {
       out.comma(index).raw("{\"statement_id\":").integer(index);
@@ -67,8 +69,12 @@ final class InfluxQueryEndpoint {
   }
 
   /** Any token may ask, so the answer must tell nothing of the series within a db. */
-  private static Set<String> databases(Request request) throws IOException {
+  private static Set<String> databases(Request request, HttpExchange exchange) throws IOException {
     NARROWING.forEach(name -> request.parameters().refuseUnless(name, ""));
+    if (!exchange.allows(Access.READ)) {
+      String own = exchange.caller().db();
+      return own == null ? Set.of() : Set.of(own);
+    }
     var all = ReadTask.Filter.of(Selection.of().withNeed(Selection.Need.LABELS));
     List<ReadTask.Filter> filters = request.parameters().scope().narrow(List.of(all));
     var task = new ReadTask.ListLabels(filters, Optional.of("db"), 0);

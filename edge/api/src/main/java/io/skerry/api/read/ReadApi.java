@@ -122,7 +122,7 @@ public final class ReadApi {
   }
 
   private List<Route> readRoutes() {
-    HttpHandler influxQuery = handler("influxql", InfluxQueryEndpoint::serve);
+
     return List.of(
         route("export", exportEndpoint::serve),
         route("query", queryEndpoints::instant),
@@ -143,7 +143,11 @@ public final class ReadApi {
         Route.getOrForm(
             "/query",
             Access.ANY,
-            exchange -> influxQuery.handle(InfluxHandshake.announce(exchange))),
+            exchange ->
+                handler(
+                        "influxql",
+                        (request, out) -> InfluxQueryEndpoint.serve(request, out, exchange))
+                    .handle(InfluxHandshake.announce(exchange))),
         // Grafana reads the version to learn which parameters it may use.
         fixed("status/buildinfo", "{\"application\":\"Skerry\",\"version\":\"3.0.0\"}"),
         // Skerry keeps none of these, so the true answers are empty.

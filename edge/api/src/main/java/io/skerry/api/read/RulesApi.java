@@ -28,6 +28,9 @@ public final class RulesApi {
   private static final List<String> NARROWING =
       List.of("extra_label", "extra_filters", Scope.PARAMETER);
 
+  /** Clients of InfluxDB 1 may put their token into every URL. */
+  private static final List<String> CREDENTIALS = List.of("u", "p");
+
   private final @Nullable URI evaluator;
   private final Set<HttpExchange> calls = new HashSet<>();
 
@@ -60,6 +63,8 @@ public final class RulesApi {
     for (String name : exchange.parameterNames()) {
       if (NARROWING.contains(name)) {
         throw new HttpException(400, name + " cannot narrow the evaluator's rules and alerts");
+      } else if (CREDENTIALS.contains(name)) {
+        continue;
       }
       for (String value : exchange.parameters(name)) {
         query.add(URLEncoder.encode(name, UTF_8) + "=" + URLEncoder.encode(value, UTF_8));

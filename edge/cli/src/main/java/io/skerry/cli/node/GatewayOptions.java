@@ -5,7 +5,6 @@ import io.skerry.api.admin.LimitsApi;
 import io.skerry.api.admin.StoreApi;
 import io.skerry.api.admin.UpgradeApi;
 import io.skerry.api.console.ConsoleApi;
-import io.skerry.api.params.Tenants;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.RulesApi;
 import io.skerry.api.write.WriteApi;
@@ -140,6 +139,6 @@ public final class GatewayOptions implements RoleOptions {
     routes.addAll(new AdminApi(context, gateway.controlLink(), readApi, limiter).routes());
     routes.addAll(new UpgradeApi(context, gateway.controlLink()).routes());
     routes.addAll(ConsoleApi.routes());
-    return new Built(gateway, Tenants.honouredBy(routes, context.formats()));
+    return new Built(gateway, routes);
   }
 }

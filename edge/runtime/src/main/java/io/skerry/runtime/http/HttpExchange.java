@@ -15,7 +15,9 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Caller;
+import io.skerry.runtime.security.Tokens;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,7 +65,7 @@ public final class HttpExchange {
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
   private volatile @Nullable ResponseStream streamed;
-  private Caller caller = Caller.ANONYMOUS;
+  private Tokens.Grant grant = new Tokens.Grant(Caller.ANONYMOUS, Set.of());
 
   HttpExchange(HttpConnection connection, HttpRequest request, long idleSinceNanos) {
     this.idleSinceNanos = idleSinceNanos;
@@ -126,7 +128,12 @@ public final class HttpExchange {
 
   /** Whom the request's token stands for. */
   public Caller caller() {
-    return caller;
+    return grant.caller();
+  }
+
+  /** Whether its token also has this access, beyond what the route needs. */
+  public boolean allows(Access access) {
+    return grant.isOfKind(access);
   }
 
   /** The address that the request came from. */
@@ -179,6 +186,15 @@ public final class HttpExchange {
   /** The first value of a request header, whatever the case of its name. */
   public @Nullable String header(String name) {
     return request.headers().get(name);
+  }
+
+  /** A header that says who is asking, so that differing values are refused. */
+  @Nullable String onlyHeader(String name) {
+    String first = header(name);
+    if (first != null && !request.headers().getAll(name).stream().allMatch(first::equals)) {
+      throw new HttpException(400, "the request has " + name + " twice, with different values");
+    }
+    return first;
   }
 
   /** The body as sent, still compressed if it was. */
@@ -359,8 +375,8 @@ public final class HttpExchange {
     heldNanos = Math.max(heldNanos, readNanos - arrivedNanos);
   }
 
-  public void setCaller(Caller authorized) {
-    caller = authorized;
+  void setGrant(Tokens.Grant authorized) {
+    grant = authorized;
   }
 
   void setPathVariables(Map<String, String> variables) {

@@ -198,9 +198,16 @@ public final class HttpServer implements AutoCloseable {
   private void authorize(HttpExchange exchange, Route route) {
     ForeignPages.refuse(exchange, route.access(), options);
     Access needed = route.access();
-    if (needed == Access.OPEN || !options.tokens().required()) {
-      return;
+    if (needed != Access.OPEN) {
+      Tokens.Grant grant =
+          options.tokens().required() ? grantFor(exchange, route) : Tokens.Grant.EVERYTHING;
+      exchange.setGrant(
+          new Tokens.Grant(Tenant.confine(grant.caller(), exchange, needed), grant.kinds()));
     }
+  }
+
+  private Tokens.Grant grantFor(HttpExchange exchange, Route route) {
+    Access needed = route.access();
     Tokens.Grant grant = options.tokens().find(authorization(exchange, route)).orElse(null);
     if (grant == null) {
       exchange.setHeader("www-authenticate", "Basic realm=\"skerry\", charset=\"UTF-8\"");
@@ -208,11 +215,12 @@ public final class HttpServer implements AutoCloseable {
     } else if (!grant.isOfKind(needed)) {
       throw unauthorized(403, "this needs a token with " + needed.kind() + " access");
     }
-    exchange.setCaller(grant.caller());
+
     String db = grant.caller().db();
     if (db != null && !(needed.keepsToDb() && namesOnly(db, exchange))) {
       throw unauthorized(403, "this token is only for the db " + db);
     }
+    return grant;
   }
 
   /** InfluxDB's Java client for 1.x repeats a request in silence unless it finds these words. */
@@ -266,7 +274,7 @@ public final class HttpServer implements AutoCloseable {
     boolean forAgents = route.access() == Access.WRITE || route.access() == Access.ANY;
     String password = forAgents ? exchange.parameter("p") : null;
     return password == null || password.isEmpty()
-        ? exchange.header("authorization")
+        ? exchange.onlyHeader("Authorization")
         : "Bearer " + password;
   }
 }

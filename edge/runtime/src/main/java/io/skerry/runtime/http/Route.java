@@ -84,11 +84,6 @@ public record Route(
     return new Route(methods, path, access, limit, form, handler, nextBatchNanos, refusal, bulk);
   }
 
-  public Route withHandler(HttpHandler other) {
-    return new Route(
-        methods, path, access, maxBodyBytes, form, other, nextBatchNanos, refusal, bulk);
-  }
-
   public Route withBatches(LongSupplier nextNanos) {
     return new Route(methods, path, access, maxBodyBytes, form, handler, nextNanos, refusal, bulk);
   }

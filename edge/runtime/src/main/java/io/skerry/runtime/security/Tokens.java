@@ -19,6 +19,9 @@ public final class Tokens {
 
   /** What one token may do. Its kinds are those of {@link Access#kind}. */
   public record Grant(Caller caller, Set<String> kinds) {
+    /** Where no token is needed. */
+    public static final Grant EVERYTHING = new Grant(Caller.ANONYMOUS, Set.of("admin"));
+
     public boolean isOfKind(Access needed) {
       return needed == Access.ANY || kinds.contains(needed.kind()) || kinds.contains("admin");
     }
