@@ -8,6 +8,7 @@ import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
+import io.skerry.storage.manifest.KeptTables;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
 import io.skerry.testkit.SimHost;
@@ -163,8 +164,9 @@ public final class Operator {
   }
 
   /**
-   * Waits until the store holds nothing of the split regions but settled files that are in use. The
-   * limit is for each file, since merges go on putting more out of use.
+   * Waits until the store holds nothing of the split regions but settled files that are in use, and
+   * the tables that a forced recovery has kept. The limit is for each file, since merges go on
+   * putting more out of use.
    */
   public void awaitSharedFilesGone(Duration limit) {
     List<String> folders =
@@ -175,6 +177,7 @@ public final class Operator {
           folders.stream()
               .flatMap(folder -> world.store().list(folder).stream())
               .filter(Predicate.not(settledFiles()::contains))
+              .filter(Predicate.not(KeptTables::isKept))
               .toList();
       left.forEach(key -> dueNanos.putIfAbsent(key, world.nowNanos() + limit.toNanos()));
       if (left.isEmpty()) {
