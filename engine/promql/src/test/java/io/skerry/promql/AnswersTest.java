@@ -236,6 +236,60 @@ class AnswersTest {
     assertThat(Printer.format(Parser.parseAsWritten("timestamp(+g)"))).isEqualTo("timestamp(+g)");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          quantile_over_time(0.5, (1 / (2 - g))[3m:1m]);                 {} [1.0]
+          quantile(1, five / 0);                                         {} [Infinity]
+          year(vector(-0.5));                                            {} [1969.0]
+          rad(vector(1e308)) < bool Inf;                                 {} [1.0]
+          deg(vector(1e306)) < bool Inf;                                 {} [1.0]
+          histogram_quantile(0.5, label_replace(g, "le", "NaN", "", "")); ''
+          """)
+  void valuesAtTheEdgesAreRight(String query, String expected) {
+    assertAnswer(query, LAST_MINUTE, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          max_over_time(load[10m:1m] offset 1h);                old
+          max_over_time(load[10m:1m] @ 3600);                   old
+          max_over_time((load offset 20m)[5m:1m] offset 20m);   old
+          max_over_time((load @ 7200)[5m:1m] offset 1h);        new
+          load @ 3600 - load @ 7200 offset 1h;                  old
+          load offset 1h - load;                                new
+          scalar(load offset 1h) * load;                        new
+          scalar(load) * load offset 1h;                        old
+          load offset 1h * on () group_left vector(1);          new
+          load offset 1h * on () group_left hour();             new
+          """)
+  void infoReadsLabelsAtTheTimeThatAllItsVectorsShare(String input, String version) {
+    var store = new TestStore();
+    for (int minute = 0; minute <= 120; minute++) {
+      store.add(Labels.of("__name__", "load", "job", "j"), minute * 60_000L, 1);
+      store.add(
+          Labels.of("__name__", "target_info", "job", "j", "version", minute < 90 ? "old" : "new"),
+          minute * 60_000L,
+          1);
+    }
+    Result result =
+        TestStore.run(
+                "info(" + input + ")",
+                QueryTimes.instant(7_200_000),
+                true,
+                store.shards(2, new Random(1)),
+                TestStore.budget())
+            .result();
+    assertThat(Results.series(result))
+        .map(series -> series.labels().get("version"))
+        .containsExactly(version);
+  }
+
   private static void assertAnswer(String query, QueryTimes times, String expected) {
     for (boolean pushDown : List.of(true, false)) {
       assertThat(answer(query, times, pushDown)).as(query).isEqualTo(expected);

@@ -90,8 +90,12 @@ public final class Statistics {
     int lower = (int) rank;
     int upper = Math.min(values.length - 1, lower + 1);
     double weight = rank - lower;
-    return lower < nans
-        ? Double.NaN
+    if (lower < nans) {
+      return Double.NaN;
+    }
+    // An infinite neighbour times a weight of 0 would be NaN.
+    return weight == 0
+        ? values[lower - nans]
         : values[lower - nans] * (1 - weight) + values[upper - nans] * weight;
   }
 

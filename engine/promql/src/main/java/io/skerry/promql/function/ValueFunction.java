@@ -106,8 +106,8 @@ public enum ValueFunction {
       case ASINH -> Math.copySign(asinh(Math.abs(value)), value);
       case ACOSH -> value < 1 ? Double.NaN : asinh(Math.sqrt(value - 1) * Math.sqrt(value + 1));
       case ATANH -> (Math.log1p(value) - Math.log1p(-value)) / 2;
-      case DEG -> value * 180 / Math.PI;
-      case RAD -> value * Math.PI / 180;
+      case DEG -> Math.toDegrees(value);
+      case RAD -> Math.toRadians(value);
       case MINUTE -> calendar(value, LocalDateTime::getMinute);
       case HOUR -> calendar(value, LocalDateTime::getHour);
       case DAY_OF_WEEK -> calendar(value, time -> time.getDayOfWeek().getValue() % 7);
@@ -136,7 +136,8 @@ public enum ValueFunction {
 
   private static double calendar(double seconds, ToIntFunction<LocalDateTime> field) {
     return Math.abs(seconds) < CALENDAR_SECONDS_MAX
-        ? field.applyAsInt(LocalDateTime.ofEpochSecond((long) seconds, 0, ZoneOffset.UTC))
+        ? field.applyAsInt(
+            LocalDateTime.ofEpochSecond((long) Math.floor(seconds), 0, ZoneOffset.UTC))
         : Double.NaN;
   }
 }

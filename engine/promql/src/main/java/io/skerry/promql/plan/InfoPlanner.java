@@ -9,6 +9,7 @@ import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Plans {@code info}. */
@@ -27,7 +28,9 @@ final class InfoPlanner {
     }
     nameInfoMetrics(matchers);
     var rows = planner.planVector(input, times);
-    var all = new Expr.Selector(matchers, shifts(input).findFirst().orElse(Expr.Shift.NONE));
+    List<Expr.Shift> shifts =
+        shifts(input).distinct().map(each -> each.orElse(Expr.Shift.NONE)).toList();
+    var all = new Expr.Selector(matchers, shifts.size() == 1 ? shifts.getFirst() : Expr.Shift.NONE);
     var needed = (Expr.Selector) planner.filters().carry(input, InfoLabels.IDENTITY, all);
     var infos = planner.rows(planner.latest(needed, RangeFunction.LATEST_TIMESTAMP, times));
     return new VectorPlan.Local(
@@ -44,12 +47,24 @@ final class InfoPlanner {
     }
   }
 
-  /** Those of its selectors. Info series are read at the times of the first. */
-  private static Stream<Expr.Shift> shifts(Expr expr) {
+  /**
+   * When each of its vectors is read, or empty for one that no selector gives. Info series are read
+   * at that time if all agree, and else at the evaluation's.
+   */
+  private static Stream<Optional<Expr.Shift>> shifts(Expr expr) {
+    if (ValueType.of(expr) == ValueType.SCALAR) {
+      return Stream.of();
+    }
     return switch (expr) {
-      case Expr.Selector selector -> Stream.of(selector.shift());
+      case Expr.Selector selector ->
+          Stream.of(Optional.of(within(selector.shift(), Expr.Shift.NONE)));
       case Expr.RangeSelector range -> shifts(range.selector());
-      case Expr.Subquery subquery -> shifts(subquery.inner());
+      case Expr.Subquery subquery ->
+          shifts(subquery.inner()).map(each -> each.map(inner -> within(inner, subquery.shift())));
+      case Expr.Call call when call.function().equals("vector") || call.arguments().isEmpty() ->
+          Stream.of(Optional.empty());
+      case Expr.Call call when call.function().equals("info") ->
+          shifts(call.arguments().getFirst());
       case Expr.Call call -> call.arguments().stream().flatMap(InfoPlanner::shifts);
       case Expr.Aggregate aggregate -> shifts(aggregate.operand());
       case Expr.Negation(Expr operand) -> shifts(operand);
@@ -58,5 +73,12 @@ final class InfoPlanner {
           Stream.of(binary.left(), binary.right()).flatMap(InfoPlanner::shifts);
       default -> Stream.of();
     };
+  }
+
+  /** Offsets add up from the inside, until one has an {@code @}. */
+  private static Expr.Shift within(Expr.Shift inner, Expr.Shift outer) {
+    Long at = inner.atMillis() == null ? outer.atMillis() : inner.atMillis();
+    long offset = inner.offsetMillis() + (inner.atMillis() == null ? outer.offsetMillis() : 0);
+    return at == null ? new Expr.Shift(offset, null, null) : new Expr.Shift(0, at - offset, null);
   }
 }

@@ -39,6 +39,10 @@ public final class Printer {
               format(binary.left(), deeper),
               indent + operator(binary),
               format(binary.right(), deeper));
+      case Expr.Call call when isInfoWithMatchers(call) ->
+          "%1$sinfo(\n%2$s,\n%3$s%4$s\n%1$s)"
+              .formatted(
+                  indent, format(call.arguments().getFirst(), deeper), deeper, infoMatchers(call));
       case Expr.Call call -> block(call.function(), call.arguments(), indent);
       case Expr.Aggregate aggregate -> block(head(aggregate), arguments(aggregate), indent);
       case Expr.Parentheses(Expr inner) -> block("", List.of(inner), indent);
@@ -67,6 +71,8 @@ public final class Printer {
               + (anchored ? "] anchored" : "]")
               + shift(selector.shift());
       case Expr.Subquery subquery -> line(subquery.inner()) + window(subquery);
+      case Expr.Call call when isInfoWithMatchers(call) ->
+          "info(" + line(call.arguments().getFirst()) + ", " + infoMatchers(call) + ")";
       case Expr.Call call -> call.function() + inParentheses(call.arguments());
       case Expr.Aggregate aggregate -> head(aggregate) + inParentheses(arguments(aggregate));
       case Expr.Parentheses(Expr inner) -> inParentheses(List.of(inner));
@@ -81,15 +87,29 @@ public final class Printer {
     return arguments.stream().map(Printer::line).collect(Collectors.joining(", ", "(", ")"));
   }
 
+  private static boolean isInfoWithMatchers(Expr.Call call) {
+    return call.function().equals("info") && call.arguments().size() == 2;
+  }
+
+  /** They parse only in braces, with no name in front. */
+  private static String infoMatchers(Expr.Call info) {
+    return inBraces(((Expr.Selector) info.arguments().getLast()).matchers());
+  }
+
   private static String selector(Expr.Selector selector) {
     String metric = selector.plainMetric();
-    String matchers =
+    List<Matcher> others =
         selector.matchers().stream()
             .filter(matcher -> metric.isEmpty() || !matcher.onMetricName())
-            .map(Printer::matcher)
-            .sorted()
-            .collect(Collectors.joining(","));
-    return matchers.isEmpty() ? metric : metric + "{" + matchers + "}";
+            .toList();
+    return others.isEmpty() ? metric : metric + inBraces(others);
+  }
+
+  private static String inBraces(List<Matcher> matchers) {
+    return matchers.stream()
+        .map(Printer::matcher)
+        .sorted()
+        .collect(Collectors.joining(",", "{", "}"));
   }
 
   private static String matcher(Matcher matcher) {

@@ -41,7 +41,7 @@ public final class Histograms {
       budget.reserve(48);
       String text = row.labels().get(BOUND_LABEL);
       Double bound = Numbers.parse(text);
-      if (bound == null) {
+      if (bound == null || bound.isNaN()) {
         notes.warn(
             "bucket label \"le\" is missing or has a malformed value of "
                 + Labels.quote(text)

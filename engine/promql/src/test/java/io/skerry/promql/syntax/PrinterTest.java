@@ -14,6 +14,8 @@ class PrinterTest {
       quoteCharacter = '`',
       textBlock =
           """
+          info(m,{__name__="a",b="c"})        | info(m, {__name__="a",b="c"})
+          info(m,{})                          | info(m, {})
           foo/bar                             | foo / bar
           SUM(rate(m{z='1',a=~"x"}[90m]))by(a) | sum by (a) (rate(m{a=~"x",z="1"}[1h30m]))
           topk without()(3,-(a+b)^2)          | topk without () (3, -(a + b) ^ 2)
@@ -32,6 +34,7 @@ class PrinterTest {
     String name = "m".repeat(95);
     assertThat(format("sum by(a)(rate(" + name + "[5m]))/2"))
         .isEqualTo("  sum by (a) (\n    rate(\n      " + name + "[5m]\n    )\n  )\n/\n  2");
+    assertThat(format("info(" + name + ",{})")).isEqualTo("info(\n  " + name + ",\n  {}\n)");
   }
 
   @Test
