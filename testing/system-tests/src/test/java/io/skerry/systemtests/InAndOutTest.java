@@ -301,6 +301,30 @@ class InAndOutTest {
   }
 
   @Test
+  void billsFollowTheCalendarAndLoseNothingInAGap() throws Exception {
+    long newYear = OffsetDateTime.parse("2024-01-01T00:00Z").toEpochSecond();
+    for (int day : new int[] {0, 10, 100, 365, 366, 731}) {
+      String line = "rare kwh=%d %d000000000".formatted(day, newYear + 86_400L * day);
+      assertThat(cluster.write(line).statusCode()).isEqualTo(204);
+    }
+    String bill = "--query=increase(rare_kwh[step()] anchored)";
+    String end = "--end=2026-01-01T00:00:00Z";
+    assertThat(
+            skerry(
+                "export", bill, "--start=2024-01-01T00:00:00Z", end, "--step=1y", "--timezone=UTC"))
+        .contains("\"values\":[0,366,365]");
+    assertThat(
+            skerry(
+                "export",
+                bill,
+                "--start=2024-02-01T00:00:00Z",
+                end,
+                "--step=1mo",
+                "--lookback=400d"))
+        .contains("\"values\":[10,90,266,365]");
+  }
+
+  @Test
   void aVictoriaMetricsExportMovesOverWhole() throws Exception {
     Installed.require("victoria-metrics");
     String address = "127.0.0.1:" + Programs.freePort();

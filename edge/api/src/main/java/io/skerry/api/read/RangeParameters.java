@@ -14,7 +14,7 @@ import java.util.Optional;
 final class RangeParameters {
   static final String TIMEZONE = "timezone";
 
-  /** The values of that parameter which change no answer. */
+  /** The values of that parameter which change no answer but that of a step in years. */
   static final String UTC = "(Etc/)?UTC|Z";
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -31,7 +31,7 @@ final class RangeParameters {
     Period period;
     if (step.matches("[1-9]\\d{0,2}mo")) {
       period = Period.ofMonths(Integer.parseInt(step.replace("mo", "")));
-    } else if (zone.isPresent() && step.matches("[1-9]\\d?y")) {
+    } else if (parameters.text(TIMEZONE).isPresent() && step.matches("[1-9]\\d?y")) {
       period = Period.ofYears(Integer.parseInt(step.replace("y", "")));
     } else {
       long millis = parameters.durationMillis("step").orElseThrow();

@@ -57,6 +57,14 @@ public final class ExportCommand extends AdminCommand {
   String timezone = "";
 
   @Option(
+      names = "--lookback",
+      paramLabel = "TIME",
+      description =
+          "How far back the query looks for a series' latest point (default: the cluster's"
+              + " lookback).")
+  String lookback = "";
+
+  @Option(
       names = "--format",
       paramLabel = "FORMAT",
       description = "json, csv or parquet (default: by the file's ending, or else json).")
@@ -88,8 +96,8 @@ public final class ExportCommand extends AdminCommand {
       if (selects || points.start.isEmpty() || points.end.isEmpty() || step.isEmpty()) {
         throw new StartupException("--query needs --start, --end and --step, and no selector");
       }
-    } else if (!step.isEmpty() || !timezone.isEmpty()) {
-      throw new StartupException("--step and --timezone need --query");
+    } else if (!step.isEmpty() || !timezone.isEmpty() || !lookback.isEmpty()) {
+      throw new StartupException("--step, --timezone and --lookback need --query");
     } else if (!selects) {
       throw new StartupException("give a selector; '{__name__!=\"\"}' exports everything");
     }
@@ -103,6 +111,7 @@ public final class ExportCommand extends AdminCommand {
             parameter("query", expression),
             parameter("step", step),
             parameter("timezone", timezone),
+            parameter("lookback_delta", lookback),
             parameter("format", format()),
             parameter("precision", precision),
             parameter("exact", Boolean.toString(format().equals("json")))));
