@@ -25,6 +25,12 @@ public final class ReplicaMarks {
   public static final Setting<Long> INTERVAL =
       Setting.of("replica-interval", Long.class, DEFAULT_INTERVAL.toMillis());
 
+  /**
+   * A NaN that no arithmetic gives. It is no point, but keeps the time of a sample that a write to
+   * another copy has replaced.
+   */
+  public static final long VOID_BITS = 0x7ff0_0000_766f_6964L;
+
   /** No UTF-8 text has this byte, so one look clears an unmarked key. */
   private static final byte LAST = (byte) 0xFF;
 
@@ -46,7 +52,12 @@ public final class ReplicaMarks {
     return at + 3 + name.length();
   }
 
-  /** Ends a key with a mark in place of its label of some name, if any. Returns its new length. */
+  /** Ends a key with a mark in place of its label of some name, if any. It changes the bytes. */
+  public static Slice replaceLabel(byte[] name, Slice key) {
+    return key.slice(0, replaceLabel(name, key.array(), key.offset(), key.length()));
+  }
+
+  /** The same. Returns the key's new length. */
   static int replaceLabel(byte[] name, byte[] key, int offset, int length) {
     int end = offset + length;
     for (int label = offset; label < end; ) {

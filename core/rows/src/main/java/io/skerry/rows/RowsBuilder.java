@@ -208,7 +208,9 @@ public final class RowsBuilder {
             points,
             bytes,
             partitioner,
-            label.length == 0 ? parse : sent -> marked(parse.apply(sent), label));
+            label.length == 0
+                ? parse
+                : sent -> ReplicaMarks.replaceLabel(label, parse.apply(sent)));
     if (bodies.size() > KEPT_BYTES) {
       bodies = new ByteWriter();
     }
@@ -216,10 +218,6 @@ public final class RowsBuilder {
       resize(KEPT_ROWS);
     }
     return rows;
-  }
-
-  private static Slice marked(Slice key, byte[] label) {
-    return key.slice(0, ReplicaMarks.replaceLabel(label, key.array(), key.offset(), key.length()));
   }
 
   public void reset() {

@@ -30,6 +30,13 @@ public final class Matcher {
     }
   }
 
+  /**
+   * It accepts all, and makes a scan give a pair's copies with what an import needs to join them as
+   * before. If it is the first matcher on the replica, each copy keeps its stored key, mark and
+   * all.
+   */
+  public static final Matcher COPIES_FOR_IMPORT = new Matcher(Type.REGEX, "", ".*").asOnReplica();
+
   private final Type type;
   private final String name;
   private final String value;

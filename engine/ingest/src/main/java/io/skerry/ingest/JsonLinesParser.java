@@ -4,11 +4,15 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.PointWriter.Flaw;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.ValueReader;
+import io.skerry.rows.Values;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -19,7 +23,8 @@ import tools.jackson.core.json.JsonReadFeature;
 
 /**
  * The JSON lines that Skerry and VictoriaMetrics export: {@code {"metric":{…},"values":[…],
- * "timestamps":[…]}}. A malformed line is left out whole.
+ * "timestamps":[…]}}. A malformed line is left out whole. With {@code "replica_label"} a line says
+ * which of its labels is an HA pair's replica, or with an empty text that none is.
  */
 final class JsonLinesParser {
   /** The dialect: VictoriaMetrics has written NaN and infinities without quotes. */
@@ -33,17 +38,23 @@ final class JsonLinesParser {
   /** The library takes microseconds to word each error, and a wrong file may have millions. */
   private static final int MALFORMED_LINES_MAX = 10_000;
 
+  private static final Set<String> NEEDED = Set.of("metric", "values", "timestamps");
+
   private final PointWriter points;
+  private final String clustersReplicaLabel;
   private final Precision precision;
   private final Map<String, String> labels = new HashMap<>();
   private final ByteWriter values = new ByteWriter();
   private final ByteWriter timestamps = new ByteWriter();
   private final ValueReader reader = new ValueReader();
+  private @Nullable String replicaLabel;
   private int valueCount;
   private boolean wholeIsInteger;
   private boolean mayBeSeconds;
 
-  JsonLinesParser(PointWriter points, Precision precision) {
+  /** It makes the replicas' marks itself, so the writer's output must have no replica label. */
+  JsonLinesParser(PointWriter points, Precision precision, String clustersReplicaLabel) {
+    this.clustersReplicaLabel = clustersReplicaLabel;
     this.points = points;
     this.precision = precision;
   }
@@ -94,10 +105,11 @@ final class JsonLinesParser {
     int valuesOffset = 0;
     wholeIsInteger = false;
     mayBeSeconds = false;
+    replicaLabel = null;
     boolean milliseconds = false;
     for (String name; (name = json.nextName()) != null; ) {
       json.nextToken();
-      parts += name.equals("integers") || name.equals("milliseconds") ? 0 : 1;
+      parts += NEEDED.contains(name) ? 1 : 0;
       switch (name) {
         case "metric" -> readLabels(json);
         case "integers" -> {
@@ -110,6 +122,10 @@ final class JsonLinesParser {
         case "milliseconds" -> {
           expect(json.currentToken().isBoolean(), "milliseconds is not true or false");
           milliseconds = json.getBooleanValue();
+        }
+        case "replica_label" -> {
+          expect(json.hasToken(JsonToken.VALUE_STRING), "replica_label is not a string");
+          replicaLabel = json.getString();
         }
         case "values" -> {
           valuesOffset = (int) json.currentTokenLocation().getByteOffset();
@@ -144,9 +160,17 @@ final class JsonLinesParser {
 
   private void readValues(JsonParser json) throws Flaw {
     expect(json.isExpectedStartArrayToken(), "values is not an array");
+    int bareNans = 0;
     for (; json.nextToken() != JsonToken.END_ARRAY; valueCount++) {
-      JsonValues.read(json, wholeIsInteger, values);
+      if (json.isNaN() && Double.isNaN(json.getDoubleValue())) {
+        bareNans++;
+      } else {
+        JsonValues.putBareNans(bareNans, values);
+        bareNans = 0;
+        JsonValues.read(json, wholeIsInteger, values);
+      }
     }
+    JsonValues.putBareNans(bareNans, values);
   }
 
   /** For a line that says only after its values that they are integers. */
@@ -196,15 +220,22 @@ final class JsonLinesParser {
 
   private void addPoints() throws Flaw {
     String metric = Objects.requireNonNullElse(labels.remove("__name__"), "");
-    Slice key = points.key(labels);
+    boolean lineDecides = replicaLabel != null && !points.isAdded(clustersReplicaLabel);
+    String marked = lineDecides ? Objects.requireNonNull(replicaLabel) : clustersReplicaLabel;
+    // A label such as db confines the request, so no line may take it off.
+    expect(
+        !lineDecides || !points.isAdded(marked), "replica_label is a label that the request adds");
+    Slice key = points.key(labels, marked);
     byte[] encoded = values.reserve(Long.BYTES);
     reader.reset(encoded, 0);
+    boolean isCopy = ReplicaMarks.seriesOf(key).length() < key.length();
     Flaw refused = null;
     for (int index = 0; index < valueCount; index++) {
       int from = reader.position();
-      reader.next();
+      boolean isVoid = reader.next() == Values.DOUBLE && JsonValues.isOverwritten(reader.number());
       long nanos = Bytes.getLong(timestamps.array(), index * Long.BYTES);
       try {
+        expect(isCopy || !isVoid, "only a replica's value can be marked as overwritten");
         points.add(metric, key, nanos, new Slice(encoded, from, reader.position() - from));
       } catch (Flaw flaw) {
         refused = flaw;

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.PointWriter.Flaw;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Values;
 import java.math.BigInteger;
@@ -33,6 +34,11 @@ public final class JsonValues {
             .matches();
   }
 
+  /** Whether a float is written as <code>{"overwritten":true}</code>. */
+  public static boolean isOverwritten(long bits) {
+    return bits == ReplicaMarks.VOID_BITS;
+  }
+
   /** Appends the value at the parser, in the form of {@link Values}. */
   static void read(JsonParser json, boolean wholeIsInteger, ByteWriter values) throws Flaw {
     byte[] out = values.reserve(Values.MAX_NUMBER_BYTES);
@@ -53,12 +59,24 @@ public final class JsonValues {
     }
   }
 
+  /**
+   * Appends a run of NaNs that had no quotes. vmctl writes both NaNs and stale markers so, and
+   * Prometheus never stores two markers in a row.
+   */
+  static void putBareNans(int count, ByteWriter values) {
+    for (int each = 0; each < count; each++) {
+      putFloat(count == 1 ? PointWriter.STALE : Double.NaN, values);
+    }
+  }
+
   private static void readTyped(JsonParser json, ByteWriter values) throws Flaw {
     String otherwise = "an object among the values must hold one text or one integer";
     String type = json.nextName();
     JsonToken token = type == null ? JsonToken.END_OBJECT : json.nextToken();
     if ("text".equals(type) && token == JsonToken.VALUE_STRING) {
       putText(PointWriter.utf8(json.getString()), values);
+    } else if ("overwritten".equals(type) && token == JsonToken.VALUE_TRUE) {
+      putFloat(Double.longBitsToDouble(ReplicaMarks.VOID_BITS), values);
     } else {
       expect("integer".equals(type) && token == JsonToken.VALUE_NUMBER_INT, otherwise);
       read(json, true, values);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
 import java.util.HashMap;
@@ -44,6 +45,11 @@ final class PointWriter {
     return output.replicaLabel();
   }
 
+  /** Whether the request gives every series this label. */
+  boolean isAdded(String label) {
+    return requestLabels.byName().containsKey(label);
+  }
+
   Effort effort() {
     return output.effort();
   }
@@ -73,6 +79,11 @@ final class PointWriter {
    * may have grown by {@code exported_}.
    */
   Slice key(Map<String, String> own) throws Flaw {
+    return key(own, "");
+  }
+
+  /** The same, with a replica's mark in place of one label. */
+  Slice key(Map<String, String> own, String replicaLabel) throws Flaw {
     for (Map.Entry<String, String> label : own.entrySet()) {
       if (label.getKey().isEmpty() || label.getKey().equals("__name__")) {
         throw new Flaw("a label cannot have the name '" + label.getKey() + "'");
@@ -84,8 +95,9 @@ final class PointWriter {
     if (all.size() > STORED_LABELS) {
       throw new Flaw(TOO_MANY_STORED_LABELS);
     }
-    Slice key = Keys.encode(all);
-    effort().spell(key.length());
+    Slice labels = Keys.encode(all);
+    effort().spell(labels.length());
+    Slice key = ReplicaMarks.replaceLabel(replicaLabel.getBytes(UTF_8), labels);
     if (key.length() > Rows.MAX_KEY_BYTES) {
       throw new Flaw(Output.KEY_TOO_LARGE);
     }

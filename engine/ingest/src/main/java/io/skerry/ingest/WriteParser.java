@@ -100,7 +100,13 @@ public final class WriteParser {
     load(body, gzip, labels);
     output.allowRows(repeatingRowsBytes);
     output.allowCauses(Limits.NAMED_JSON_LINES);
-    new JsonLinesParser(new PointWriter(output, labels), precision).parse(input);
+    String replicaLabel = output.replicaLabel();
+    output.setReplicaLabel("");
+    try {
+      new JsonLinesParser(new PointWriter(output, labels), precision, replicaLabel).parse(input);
+    } finally {
+      output.setReplicaLabel(replicaLabel);
+    }
     return output.build();
   }
 

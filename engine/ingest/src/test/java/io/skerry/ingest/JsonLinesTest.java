@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
 import java.math.BigInteger;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -62,6 +63,41 @@ class JsonLinesTest {
         .extracting(Point::value)
         .containsExactly(2L, 2.0, Double.NaN, "Infinity", infinity, -infinity, -infinity, 2L);
     assertThat(points).extracting(Point::nanos).startsWith(-1L, 1_700_000_000_000_100_000L);
+  }
+
+  @Test
+  void aLoneNanWithoutQuotesIsAStaleMarker() {
+    String line =
+        "{'metric':{'__name__':'m'},'values':[5,NaN,5,NaN,NaN,5,'NaN',5,NaN],'timestamps':[1,2,3,4,5,6,7,8,9]}";
+    long stale = 0x7FF0000000000002L;
+    long nan = Double.doubleToRawLongBits(Double.NaN);
+    assertThat(Point.all(parse(line, RequestLabels.NONE)))
+        .map(point -> (Double) point.value())
+        .filteredOn(value -> value.isNaN())
+        .map(Double::doubleToRawLongBits)
+        .containsExactly(stale, nan, nan, nan, stale);
+  }
+
+  @Test
+  void aLineSaysWhichLabelIsItsReplica() {
+    parser.setReplicaLabel("r");
+    String line = "{'metric':{'__name__':'m','r':'a','t':'b'},%s'values':[1],'timestamps':[1]}\n";
+    String body =
+        line.formatted("'replica_label':'',")
+            + line.formatted("")
+            + line.formatted("'replica_label':'t',");
+    var rows = parse(body, RequestLabels.NONE).rows();
+    assertThat(List.of(rows.key(0), rows.key(1), rows.key(2)))
+        .map(key -> HexFormat.of().formatHex(key.toArray()))
+        .containsExactly("0172016101740162", "01740162000261ff", "01720161000262ff");
+  }
+
+  @Test
+  void aLineCannotTakeOffTheLabelThatConfinesIt() {
+    String line = GOOD.replace("'values'", "'replica_label':'db','values'");
+    Parsed parsed = parse(line, RequestLabels.of(Map.of("db", "grid")));
+    assertThat(parsed.causes()).singleElement().asString().contains("the request adds");
+    assertThat(Point.all(parsed)).isEmpty();
   }
 
   @Test

@@ -134,7 +134,8 @@ record DeleteApi(
   private AdminRequest request(List<ReadTask.Filter> asked, HttpExchange exchange) {
     ClusterSettings inForce = settings.get();
     for (ReadTask.Filter filter : asked) {
-      Optional<String> objection = ReplicaLabelRules.objectionToDelete(filter.compile(), inForce);
+      Optional<String> objection =
+          ReplicaLabelRules.objectionTo("delete", filter.compile(), inForce);
       if (objection.isPresent()) {
         throw new HttpException(400, objection.get());
       }

@@ -45,10 +45,14 @@ public final class ReplicaLabelRules {
     return old.isEmpty() || old.equals(label) ? changed : changed.with(everSet(old), true);
   }
 
-  /** Why a delete cannot have this selector: it seems to spare a replica, and would not. */
-  static Optional<String> objectionToDelete(Selection selector, ClusterSettings settings) {
+  /**
+   * Why a delete or a restore cannot have a selector: it seems to spare a replica, and would not.
+   */
+  public static Optional<String> objectionTo(
+      String action, Selection selector, ClusterSettings settings) {
     String current = settings.get(Replicas.LABEL);
     return selector.matchers().stream()
+        .filter(matcher -> !matcher.onReplica())
         .map(Matcher::name)
         .filter(label -> !label.equals(current) && settings.get(everSet(label)))
         .filter(
@@ -58,8 +62,8 @@ public final class ReplicaLabelRules {
         .findFirst()
         .map(
             label ->
-                "%1$s was the replica label, and what pairs sent then is stored without it, so this delete would take every replica's copy. Run 'skerry replica-label %1$s' to delete by replica, or add %1$s!=\"\" to take only series that have the label"
-                    .formatted(label));
+                "%1$s was the replica label, and what pairs sent then is stored without it, so this %2$s would take every replica's copy. Run 'skerry replica-label %1$s' to %2$s by replica, or add %1$s!=\"\" to take only series that have the label"
+                    .formatted(label, action));
   }
 
   /** Why there can be no rule with this selector. */

@@ -158,7 +158,10 @@ final class Evaluation implements AutoCloseable {
   }
 
   private ReadTask taskOf(Query query) {
-    return request.parameters().scope().narrow(ReadTask.Evaluate.of(query.fragments()));
+    return request
+        .parameters()
+        .scope()
+        .narrow(ReadTask.Evaluate.of(query.fragments()), request.replicas());
   }
 
   @Override

@@ -3,37 +3,47 @@ package io.skerry.api.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.ReplicaMarks;
+import io.skerry.series.LabelKeys;
+import io.skerry.series.Labels;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;
-import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** Gathers points as the lines of an exact export, which an import takes back. */
 public final class ExactLines {
   private final JsonWriter out = new JsonWriter();
   private final ExportLines lines;
 
-  /** Lines in nanoseconds need an import that is told so. */
-  public ExactLines(boolean inNanos) {
+  private final String replicaLabel;
+
+  /**
+   * Lines in nanoseconds need an import that is told so.
+   *
+   * @param replicaLabel what to call a copy's replica, or an empty text for any name
+   */
+  public ExactLines(boolean inNanos, String replicaLabel) {
+    this.replicaLabel = replicaLabel.isEmpty() ? "replica" : replicaLabel;
     lines = new ExportLines(out, inNanos, true);
   }
 
-  /** Adds one line. There must be points. */
-  public void add(SeriesKey key, Points points) {
-    lines.begin(key);
-    byte[] kinds = points.kinds();
-    for (int from = 0, to; from < points.size(); from = to) {
-      to = from + 1;
-      if (kinds[from] == Points.STRING) {
-        lines.text(Slice.of(points.string(from).getBytes(UTF_8)));
-        continue;
-      }
-      while (to < points.size() && kinds[to] == kinds[from]) {
-        to++;
-      }
-      lines.numbers(kinds[from], Arrays.copyOfRange(points.values(), from, to), to - from);
+  /** Adds one line, which says whether the stored key is a replica's. There must be points. */
+  public void add(SeriesKey stored, Points points) {
+    Slice key = new Slice(stored.bytes(), stored.offset(), stored.length());
+    byte[] labels = ReplicaMarks.seriesOf(key).toArray();
+    String name = "";
+    if (labels.length < key.length()) {
+      Labels others = Labels.wrap(stored.metric(), labels);
+      name =
+          Stream.iterate(replicaLabel, taken -> taken + "_")
+              .filter(each -> others.get(each).isEmpty())
+              .findFirst()
+              .orElseThrow();
+      Slice mark = key.slice(labels.length, key.length() - labels.length);
+      labels = LabelKeys.with(labels, name.getBytes(UTF_8), ReplicaMarks.replicaOf(mark).toArray());
     }
-    lines.timestamps(points.timestamps(), points.size(), false);
-    lines.end();
+    lines.begin(new SeriesKey().set(stored.metric(), labels, 0, labels.length), name);
+    lines.endWith(points);
   }
 
   public int bytes() {

@@ -2,8 +2,10 @@ package io.skerry.api.read;
 
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
 import io.skerry.promql.plan.Result;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.query.protocol.SeriesStreamReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,8 +36,12 @@ final class ExportEndpoint {
     parameters.refuseUnless("limit", "0");
     parameters.refuseUnless("max_rows_per_line", "0");
     boolean exact = parameters.choice("exact", "false", "true").equals("true");
-    Source source =
-        parameters.text("query").isPresent() ? result(request, out) : points(request, out);
+    boolean isQuery = parameters.text("query").isPresent();
+    if (format.equals("json") && !isQuery) {
+      lines(request, new ExportLines(out, nanos, exact), exact, out);
+      return;
+    }
+    Source source = isQuery ? result(request, out) : points(request, out);
     if (format.equals("json")) {
       source.send(new ExportLines(out, nanos, exact), false);
       return;
@@ -65,12 +71,50 @@ final class ExportEndpoint {
     return new ExportedResult((Result.Matrix) answer.result(), out);
   }
 
+  private static List<ReadTask.Filter> filters(Request request) {
+    request.parameters().refuseUnless(RangeParameters.TIMEZONE, RangeParameters.UTC);
+    return request.replicas().together(PointSelection.of(request.parameters()));
+  }
+
   private static Source points(Request request, JsonResponse out) {
-    Parameters parameters = request.parameters();
-    parameters.refuseUnless(RangeParameters.TIMEZONE, RangeParameters.UTC);
-    List<ReadTask.Filter> filters = PointSelection.of(parameters);
+    List<ReadTask.Filter> filters = filters(request);
     return (writer, timestampsFirst) ->
         stream(request, new ReadTask.StreamPoints(filters, timestampsFirst), writer, out);
+  }
+
+  /** Series that are older than the replica label are read apart from copies, which look alike. */
+  private static void lines(Request request, ExportLines lines, boolean exact, JsonResponse out)
+      throws IOException {
+    ReplicaFilters replicas = request.replicas();
+    List<ReadTask.Filter> filters = filters(request);
+    var all = new ReadTask.StreamPoints(filters, false);
+    lines.explain(replicas.label(), false);
+    if (!replicas.isNamedBy(filters)) {
+      stream(request, all, lines, out);
+      return;
+    }
+    var older = new ReadTask.StreamPoints(replicas.whereOrdinary(true, filters), false);
+    List<ReadTask.Filter> rest = replicas.whereOrdinary(false, filters);
+    var copies = new ReadTask.StreamPoints(exact ? ReplicaFilters.forImport(rest) : rest, false);
+    if (exact || !SeriesStoredTwice.mayBeIn(all, request)) {
+      stream(request, older, lines, out);
+      lines.explain(exact ? replicas.label() : "", true);
+      stream(request, copies, lines, out);
+      return;
+    }
+    var joined = new JoinedLines(lines, request.budget());
+    try {
+      stream(request, older, joined, out);
+    } catch (QueryException failure) {
+      throw request.budget().takeOutgrown()
+          ? QueryException.execution(
+              "the series from before %s became the replica label are too large to join with their copies: give exact=true, or export the times before and after that change apart"
+                  .formatted(replicas.label()))
+          : failure;
+    }
+    joined.startCopies();
+    stream(request, copies, joined, out);
+    joined.finish(out);
   }
 
   private static void streamRows(Source source, ExportRows rows) throws IOException {
@@ -86,7 +130,7 @@ final class ExportEndpoint {
       Request request, ReadTask task, SeriesStreamReader.Listener listener, JsonResponse out)
       throws IOException {
     var reader = new SeriesStreamReader(listener);
-    request.stream(
+    request.streamAsItIs(
         task,
         chunk -> {
           for (var in = new ByteReader(chunk); in.hasRemaining(); ) {

@@ -1,6 +1,7 @@
 package io.skerry.api.read;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
@@ -8,8 +9,11 @@ import io.skerry.ingest.JsonValues;
 import io.skerry.ingest.Precision;
 import io.skerry.promql.model.Grid;
 import io.skerry.query.protocol.SeriesStreamReader;
+import io.skerry.series.LabelKeys;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes an export's lines as their pieces arrive. An exact line is VictoriaMetrics' wherever that
@@ -31,6 +35,8 @@ final class ExportLines implements SeriesStreamReader.Listener {
   private final ByteWriter timestampText = new ByteWriter();
 
   private long[] shown = new long[0];
+  private byte[] explained = {};
+  private String explanation = "";
   private boolean hasValues;
   private boolean hasTimestamps;
 
@@ -54,13 +60,52 @@ final class ExportLines implements SeriesStreamReader.Listener {
     return Slice.of(text.getBytes(US_ASCII));
   }
 
+  /**
+   * From now on a line with this label says whether it stands for a replica. Any other exact line
+   * says that it has none, since an import may meet another label.
+   */
+  void explain(String label, boolean isReplica) {
+    explained = label.getBytes(UTF_8);
+    explanation = isReplica ? label : "";
+  }
+
   @Override
   public void begin(SeriesKey key) {
+    boolean hasLabel =
+        explained.length > 0
+            && LabelKeys.find(key.bytes(), key.offset(), key.length(), explained)
+                != LabelKeys.ABSENT;
+    begin(key, hasLabel ? explanation : exact && explained.length > 0 ? "" : null);
+  }
+
+  /** Begins a line that says which label is its replica, unless that is null. */
+  void begin(SeriesKey key, @Nullable String replicaLabel) {
     out.bytes().write(BEFORE_LABELS);
     out.labels(key);
+    if (replicaLabel != null) {
+      out.raw(",\"replica_label\":").string(replicaLabel);
+    }
     hasValues = false;
     hasTimestamps = false;
     looksLikeSeconds = false;
+  }
+
+  /** Writes the rest of a line that has just begun. There must be points. */
+  void endWith(Points points) {
+    byte[] kinds = points.kinds();
+    for (int from = 0, to; from < points.size(); from = to) {
+      to = from + 1;
+      if (kinds[from] == Points.STRING) {
+        text(Slice.of(points.string(from).getBytes(UTF_8)));
+        continue;
+      }
+      while (to < points.size() && kinds[to] == kinds[from]) {
+        to++;
+      }
+      numbers(kinds[from], Arrays.copyOfRange(points.values(), from, to), to - from);
+    }
+    timestamps(points.timestamps(), points.size(), false);
+    end();
   }
 
   @Override
@@ -105,6 +150,8 @@ final class ExportLines implements SeriesStreamReader.Listener {
       out.raw(Long.toUnsignedString(bits));
     } else if (kind == Points.INTEGER) {
       out.raw("{\"integer\":").integer(bits).raw('}');
+    } else if (exact && JsonValues.isOverwritten(bits)) {
+      out.raw("{\"overwritten\":true}");
     } else if (Double.isNaN(value)) {
       out.raw(exact && bits != Points.STALE_BITS ? "\"NaN\"" : "null");
     } else if (Double.isInfinite(value)) {

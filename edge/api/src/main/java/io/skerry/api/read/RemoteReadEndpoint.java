@@ -62,7 +62,7 @@ final class RemoteReadEndpoint {
       return List.of();
     }
     request.setSubject(new Subject(query.selector(), query.endMillis() - query.startMillis()));
-    ReadTask task = request.parameters().scope().narrow(rawPoints(query));
+    ReadTask task = request.parameters().scope().narrow(rawPoints(query), request.replicas());
     List<RemoteSeries> all = new ArrayList<>();
     List<Partial> found = Chunks.readPartials(request.fetch(task), 1, request.budget()).getFirst();
     for (Partial points : SeriesStoredTwice.joined(found, request.replicas().label())) {

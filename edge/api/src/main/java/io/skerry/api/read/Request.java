@@ -234,10 +234,15 @@ final class Request implements AutoCloseable {
    * stopped one task, no other may follow.
    */
   void stream(ReadTask task, ChunkHandler handler) throws IOException {
+    streamAsItIs(replicas.translate(task), handler);
+  }
+
+  /** The same, for a task whose conditions already say whether they are on the replica. */
+  void streamAsItIs(ReadTask task, ChunkHandler handler) throws IOException {
     if (task instanceof ReadTask.StreamPoints && mayMeetRollups(task.filters())) {
       warnInHeader.accept(rolledUp.warningForPoints());
     }
-    run(requestFor(replicas.translate(task)), handler);
+    run(requestFor(task), handler);
   }
 
   /** The same, for a task whose chunks would otherwise be held until each node has finished. */

@@ -3,6 +3,7 @@ package io.skerry.api.read;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.series.Condition;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
@@ -34,8 +35,12 @@ record Scope(List<List<Condition>> alternatives) {
    * The task's pipelines over again for each disjoint part, so that a pipeline's copies between
    * them see each series in scope once. Being one task, they read a region from one snapshot.
    */
-  ReadTask.Evaluate narrow(ReadTask.Evaluate task) {
+  ReadTask.Evaluate narrow(ReadTask.Evaluate task, ReplicaFilters replicas) {
     List<List<Condition>> parts = disjointParts();
+    // A pair's joined series in one part would overlap its copies in another.
+    if (alternatives.stream().flatMap(List::stream).anyMatch(replicas::isOnLabel)) {
+      parts.replaceAll(part -> both(part, List.of(replicas.anyReplica())));
+    }
     checkSize(task, parts);
     List<ReadTask.Filter> filters = new ArrayList<>();
     List<Pipeline> pipelines = new ArrayList<>();

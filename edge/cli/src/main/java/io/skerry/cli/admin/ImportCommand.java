@@ -41,7 +41,7 @@ public final class ImportCommand extends AdminCommand {
             gateway() + "/api/v1/import?precision=" + ClusterClient.escape(precision));
     extraLabels.forEach(
         label -> target.append("&extra_label=").append(ClusterClient.escape(label)));
-    Importer importer = new Importer(client, target.toString(), extraLabels);
+    Importer importer = new Importer(client, target.toString());
     long series;
     try {
       series =

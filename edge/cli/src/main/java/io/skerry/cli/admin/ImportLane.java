@@ -121,14 +121,12 @@ final class ImportLane {
 
   /** Adds as many of a series' remaining points as fit, and returns how many. */
   private int addLine(SeriesReader.Series series, long left) throws IOException {
-    append("{\"metric\":").write(Slice.of(series.labelsJson()));
-    append(series.integers() ? ",\"integers\":true" : "");
-    append(series.milliseconds() ? ",\"milliseconds\":true" : "");
+    body.write(series.head());
     int count = 0;
     for (; count == 0 || (count < left && !isFull(count)); count++) {
       int before = append(count == 0 ? ",\"values\":[" : ",").size();
       series.values().copyNext(body);
-      rowsBytes += body.size() - before + series.labelsJson().length + ROW_OVERHEAD_BYTES;
+      rowsBytes += body.size() - before + series.head().length() + ROW_OVERHEAD_BYTES;
     }
     for (int index = 0; index < count; index++) {
       series.timestamps().copyNext(append(index == 0 ? "],\"timestamps\":[" : ","));

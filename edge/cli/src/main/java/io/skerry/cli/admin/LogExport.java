@@ -29,18 +29,12 @@ final class LogExport {
 
   private final ObjectStore store;
   private final ClusterSpec cluster;
-  private final Selection eachCopy;
-  private final ExactLines lines = new ExactLines(false);
+  private final ExactLines lines;
   private long points;
   private boolean whole = true;
 
   LogExport(ObjectStore store, ClusterSpec cluster) throws IOException {
-    // An import then stores each replica of an HA pair as its sender did.
-    String label = ReplicaFilters.of(SettingsStore.load(store)).label();
-    eachCopy =
-        label.isEmpty()
-            ? Selection.of()
-            : Selection.of(new Matcher(Matcher.Type.REGEX, label, ".*").asOnReplica());
+    lines = new ExactLines(false, ReplicaFilters.of(SettingsStore.load(store)).label());
     this.store = store;
     this.cluster = cluster;
   }
@@ -109,7 +103,7 @@ final class LogExport {
   }
 
   private void write(BufferSnapshot batch, OutputStream out) {
-    try (SeriesCursor series = batch.scan(eachCopy)) {
+    try (SeriesCursor series = batch.scan(Selection.of(Matcher.COPIES_FOR_IMPORT))) {
       while (series.next()) {
         points += series.points().size();
         lines.add(series.key(), series.points());

@@ -1,10 +1,14 @@
 package io.skerry.cli.admin;
 
+import io.skerry.api.admin.ReplicaLabelRules;
 import io.skerry.api.read.ExactLines;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LsmSettings;
+import io.skerry.query.protocol.ReplicaFilters;
+import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.DirectoryStore;
 import io.skerry.runtime.store.LocalDisk;
 import io.skerry.series.Points;
@@ -17,8 +21,10 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Writes a backup's points into a running cluster, through its import endpoint. */
@@ -44,6 +50,29 @@ final class PointRestore implements Closeable {
         number);
   }
 
+  /** The selections with their matchers on the backup's or the receiver's replica label as such. */
+  static List<Selection> onReplicas(
+      List<Selection> asked, ClusterSettings backup, ClusterSettings receiver) {
+    List<String> labels =
+        List.of(ReplicaFilters.of(backup).label(), ReplicaFilters.of(receiver).label());
+    List<Selection> selections = new ArrayList<>();
+    for (Selection each : asked) {
+      Selection selection =
+          each.withMatchers(
+              each.matchers().stream()
+                  .map(matcher -> labels.contains(matcher.name()) ? matcher.asOnReplica() : matcher)
+                  .toList());
+      for (ClusterSettings settings : List.of(backup, receiver)) {
+        Optional<String> objection = ReplicaLabelRules.objectionTo("restore", selection, settings);
+        if (objection.isPresent()) {
+          throw new StartupException(objection.get());
+        }
+      }
+      selections.add(selection);
+    }
+    return selections;
+  }
+
   /** Returns the number of series. */
   static long copy(BackupScan scan, List<Selection> selections, Importer importer)
       throws IOException {
@@ -66,7 +95,7 @@ final class PointRestore implements Closeable {
 
   private static final class Batches implements BackupScan.Sink {
     private final Importer importer;
-    private final ExactLines lines = new ExactLines(true);
+    private final ExactLines lines = new ExactLines(true, "");
 
     Batches(Importer importer) {
       this.importer = importer;

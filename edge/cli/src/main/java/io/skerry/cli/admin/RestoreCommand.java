@@ -4,6 +4,7 @@ import io.skerry.api.read.PointSelection;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.LevelStore;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.Reviews;
 import io.skerry.cli.node.LogNodes;
@@ -120,14 +121,17 @@ public final class RestoreCommand extends AdminCommand {
       if (selections.stream().anyMatch(each -> !rolledUp.within(each).isEmpty())) {
         System.err.println("Warning: in the backup, " + rolledUp.warningForPoints());
       }
-      Importer importer =
-          new Importer(client, gateway() + "/api/v1/import?precision=ns", List.of());
-      erasures.learn(scan.erasures(), client, s3, GatewayStore.connect(client, admin));
+      Importer importer = new Importer(client, gateway() + "/api/v1/import?precision=ns");
+      GatewayStore receiver = GatewayStore.connect(client, admin);
+      List<Selection> copies =
+          PointRestore.onReplicas(
+              selections, scan.backup().settings(), SettingsStore.load(receiver));
+      erasures.learn(scan.erasures(), client, s3, receiver);
       long series;
       try {
         series =
             withProgress(
-                () -> PointRestore.copy(scan, selections, importer),
+                () -> PointRestore.copy(scan, copies, importer),
                 () -> "restored %,d points".formatted(importer.stored()));
       } catch (IOException | MalformedException failure) {
         throw new IOException(

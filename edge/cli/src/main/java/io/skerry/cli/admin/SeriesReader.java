@@ -17,6 +17,7 @@ import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Reads an export's series one at a time, whatever their length. Values stay text, so that the
@@ -30,15 +31,12 @@ final class SeriesReader implements Closeable {
           .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
-  /** A series whose spools hold until the next is read. */
-  record Series(
-      String where,
-      JsonNode labels,
-      byte[] labelsJson,
-      boolean integers,
-      boolean milliseconds,
-      Spool values,
-      Spool timestamps) {}
+  /**
+   * A series whose spools hold until the next is read.
+   *
+   * @param head its line's other members, as a JSON object that is still open
+   */
+  record Series(String where, JsonNode labels, Slice head, Spool values, Spool timestamps) {}
 
   private final String source;
   private final JsonParser json;
@@ -80,23 +78,19 @@ final class SeriesReader implements Closeable {
   private Series readSeries() throws IOException {
     where = source + ", line " + json.currentTokenLocation().getLineNr();
     expect(json.isExpectedStartObjectToken());
-    JsonNode labels = JSON.missingNode();
-    int parts = 0;
-    boolean integers = false;
-    boolean milliseconds = false;
-    for (String name; (name = json.nextName()) != null; ) {
+    ObjectNode head = JSON.createObjectNode();
+    int members = 0;
+    for (String name; (name = json.nextName()) != null; members++) {
       json.nextToken();
-      parts += name.equals("integers") || name.equals("milliseconds") ? 0 : 1;
       switch (name) {
-        case "metric" -> labels = JSON.readTree(json);
-        case "integers" -> integers = json.getBooleanValue();
-        case "milliseconds" -> milliseconds = json.getBooleanValue();
+        case "metric", "replica_label" -> head.set(name, JSON.readTree(json));
+        case "integers", "milliseconds" -> head.put(name, json.getBooleanValue());
         case "values" -> readArray(values);
         case "timestamps" -> readArray(timestamps);
         default -> expect(false);
       }
     }
-    expect(parts == 3);
+    expect(head.has("metric") && members == head.size() + 2);
     if (values.count() != timestamps.count()) {
       throw new IOException(
           where
@@ -108,8 +102,9 @@ final class SeriesReader implements Closeable {
     }
     values.startReading();
     timestamps.startReading();
+    byte[] text = JSON.writeValueAsBytes(head);
     return new Series(
-        where, labels, JSON.writeValueAsBytes(labels), integers, milliseconds, values, timestamps);
+        where, head.path("metric"), new Slice(text, 0, text.length - 1), values, timestamps);
   }
 
   private void readArray(Spool spool) throws IOException {

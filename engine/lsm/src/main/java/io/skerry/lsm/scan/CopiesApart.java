@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * on the replica} asks for. Each is a series of its own, with the label that it was sent with.
  */
 public final class CopiesApart {
+  private final boolean forImport;
   private final Selection onReplica;
   private final byte[] label;
   private final SeriesKey key = new SeriesKey();
@@ -23,8 +24,10 @@ public final class CopiesApart {
   private byte[] series = new byte[0];
   private @Nullable Iterator<Slice> marks;
   private boolean whole;
+  private boolean withOverwritten;
 
   private CopiesApart(List<Matcher> matchers) {
+    forImport = matchers.contains(Matcher.COPIES_FOR_IMPORT);
     onReplica = Selection.of().withMatchers(matchers);
     label = matchers.getFirst().nameBytes();
   }
@@ -53,6 +56,8 @@ public final class CopiesApart {
     whole =
         all.stream().allMatch(mark -> mark.length() == 0)
             || LabelKeys.find(series, 0, series.length, label) != LabelKeys.ABSENT;
+    withOverwritten =
+        forImport && all.stream().allMatch(mark -> ReplicaMarks.isClaim(mark) || selects(mark));
     // A claimed sample is stored as an unmarked one, and deletes take it for one too.
     marks =
         whole
@@ -69,16 +74,34 @@ public final class CopiesApart {
   @Nullable Slice next() {
     while (marks != null && marks.hasNext()) {
       Slice mark = marks.next();
-      byte[] labels =
-          mark.length() == 0
-              ? series
-              : LabelKeys.with(series, label, ReplicaMarks.replicaOf(mark).toArray());
-      if (onReplica.matches(key.set(metric, labels, 0, labels.length))) {
+      if (selects(mark)) {
         return mark;
       }
     }
     marks = null;
     return null;
+  }
+
+  private boolean selects(Slice mark) {
+    byte[] labels = mark.length() == 0 ? series : keyWith(mark);
+    return onReplica.matches(key.set(metric, labels, 0, labels.length));
+  }
+
+  private byte[] keyWith(Slice mark) {
+    return label.length == 0
+        ? Copies.keyOf(key.set(metric, series, 0, series.length), mark).toArray()
+        : LabelKeys.with(series, label, ReplicaMarks.replicaOf(mark).toArray());
+  }
+
+  boolean isForImport() {
+    return forImport;
+  }
+
+  /**
+   * Whether copies keep the times of their overwritten points, which they may only all together.
+   */
+  boolean keepsOverwritten() {
+    return withOverwritten && !whole;
   }
 
   /** Points {@code into} at the current copy's labels. */

@@ -417,7 +417,7 @@ public final class MergingCursor implements SeriesCursor {
       copies.begin(key, marksOf(series));
     }
     for (Slice mark = copies.next(); mark != null; mark = copies.next()) {
-      if (copies.isWhole() ? load(series) : loadCopy(series, mark)) {
+      if (copies.isWhole() ? load(series) : loadCopy(series, mark, copies)) {
         copies.key(key);
         return true;
       }
@@ -425,18 +425,26 @@ public final class MergingCursor implements SeriesCursor {
     return false;
   }
 
-  private boolean loadCopy(int series, Slice mark) {
+  private boolean loadCopy(int series, Slice mark, CopiesApart wanted) {
     points.clear();
     parts = null;
     if (need == Selection.Need.LABELS) {
       return true;
     }
     Copies copies = copiesOf(series);
-    List<Stretch> copy = copies.stored().getOrDefault(mark, List.of());
-    if (mark.length() == 0 && !copies.rollups().isEmpty()) {
-      return loadRolledUp(copies, copies.stored().headMap(mark, true));
+    if (mark.length() == 0) {
+      // Nothing can write claims again, so an import gets the samples that have them as they show.
+      boolean joinsClaims = wanted.isForImport();
+      NavigableMap<Slice, List<Stretch>> raw = joinsClaims ? copies.bySender() : copies.stored();
+      if (!wanted.keepsOverwritten()) {
+        raw.tailMap(mark, false)
+            .keySet()
+            .removeIf(each -> !joinsClaims || !ReplicaMarks.isClaim(each));
+      }
+      return copies.rollups().isEmpty() ? loadJoined(raw) : loadRolledUp(copies, raw);
     }
-    parts = partsOf(inRange(copy, asked), false);
+    List<Stretch> copy = copies.stored().getOrDefault(mark, List.of());
+    parts = partsOf(inRange(copy, asked), wanted.keepsOverwritten());
     return nextPart();
   }
 
@@ -478,7 +486,9 @@ public final class MergingCursor implements SeriesCursor {
   }
 
   private ChosenParts chosen(NavigableMap<Slice, List<Stretch>> copies, Selection wanted) {
-    var by = new ReplicaChoice(choice.reachNanos(), wanted.use());
+    var by =
+        new ReplicaChoice(
+            choice.reachNanos(), wanted.use(), apart != null && apart.keepsOverwritten());
     List<List<Stretch>> bearing = new ArrayList<>(copies.values());
     if (copies.keySet().stream().anyMatch(ReplicaMarks::isClaim)) {
       // They are few among the unclaimed samples, so they need neighbours of their own.

@@ -37,7 +37,7 @@ public final class Overwritten {
    * A NaN that no arithmetic gives. It is a void in any series, since a delete may have taken every
    * mark.
    */
-  public static final long VOID_BITS = 0x7ff0_0000_766f_6964L;
+  public static final long VOID_BITS = ReplicaMarks.VOID_BITS;
 
   record Copy(String metric, Slice key) {
     /** It shares the key's bytes. */

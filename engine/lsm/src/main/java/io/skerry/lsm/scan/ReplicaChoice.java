@@ -15,10 +15,16 @@ import java.util.List;
  * median step around that time in whichever of the two copies is quicker, and at most the reach.
  *
  * <p>Nothing beyond the reach bears on a point, so reads of different ranges show the same points.
+ *
+ * @param onlyUnmarked whether it gives only what shows at the times of points with no mark
  */
-record ReplicaChoice(long reachNanos, Selection.Use use) {
+record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
   /** How many steps on each side of a time tell the interval there. */
   private static final int STEPS = 2;
+
+  ReplicaChoice(long reachNanos, Selection.Use use) {
+    this(reachNanos, use, false);
+  }
 
   /** No more of a copy's samples on either side of a time bear on what shows there. */
   int neighbours() {
@@ -39,11 +45,14 @@ record ReplicaChoice(long reachNanos, Selection.Use use) {
       List<Points> earlier = new ArrayList<>(samples.subList(0, rank));
       if (ReplicaMarks.isClaim(marks.get(rank))) {
         earlier.set(0, samplesOf(held.getLast()));
+      } else if (onlyUnmarked) {
+        continue;
       }
       shown = Timelines.union(shown, fills(samples.get(rank), earlier, fromNanos, toNanos));
     }
     for (int rank = 1; rank < copies.size(); rank++) {
-      if (samples.get(rank).size() < copies.get(rank).size()) {
+      if (samples.get(rank).size() < copies.get(rank).size()
+          && (!onlyUnmarked || ReplicaMarks.isClaim(marks.get(rank)))) {
         shown = Timelines.union(shown, Ends.of(copies, rank, this, fromNanos, toNanos));
       }
     }

@@ -8,9 +8,8 @@ import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.TombstoneIndex;
 import io.skerry.lsm.Volumes;
-import io.skerry.query.protocol.ReadTask;
-import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.series.Matcher;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -38,7 +37,7 @@ import java.util.function.Supplier;
 public final class BackupScan {
   /** Takes one region's points, on one thread. */
   public interface Sink {
-    /** A long series comes in several parts. */
+    /** A long series comes in several parts. Each copy of a pair comes under its stored key. */
     void add(SeriesKey key, Points part) throws IOException;
 
     void finish() throws IOException;
@@ -94,12 +93,10 @@ public final class BackupScan {
   /** Returns the number of series. The selections must all have one range of time. */
   public long run(List<Selection> asked, Workforce workforce, Supplier<Sink> sinks)
       throws IOException {
+    Selection copies = Selection.of(Matcher.COPIES_FOR_IMPORT);
     List<Selection> selections =
-        ReplicaFilters.of(catalog.settings())
-            .atLevel(catalog.formatLevel())
-            .together(asked.stream().map(ReadTask.Filter::of).toList())
-            .stream()
-            .map(ReadTask.Filter::compile)
+        asked.stream()
+            .map(each -> each.withMatchers(copies.and(each.matchers()).matchers()))
             .toList();
     Duration pairInterval = Duration.ofMillis(catalog.settings().get(ReplicaMarks.INTERVAL));
     Map<Integer, ManifestKey> regions = Catalog.byLeaf(lineage.layout(), catalog.manifests());

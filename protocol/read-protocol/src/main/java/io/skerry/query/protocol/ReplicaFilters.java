@@ -61,35 +61,47 @@ public record ReplicaFilters(String label) {
     };
   }
 
-  /** For a listing of what the filters select by the label, where it is stored as any other. */
+  /**
+   * Narrows translated filters to the series that have the label as an ordinary one, or the rest.
+   */
+  public List<Filter> whereOrdinary(boolean ordinary, List<Filter> translated) {
+    var more = new Condition(ordinary ? Matcher.Type.NOT_EQUAL : Matcher.Type.EQUAL, label, "");
+    return translated.stream().map(filter -> and(filter, more, filter.need())).toList();
+  }
+
+  /** Adds {@link Matcher#COPIES_FOR_IMPORT} to translated filters. */
+  public static List<Filter> forImport(List<Filter> translated) {
+    Condition more = Condition.of(Matcher.COPIES_FOR_IMPORT);
+    return translated.stream().map(filter -> and(filter, more, filter.need())).toList();
+  }
+
+  /** For a listing of the filters' series that have the label stored as any other. */
   public List<Filter> ofOrdinaryLabels(List<Filter> filters) {
-    return listing(filters, new Condition(Matcher.Type.NOT_EQUAL, label, ""));
+    var more = new Condition(Matcher.Type.NOT_EQUAL, label, "");
+    return each(filters).stream().map(filter -> and(filter, more, Selection.Need.LABELS)).toList();
   }
 
   /** For a listing of what the filters select by the label, where it is stored as a mark. */
   public List<Filter> ofMarks(List<Filter> filters) {
-    return listing(
-        filters,
-        new Condition(Matcher.Type.EQUAL, label, ""),
-        new Condition(Matcher.Type.NOT_EQUAL, label, "", true));
-  }
-
-  private List<Filter> listing(List<Filter> filters, Condition... more) {
-    return each(filters).stream()
-        .filter(filter -> isNamedBy(List.of(filter)))
-        .map(
-            filter ->
-                new Filter(
-                    Stream.concat(filter.conditions().stream(), Stream.of(more)).toList(),
-                    filter.minNanos(),
-                    filter.maxNanos(),
-                    Selection.Need.LABELS))
+    var marked = new Condition(Matcher.Type.NOT_EQUAL, label, "", true);
+    List<Filter> naming = filters.stream().filter(filter -> isNamedBy(List.of(filter))).toList();
+    return whereOrdinary(false, each(naming)).stream()
+        .map(filter -> and(filter, marked, Selection.Need.LABELS))
         .toList();
   }
 
+  private static Filter and(Filter filter, Condition more, Selection.Need need) {
+    List<Condition> all = Stream.concat(filter.conditions().stream(), Stream.of(more)).toList();
+    return new Filter(all, filter.minNanos(), filter.maxNanos(), need);
+  }
+
+  /** It accepts every series, and makes a filter give copies. */
+  public Condition anyReplica() {
+    return new Condition(Matcher.Type.REGEX, label, "(?s).*");
+  }
+
   private List<Filter> apart(List<Filter> filters) {
-    Condition any = new Condition(Matcher.Type.REGEX, label, "(?s).*");
-    return filters.stream().map(filter -> translate(filter, Stream.of(any))).toList();
+    return filters.stream().map(filter -> translate(filter, Stream.of(anyReplica()))).toList();
   }
 
   private Filter translate(Filter filter, Stream<Condition> more) {
@@ -100,7 +112,7 @@ public record ReplicaFilters(String label) {
     return new Filter(conditions, filter.minNanos(), filter.maxNanos(), filter.need());
   }
 
-  private boolean isOnLabel(Condition condition) {
+  public boolean isOnLabel(Condition condition) {
     return !label.isEmpty() && condition.label().equals(label);
   }
 }
