@@ -43,6 +43,10 @@ final class ModelCluster {
   /** Regions that kill a node 40 s after it has replayed them. */
   final Set<Integer> killingLate = new TreeSet<>();
 
+  /** Regions that stop a node for 3 s when it replays them. */
+  final Set<Integer> stalling = new TreeSet<>();
+
+  final List<String> stalled = new ArrayList<>();
   final List<String> crashed = new ArrayList<>();
 
   /** By formatted region: the size of its files, and the key that most of its writes have. */
@@ -118,6 +122,12 @@ final class ModelCluster {
   void crash(String node) {
     crashed.add(node);
     world.after(Duration.ZERO, world.host(node)::kill);
+  }
+
+  void stall(String node) {
+    stalled.add(node);
+    world.after(Duration.ZERO, world.host(node)::pause);
+    world.after(Duration.ofSeconds(3), world.host(node)::resume);
   }
 
   void run(long millis) {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A storage node with no data: it obeys orders, claims in the log, and shows a made-up load. */
@@ -58,11 +59,12 @@ final class ModelStorage implements StorageLink.Listener {
     /** Reports that it leads, and dies soon after if that means replaying a poisoned region. */
     void open() {
       boolean held = orders.get(id) instanceof RegionOrder.Lead lead && lead.held();
-      boolean poisoned = cluster.poisoned.contains(id);
+      boolean poisoned = cluster.poisoned.contains(id) || cluster.stalling.contains(id);
       link.report(
           RegionReport.leading(id, epochOf(id), 1500, held || poisoned || replaysSlowly, held));
       if (poisoned && !held) {
-        context.loop().after(Duration.ofMillis(300), () -> cluster.crash(context.self().id()));
+        Consumer<String> harm = cluster.stalling.contains(id) ? cluster::stall : cluster::crash;
+        context.loop().after(Duration.ofMillis(300), () -> harm.accept(context.self().id()));
       }
       if (cluster.killingLate.contains(id) && !held) {
         lateDeath.cancel();

@@ -61,7 +61,35 @@ class QuarantineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 0, 20", "4, 1, 15", "30, 0, 8"})
+  @ValueSource(ints = {2, 3, 30})
+  void aRegionThatOnlyStallsItsLeadersIsHeldToo(int nodes) {
+    var cluster = ModelCluster.running(nodes, 8 * nodes, nodes, ControllerSettings.defaults());
+    cluster.stalling.add(0);
+    cluster.stall(cluster.leader(0));
+    cluster.run(300_000);
+
+    assertThat(held(cluster)).extracting(RegionView::id).containsExactly(0);
+    assertThat(cluster.stalled).hasSizeLessThanOrEqualTo(12);
+    cluster.awaitServed(0);
+
+    cluster.stalling.clear();
+    cluster.run(900_000);
+    assertThat(held(cluster)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void oneMachineThatStallsOverAndOverHasNothingHeld(int nodes) {
+    var cluster = ModelCluster.running(1, 8, nodes, ControllerSettings.defaults());
+    for (int stalls = 0; stalls < 20; stalls++) {
+      cluster.stall("s1");
+      cluster.run(4_000);
+      assertThat(held(cluster)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0, 20", "2, 1, 20", "3, 0, 20", "4, 1, 15", "30, 0, 8"})
   void aRegionThatKillsLongAfterItsReplayIsHeldTooUntilItStops(
       int nodes, int followers, int deathsMax) {
     holdsLateKiller(nodes, nodes, followers, deathsMax);
@@ -88,7 +116,7 @@ class QuarantineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 3", "1, 8", "3, 24"})
+  @CsvSource({"3, 3", "1, 8", "2, 8", "3, 24"})
   void oneMachineThatDiesOverAndOverHasNothingHeld(int nodes, int regions) {
     var cluster = ModelCluster.running(1, regions, nodes, ControllerSettings.defaults());
     for (int kills = 0; kills < 20; kills++) {

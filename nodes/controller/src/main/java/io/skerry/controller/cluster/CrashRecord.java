@@ -1,7 +1,9 @@
 package io.skerry.controller.cluster;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What is known against a region whose leaders have died. */
@@ -15,6 +17,12 @@ public final class CrashRecord {
   }
 
   public final List<Death> deaths = new ArrayList<>();
+
+  /** Every node that went down while it led the region, even if it came back. */
+  public final Set<Member> victims = new LinkedHashSet<>();
+
+  /** How often that was another node than the time before, while the cluster had CPU to spare. */
+  public int leadersLost;
 
   /** Whether an earlier controller had it held, for deaths that this one does not know. */
   public boolean inherited;

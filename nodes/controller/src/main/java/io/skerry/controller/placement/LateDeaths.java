@@ -13,7 +13,7 @@ import java.util.Optional;
  * Finds a region that kills its leaders some time after its replay, as a flush or a merge might.
  * Machines also die for reasons of their own, so it takes more deaths than chance would give, and
  * one region that alone was there for all of them. Several that were there are {@link Region#tied},
- * and fail over to different nodes, so that the next death tells them apart.
+ * and are put on different nodes, so that the next death tells them apart.
  */
 final class LateDeaths {
   /** A region, and the deaths of its last leaders. */
@@ -30,6 +30,9 @@ final class LateDeaths {
 
   private static final int DEATHS_MIN = 4;
 
+  /** Between two nodes every region follows every death, so chance says nothing. */
+  private static final int DEATHS_OF_TWO_NODES = 7;
+
   /** The odds against some region of a node having followed so many kills of others by chance. */
   private static final double ODDS = 1_000;
 
@@ -43,15 +46,18 @@ final class LateDeaths {
   /** The latest deaths of nodes that led any region. */
   private final List<Death> everywhere = new ArrayList<>();
 
+  private List<Region> tied = List.of();
+
   /**
    * Counts a death against the regions that its node led, and returns the one to blame.
    *
-   * @param otherNodes where its regions can go. With one, all follow each death
+   * @param otherNodes where its regions can go
    */
   Optional<Streak> onDeath(Death death, List<Region> led, long otherNodes) {
     List<Streak> longest = new ArrayList<>();
-    double unlikely = 1 + Math.log(ODDS * led.size()) / Math.log((double) Math.max(1, otherNodes));
-    int needed = Math.max(DEATHS_MIN, (int) Math.ceil(unlikely));
+    double unlikely = 1 + Math.log(ODDS * led.size()) / Math.log((double) otherNodes);
+    int needed =
+        otherNodes <= 1 ? DEATHS_OF_TWO_NODES : Math.max(DEATHS_MIN, (int) Math.ceil(unlikely));
     int most = needed;
     if (!led.isEmpty()) {
       extend(everywhere, death);
@@ -72,7 +78,7 @@ final class LateDeaths {
         .allMatch(each -> each.node().equals(death.node()))) {
       return Optional.empty();
     } else if (longest.size() > 1) {
-      List<Region> tied =
+      tied =
           longest.stream()
               .filter(streak -> wasAtLatest(streak, needed))
               .map(Streak::region)
@@ -84,7 +90,17 @@ final class LateDeaths {
     return Optional.of(longest.getFirst());
   }
 
+  /** Those of the last tie, until they are on different nodes. */
+  List<Region> tied() {
+    return tied;
+  }
+
+  void onParted() {
+    tied = List.of();
+  }
+
   void forget(Region region) {
+    tied = tied.stream().filter(other -> !other.equals(region)).toList();
     streaks.remove(region);
     region.tied = List.of();
   }

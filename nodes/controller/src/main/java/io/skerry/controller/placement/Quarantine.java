@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a region that kills its leaders from being passed round the cluster.
+ * Keeps a region that kills or stalls its leaders from being passed round the cluster.
  *
  * <p>A region whose leaders die in quick succession is a suspect, and is held: its leader logs its
  * writes but does not replay, read or compact it. Suspects are let go on trial, apart from each
@@ -39,6 +40,9 @@ public final class Quarantine {
 
   /** So many deaths make a suspect, or one fewer if the last was a crash during its replay. */
   private static final int DEATHS_UNTIL_SUSPECT = 3;
+
+  /** A node that comes back may have been paused or cut off, so it takes more of those. */
+  private static final int STALLS_UNTIL_SUSPECT = 4;
 
   /** A node that stays silent for this long, with its connection open, has not crashed. */
   private static final int CRASH_PATIENCE_TICKS = 5 * Ticks.PER_SECOND;
@@ -81,6 +85,9 @@ public final class Quarantine {
     for (Region region : open) {
       CrashRecord known = region.crashes == null ? new CrashRecord() : region.crashes;
       region.crashes = known;
+      boolean passedOn = known.deaths.isEmpty() || !known.deaths.getLast().node().equals(node);
+      known.leadersLost += passedOn && !around.liveness().shortOfCpu() ? 1 : 0;
+      known.victims.add(node);
       known.deaths.removeIf(death -> !death.real() || death.process().equals(process));
       while (known.deaths.size() >= REMEMBERED_DEATHS) {
         known.deaths.removeFirst();
@@ -113,6 +120,7 @@ public final class Quarantine {
   private static void accuse(LateDeaths.Streak streak) {
     CrashRecord known = new CrashRecord();
     known.deaths.addAll(streak.deaths());
+    streak.deaths().forEach(death -> known.victims.add(death.node()));
     known.company = 1;
     known.lateTicks = 2 * streak.longestTicks();
     streak.region().crashes = known;
@@ -175,6 +183,26 @@ public final class Quarantine {
     if (!suspects.isEmpty()) {
       startTrials();
     }
+    partTied(lateDeaths.tied());
+  }
+
+  /** With one node to fail over to, they stay together until the dead one is back. */
+  private void partTied(List<Region> tied) {
+    if (tied.isEmpty() || !tied.stream().allMatch(Region::atRest)) {
+      return;
+    }
+    Member holder = tied.getFirst().holder;
+    Optional<Member> other =
+        roster.usable(Role.STORAGE).stream().filter(node -> !node.equals(holder)).findFirst();
+    if (other.isEmpty()) {
+      return;
+    }
+    if (tied.stream().allMatch(region -> !region.held && Objects.equals(region.holder, holder))) {
+      for (Region region : tied.subList(0, tied.size() / 2)) {
+        moves.start(region, other.get(), Reason.BALANCE, 0);
+      }
+    }
+    lateDeaths.onParted();
   }
 
   private boolean hasProvedHarmless(Region region) {
@@ -200,14 +228,14 @@ public final class Quarantine {
     if (known == null || !region.held) {
       return "";
     }
-    String nodes =
-        known.deaths.stream().map(death -> death.node().id()).collect(Collectors.joining(", "));
-    return "its leaders died one after another" + (nodes.isEmpty() ? "" : ": " + nodes);
+    String nodes = known.victims.stream().map(Member::id).collect(Collectors.joining(", "));
+    return "its leaders died or stalled one after another" + (nodes.isEmpty() ? "" : ": " + nodes);
   }
 
   private boolean isSuspect(CrashRecord known) {
     List<Death> real = known.deaths.stream().filter(Death::real).toList();
     return known.inherited
+        || known.leadersLost >= STALLS_UNTIL_SUSPECT
         || real.size() >= DEATHS_UNTIL_SUSPECT
         || (real.size() == DEATHS_UNTIL_SUSPECT - 1
             && real.getLast().duringReplay()
@@ -274,7 +302,7 @@ public final class Quarantine {
   private @Nullable Member trialNodeFor(CrashRecord known, Map<Member, Trials> trials) {
     long spared = trials.values().stream().filter(running -> running.count == 0).count();
     boolean firstTrial =
-        known.retryTicks == 0 || known.deaths.stream().allMatch(death -> death.node().forgotten);
+        known.retryTicks == 0 || known.victims.stream().allMatch(node -> node.forgotten);
     // Whom it killed under an earlier controller is not known, but with nobody missing, either that
     // was the only usable node, or another one is up to take its place.
     boolean onlyNodeWillDo =
@@ -286,7 +314,7 @@ public final class Quarantine {
     for (Map.Entry<Member, Trials> entry : trials.entrySet()) {
       Member node = entry.getKey();
       Trials running = entry.getValue();
-      boolean killedBefore = known.deaths.stream().anyMatch(death -> death.node().equals(node));
+      boolean killedBefore = known.victims.contains(node);
       boolean mayRisk = onlyNodeWillDo || (firstTrial && spared > (running.count == 0 ? 1 : 0));
       long cost = ((long) running.count << 32) + node.leads.size();
       if (running.admits(known)
