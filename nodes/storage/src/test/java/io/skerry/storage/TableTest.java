@@ -50,6 +50,38 @@ class TableTest {
   }
 
   @Test
+  void regionsThatAwaitTheirTablesKeepNoMoreKeysThanTheNodeHasRoomFor() {
+    int regions = 16;
+    int devices = 400;
+    rig = new Rig(1, regions, SETTINGS);
+    for (int region = 0; region < regions; region++) {
+      write(region, 0, 10);
+      rig.flush(region);
+    }
+    rig.world.store().delayGets(key -> key.endsWith(".table"), Duration.ofSeconds(5));
+    rig.host("s1").losePower();
+    for (int region = 0; region < regions; region++) {
+      rig.lead("s2", region);
+      write(region, 0, devices);
+    }
+
+    long keeping =
+        IntStream.range(0, regions)
+            .filter(id -> rig.node("s2").regions().get(id).openLeader().intake().awaitsTable())
+            .count();
+    assertThat(keeping * devices * 100).isBetween(1L, SETTINGS.writeBufferBytes() / 4);
+    write(devices, devices + 10);
+    assertThat(data("s2").lacksTable()).isTrue();
+    rig.await("the table", () -> !data("s2").lacksTable());
+    rig.world.store().delayGets(_ -> false, Duration.ZERO);
+    assertAllShow();
+    rig.flush(0);
+    write(0, 20);
+    rig.lead("s3", 0);
+    assertAllShow();
+  }
+
+  @Test
   void aFailoverTakesWritesBeforeItHasTheTable() {
     write(0, 100);
     rig.flush(0);

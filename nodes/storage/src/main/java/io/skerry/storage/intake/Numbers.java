@@ -289,8 +289,10 @@ final class Numbers {
       PartEntry.write(entry, frame, begin(), new PartEntry.Place(id, first), definitions, rows);
     }
     start = Start.NOTHING;
-    if (provisionalTexts != null) {
+    if (provisionalTexts != null && definitions.size() > 0) {
       provisionalTexts.write(definitions.slice());
+      // The next flush then starts a new table, as if the earlier epochs had left none.
+      provisionalTexts = memory.mayKeepTexts(provisionalTexts.size()) ? provisionalTexts : null;
     }
     if (definitions.size() > 0
         && numbering.isFull(

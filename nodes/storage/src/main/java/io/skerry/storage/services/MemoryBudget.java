@@ -53,7 +53,16 @@ public final class MemoryBudget {
    * mid-replay cannot free its numbers, so they never count for so much that replays would stop.
    */
   public long bufferBytes() {
-    return bufferBytes + Math.min(numberBytes, limit / 4);
+    return bufferBytes + Math.min(numberBytes, numberLimit());
+  }
+
+  private long numberLimit() {
+    return limit / 4;
+  }
+
+  /** Whether a leader that awaits its table may keep so much of the text that it has logged. */
+  public boolean mayKeepTexts(int bytes) {
+    return bytes <= tableTailBytes() || numberBytes + bytes <= numberLimit();
   }
 
   /** Parts that wait for their commit, or for their turn to be applied. */
