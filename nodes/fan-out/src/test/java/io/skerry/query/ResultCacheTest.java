@@ -256,6 +256,47 @@ class ResultCacheTest {
   }
 
   @Test
+  void aPanelThatGrowsInEveryRegionBeginsAgainOnlyOnce() {
+    var times = new QueryTimes(0, 500_000_000, 100_000);
+    String panel = "count by (id) (big)";
+    for (int region = 0; region < ReadWorld.REGIONS; region++) {
+      test.move(region, test.nodes.getFirst(), Duration.ZERO);
+    }
+    Map<Integer, Labels> sites = new HashMap<>();
+    for (int site = 0; sites.size() < ReadWorld.REGIONS; site++) {
+      Labels key = Labels.of("__name__", "big", "site", "s" + site);
+      sites.put(test.regionOf(key), key);
+    }
+    Map<Long, Double> many = new HashMap<>();
+    for (long point = 0; point < 20_000; point++) {
+      many.put(point * SECOND, 1.0);
+    }
+    sites.values().forEach(site -> test.write(site, many));
+    compare(panel, times);
+    for (int id = 0; id < 60; id++) {
+      for (Labels site : sites.values()) {
+        test.write(site.with("id", "" + id), Map.of(SECOND, 1.0));
+      }
+    }
+
+    List<Integer> opened = new ArrayList<>();
+    test.onOpen = (region, _) -> opened.add(region);
+    List<Object> right = new Asked(panel, times, false).answer();
+    int uncached = opened.size();
+    assertThat(new Asked(panel, times, true).answer()).hasSizeGreaterThan(60).isEqualTo(right);
+    assertThat(opened.size() - uncached).isLessThanOrEqualTo(uncached + 2);
+  }
+
+  @Test
+  void changedStepsWhosePartnersReadTheSamePointsAreComputedTogether() {
+    String join = "sum(sum_over_time(m[10s]) - sum_over_time(m[1h] offset 1m))";
+    compare(join, TEN_STEPS);
+    test.write(EXTRA, Map.of(55 * SECOND, 1.0, 95 * SECOND, 1.0));
+
+    assertThat(missed(join, TEN_STEPS)).isEqualTo(5);
+  }
+
+  @Test
   void aQuantileSendsNoMoreThanItWouldUncached() {
     for (int id = 0; id < 2000; id++) {
       test.series.put(

@@ -55,10 +55,13 @@ record Formula(Evaluate task, int fragment) {
     return new StepRange(0, pipeline().steps());
   }
 
-  /** The length of the time that its own selector reads. */
+  /** The longest time that its own selector, or that of a partner, reads. */
   long spanMillis() {
-    return Grid.toMillis(pipeline().source().maxNanos())
-        - Grid.toMillis(pipeline().source().minNanos());
+    RangeCall source = pipeline().source();
+    return pipeline().stages().stream()
+        .flatMapToInt(stage -> stage.partner().stream())
+        .mapToLong(partner -> new Formula(task, partner).spanMillis())
+        .reduce(Grid.toMillis(source.maxNanos()) - Grid.toMillis(source.minNanos()), Math::max);
   }
 
   /** Some of its steps, in a task that has nothing else. */

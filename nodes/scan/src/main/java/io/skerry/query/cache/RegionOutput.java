@@ -107,7 +107,8 @@ final class RegionOutput {
       splice.drain().forEach(this::emit);
       budget.close();
     } else if (reused != null && budget.reservedBytes() > 2 * bytesMax) {
-      task.cache.forget(reused);
+      // The other regions have probably grown too, and each would end one more attempt.
+      task.outputs.forEach(each -> task.cache.forget(each.question().shape));
       throw new QueryException(
           QueryException.Kind.UNAVAILABLE, "a cached result has grown too large to keep");
     }

@@ -87,9 +87,13 @@ public final class ResultCache {
     size.set((double) bytes);
   }
 
-  /** Drops all of a region's entries with the shape of this one. */
-  synchronized void forget(Entry entry) {
-    List.copyOf(byKey.getOrDefault(keyOf(entry), List.of())).forEach(this::remove);
+  /** Drops every region's entries of a shape. */
+  synchronized void forget(Slice shape) {
+    byKey.entrySet().stream()
+        .filter(each -> each.getKey().shape.equals(shape))
+        .flatMap(each -> each.getValue().stream())
+        .toList()
+        .forEach(this::remove);
     size.set((double) bytes);
   }
 
