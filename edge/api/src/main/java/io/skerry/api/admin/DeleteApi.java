@@ -46,7 +46,6 @@ record DeleteApi(
     Supplier<ClusterSettings> settings,
     ReadApi reads,
     BiConsumer<AdminRequest, HttpExchange> controller) {
-  private static final int REQUEST_IDS_LEVEL = 4;
 
   /**
    * One delete.
@@ -141,12 +140,7 @@ record DeleteApi(
       }
     }
     ReplicaFilters replicas = ReplicaFilters.of(inForce);
-    if (replicas.isNamedBy(asked) && context.formats().level() < ReplicaFilters.LEVEL) {
-      throw new HttpException(
-          400,
-          "a delete by the replica label needs format level 4; run 'skerry upgrade --finalize'"
-              + " first");
-    }
+
     var rolledUp = new RolledUpTimes(inForce);
     if (asked.stream()
         .anyMatch(
@@ -177,11 +171,6 @@ record DeleteApi(
     String id = exchange.parameter("request_id");
     if (id == null) {
       return 0;
-    } else if (context.formats().level() < REQUEST_IDS_LEVEL) {
-      throw new HttpException(
-          503,
-          "request_id needs format level 4, which a gateway has within 5 s of 'skerry upgrade"
-              + " --finalize'");
     }
     byte[] coded = Codec.of(Deletion.class).encode(deletion);
     return Hashing.xxh3_64().hashStream().putString(id).putByteArray(coded).getAsLong() | 1;
