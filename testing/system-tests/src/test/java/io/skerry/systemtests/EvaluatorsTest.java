@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -155,6 +157,59 @@ class EvaluatorsTest {
         .singleElement()
         .asString()
         .contains("db, a");
+  }
+
+  @Test
+  void aRemoteReadOfSeveralQueriesShowsEachLineWhole() throws Exception {
+    ByteString request =
+        message(
+            1,
+            query(0, 9999, 0, "__name__", "whole_a"),
+            1,
+            query(5, 4, 0, "__name__", "whole_a"),
+            1,
+            query(0, 9999, 0, "__name__", "whole_b"));
+    cluster.write("whole a=0,b=0 0");
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> writing =
+          threads.submit(
+              () -> {
+                for (int value = 1; value <= 100; value++) {
+                  cluster.write("whole a=%1$d,b=%1$d 0".formatted(value));
+                }
+                return null;
+              });
+      while (!writing.isDone()) {
+        List<String> both = RemoteReader.samples(skerry + "/api/v1/read", request);
+        assertThat(both)
+            .hasSize(2)
+            .last()
+            .isEqualTo("2" + both.getFirst().substring(1).replace("whole_a", "whole_b"));
+      }
+      writing.get();
+    }
+  }
+
+  @Test
+  void prometheus2GetsAndSelectsOtherNamesEscaped() throws Exception {
+    cluster.write("odd,feeder-id=7,U__a=b,1ü=c v=1,v.x=2 1000000000\nodd,site=s v=4 1000000000");
+    for (var selector :
+        Map.of(
+                "{__name__=~'odd.+'}",
+                7,
+                "odd_v{U__feeder_2d_id='7',U__U____a='b',U___31__fc_='c'}",
+                1,
+                "U__odd__v_2e_x",
+                2,
+                "odd_v and on (U__feeder_2d_id) U__odd__v_2e_x",
+                1)
+            .entrySet()) {
+      String path =
+          "/api/v1/query?time=1&query=" + StoreClient.escape("sum(" + selector.getKey() + ")");
+      assertThat(client(reader).get(path).at("/data/result/0/value/1").asString(""))
+          .as(selector.getKey())
+          .isEqualTo(selector.getValue().toString());
+    }
   }
 
   @Test

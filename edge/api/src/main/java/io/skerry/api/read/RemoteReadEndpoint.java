@@ -14,7 +14,9 @@ import io.skerry.series.Selection;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -26,26 +28,21 @@ final class RemoteReadEndpoint {
   private final MemoryTurns turns;
   private final byte[] body;
 
+  /** Whether the client needs {@link LegacyNames}. */
+  private final boolean legacy;
+
   /** Call it while the exchange still has its body. */
   RemoteReadEndpoint(HttpExchange exchange, MemoryTurns turns) {
     this.exchange = exchange;
     this.turns = turns;
+    legacy = String.valueOf(exchange.header("user-agent")).startsWith("Prometheus/2.");
     HttpExchange.Body sent = exchange.body();
     body = Arrays.copyOfRange(sent.array(), sent.offset(), sent.offset() + sent.length());
   }
 
   void serve(Request request, JsonResponse out) throws IOException {
-    RemoteReadRequest asked = RemoteReadRequest.decode(body);
-    List<List<RemoteSeries>> results =
-        turns.run(
-            request,
-            () -> {
-              List<List<RemoteSeries>> found = new ArrayList<>();
-              for (RemoteReadRequest.Query query : asked.queries()) {
-                found.add(read(query, request));
-              }
-              return found;
-            });
+    RemoteReadRequest asked = RemoteReadRequest.decode(body, legacy);
+    List<List<RemoteSeries>> results = turns.run(request, () -> read(asked.queries(), request));
     if (asked.chunked()) {
       out.setContentType(RemoteReadResponse.CHUNKS_TYPE);
       new RemoteReadResponse(out).writeChunks(results);
@@ -56,17 +53,38 @@ final class RemoteReadEndpoint {
     }
   }
 
-  private static List<RemoteSeries> read(RemoteReadRequest.Query query, Request request)
+  /** All queries share one task, and so one snapshot of each region. */
+  private List<List<RemoteSeries>> read(List<RemoteReadRequest.Query> queries, Request request)
       throws IOException {
-    if (query.endMillis() < query.startMillis()) {
-      return List.of();
+    List<ReadTask.Filter> filters = new ArrayList<>();
+    List<Pipeline> pipelines = new ArrayList<>();
+    for (RemoteReadRequest.Query query : queries) {
+      if (query.hasTime()) {
+        request.setSubject(new Subject(query.selector(), query.endMillis() - query.startMillis()));
+        ReadTask.Evaluate one = rawPoints(query);
+        filters.addAll(one.filters());
+        pipelines.addAll(one.pipelines());
+      }
     }
-    request.setSubject(new Subject(query.selector(), query.endMillis() - query.startMillis()));
-    ReadTask task = request.parameters().scope().narrow(rawPoints(query), request.replicas());
+    Iterator<List<Partial>> found =
+        filters.isEmpty()
+            ? Collections.emptyIterator()
+            : fetch(new ReadTask.Evaluate(filters, pipelines), request).iterator();
+    return queries.stream()
+        .map(query -> query.hasTime() ? sorted(found.next(), request) : List.<RemoteSeries>of())
+        .toList();
+  }
+
+  private static List<List<Partial>> fetch(ReadTask.Evaluate all, Request request)
+      throws IOException {
+    ReadTask task = request.parameters().scope().narrow(all, request.replicas());
+    return Chunks.readPartials(request.fetch(task), all.filters().size(), request.budget());
+  }
+
+  private List<RemoteSeries> sorted(List<Partial> found, Request request) {
     List<RemoteSeries> all = new ArrayList<>();
-    List<Partial> found = Chunks.readPartials(request.fetch(task), 1, request.budget()).getFirst();
     for (Partial points : SeriesStoredTwice.joined(found, request.replicas().label())) {
-      all.add(RemoteSeries.of(points));
+      all.add(RemoteSeries.of(points, legacy));
       request.budget().reserve(all.getLast().labels().heapBytes());
     }
     // Clients rely on the order to merge several sources.

@@ -35,9 +35,14 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
    *
    * @param selector its matchers in PromQL, so that they meet the limits of any other selector
    */
-  record Query(long startMillis, long endMillis, String selector) {}
+  record Query(long startMillis, long endMillis, String selector) {
+    boolean hasTime() {
+      return startMillis <= endMillis;
+    }
+  }
 
-  static RemoteReadRequest decode(byte[] snappy) {
+  /** If {@code legacy}, its names may be {@linkplain LegacyNames escaped}. */
+  static RemoteReadRequest decode(byte[] snappy, boolean legacy) {
     try {
       UnknownFieldSet request = UnknownFieldSet.parseFrom(decompress(snappy));
       List<Query> queries = new ArrayList<>();
@@ -45,7 +50,7 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
         if (queries.size() == QUERIES_MAX) {
           throw QueryException.badRequest("a remote read may have " + QUERIES_MAX + " queries");
         }
-        queries.add(query(UnknownFieldSet.parseFrom(query)));
+        queries.add(query(UnknownFieldSet.parseFrom(query), legacy));
       }
       return new RemoteReadRequest(queries, prefersChunks(request.getField(2)));
     } catch (IOException
@@ -68,7 +73,7 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
     return ByteString.copyFrom(plain, 0, size);
   }
 
-  private static Query query(UnknownFieldSet query) throws IOException {
+  private static Query query(UnknownFieldSet query, boolean legacy) throws IOException {
     var selector = new StringJoiner(",", "{", "}");
     for (ByteString bytes : query.getField(3).getLengthDelimitedList()) {
       UnknownFieldSet matcher = UnknownFieldSet.parseFrom(bytes);
@@ -76,10 +81,12 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
       if (type < 0 || type >= OPERATORS.size()) {
         throw QueryException.badRequest("a matcher has the unknown type " + type);
       }
-      selector.add(
-          Labels.quoteName(text(matcher, 2))
-              + OPERATORS.get((int) type)
-              + Labels.quote(text(matcher, 3)));
+      String name = legacy ? LegacyNames.LABEL.unescape(text(matcher, 2)) : text(matcher, 2);
+      String operator = OPERATORS.get((int) type);
+      boolean namesMetric = name.equals(Labels.METRIC_NAME) && !operator.endsWith("~");
+      String value =
+          legacy && namesMetric ? LegacyNames.METRIC.unescape(text(matcher, 3)) : text(matcher, 3);
+      selector.add(Labels.quoteName(name) + operator + Labels.quote(value));
     }
     return new Query(millis(query, 1), millis(query, 2), selector.toString());
   }

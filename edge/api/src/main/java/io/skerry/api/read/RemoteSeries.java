@@ -20,7 +20,7 @@ record RemoteSeries(Labels labels, long[] millis, double[] values, int size) {
   private static final byte[] METRIC_NAME = Labels.METRIC_NAME.getBytes(UTF_8);
 
   /** Takes over the arrays of some raw points. Of those in one millisecond it keeps the last. */
-  static RemoteSeries of(Partial points) {
+  static RemoteSeries of(Partial points, boolean legacy) {
     long[] times = points.nanos();
     double[] values = points.values();
     int size = 0;
@@ -31,7 +31,11 @@ record RemoteSeries(Labels labels, long[] millis, double[] values, int size) {
       }
       values[size - 1] = values[i];
     }
-    return new RemoteSeries(withNameInKey(points.labels()), times, values, size);
+    return new RemoteSeries(
+        withNameInKey(legacy ? LegacyNames.escape(points.labels()) : points.labels()),
+        times,
+        values,
+        size);
   }
 
   private static Labels withNameInKey(Labels labels) {
