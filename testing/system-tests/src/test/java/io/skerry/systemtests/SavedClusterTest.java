@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Opens and restores what {@code save-cluster} saved, and wants the answers that the release gave.
@@ -34,7 +35,15 @@ class SavedClusterTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.6.0", "0.6.0-unfinalized", "0.6.0-upgraded"})
+  @ValueSource(
+      strings = {
+        "0.6.0",
+        "0.6.0-unfinalized",
+        "0.6.0-upgraded",
+        "0.7.0",
+        "0.7.0-unfinalized",
+        "0.7.0-upgraded"
+      })
   void aClusterAnswersAsItDid(String name) throws Exception {
     Path answers = unpack(name).resolve("cluster.txt");
     try (LocalCluster cluster = LocalCluster.start(dir, OPTIONS)) {
@@ -60,7 +69,10 @@ class SavedClusterTest {
     "0.6.0, 2",
     "0.6.0-unfinalized, 4",
     "0.6.0-upgraded, 1",
-    "0.6.0-upgraded, 6"
+    "0.6.0-upgraded, 6",
+    "0.7.0, 1",
+    "0.7.0, 2",
+    "0.7.0-upgraded, 6"
   })
   void aBackupRestoresAsItDid(String name, int backup) throws Exception {
     Path answers = unpack(name).resolve("backup-" + backup + ".txt");
@@ -130,10 +142,17 @@ class SavedClusterTest {
       Stream<JsonNode> lines =
           new String(body.readAllBytes(), UTF_8).lines().map(JsonMapper.shared()::readTree);
       if (question.contains("/export?")) {
-        return lines.toList();
+        return lines.map(SavedClusterTest::asSaved).toList();
       }
       String rows = question.contains("/query?") ? "/data/result" : "/data";
       return lines.flatMap(answer -> answer.at(rows).valueStream()).toList();
     }
+  }
+
+  /** Until 0.7.0 a line did not say that all its labels are ordinary ones. */
+  private static JsonNode asSaved(JsonNode line) {
+    return line.path("replica_label").asString("").isEmpty()
+        ? ((ObjectNode) line).without("replica_label")
+        : line;
   }
 }
