@@ -62,3 +62,13 @@ A backup records only its own level, so a cluster restored from one of level 3 i
 
 The saved directories had seven lines of data. `save-cluster` now runs real releases through corrections, deletes, purges, splits, pairs and lapses, and records their answers.
 The upgrade test used a patched copy of the same build, which could never show what the last release fails to read. It now builds 0.6.0 from the history, in 32 s, and takes 118 s.
+
+## Level 3 goes in 0.8.0
+
+0.8.0 runs at levels 4 and 5, so the branches for running at level 3 are deleted, and every reader stays. Seven bugs of 0.7.0 needed a cluster that had not finalized its upgrade from 0.6.0.
+They are [gone with that level](bugs/before_the_finalize_from_0.6.0.md), and not fixed.
+
+Tests that made old data by running at level 3 lost that means. `LapsesTest` now numbers its lapses itself. The simulator no longer draws numbered lapses, nor a split without a spread.
+The saved clusters cover their reading: `0.7.0-unfinalized` is at level 3, and `0.7.0-upgraded` passed through it.
+
+**A wrong guess.** `save-cluster` first waited for a `.table` object that never came. A small table lives in the manifest, so the saved day now writes a thousand long labels.

@@ -1,0 +1,13 @@
+# One tag with a dash ended Prometheus' alerts
+
+Found by an independent test of alerting in 0.7.0.
+
+**How it showed.** After a healthy feeder wrote the tag `feeder-id`, Prometheus 2.42 found nothing for the whole metric. Another feeder's alert ended, and the rule's health stayed `ok`.
+
+**Cause.** Remote read sent names as stored. Prometheus 2 rejects an answer for one name outside its alphabet, and carries on as if it were empty.
+
+**Fix.** For a `User-Agent` of Prometheus 2, 5275bc71 escapes such names of labels and metrics in the way that Prometheus 3 offers older readers, and undoes that in matchers. A name that already begins with `U__` is escaped too, so no two meet. A regular expression on the metric's name sees the stored name.
+
+**Test.** `EvaluatorsTest.prometheus2GetsAndSelectsOtherNamesEscaped`, through a real Prometheus.
+
+**Not taken.** Underscores in place of other characters would merge `feeder-id` with `feeder_id`.
