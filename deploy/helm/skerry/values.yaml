@@ -47,7 +47,7 @@ log:
 storage:
   replicas: 3
   cpu: 1
-  memory: 2304Mi
+  memory: 2496Mi
 controller:
   replicas: 2
   cpu: 250m

@@ -8,6 +8,7 @@ import io.skerry.runtime.StartupException;
 import io.skerry.runtime.security.Tokens;
 import io.skerry.storage.StorageNode;
 import io.skerry.storage.census.SeriesCensus;
+import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.StorageSettings;
 import java.util.List;
 import java.util.function.Supplier;
@@ -89,7 +90,9 @@ public final class StorageOptions implements RoleOptions {
 
   @Override
   public long heapBytes(boolean small) {
-    return writeBuffer.bytes() * 2 + ((small ? 192L : 1024L) << 20) + givenBytes();
+    return MemoryBudget.heapFor(writeBuffer.bytes())
+        + ((small ? 192L : 1024L) << 20)
+        + givenBytes();
   }
 
   @Override
@@ -139,8 +142,8 @@ public final class StorageOptions implements RoleOptions {
       throw new StartupException(
           "--write-buffer " + writeBuffer + scans + results + " needs a larger --heap");
     }
-    // Slow readers may keep as much again as the write buffer alive.
-    long spareBytes = Math.max(heapBytes - 2 * writeBuffer.bytes(), heapBytes / 4);
+    long spareBytes =
+        Math.max(heapBytes - MemoryBudget.heapFor(writeBuffer.bytes()), heapBytes / 4);
     long scanBytes = scanMemory != null ? scanMemory.bytes() : spareBytes / 4;
     return DEFAULTS
         .withWriteBufferBytes(writeBuffer.bytes())

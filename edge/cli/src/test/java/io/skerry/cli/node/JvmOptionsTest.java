@@ -38,7 +38,7 @@ class JvmOptionsTest {
   void aStorageNodesYoungGenerationGrowsWithItsHeap() {
     var storage = new StorageOptions();
     storage.writeBuffer = new ByteSize(4L << 30);
-    assertThat(new JvmOptions().forNode(storage, Machine.OWN)).contains("-XX:MaxNewSize=768m");
+    assertThat(new JvmOptions().forNode(storage, Machine.OWN)).contains("-XX:MaxNewSize=1024m");
   }
 
   @Test
@@ -53,7 +53,7 @@ class JvmOptionsTest {
     var storage = new StorageOptions();
     storage.writeBuffer = new ByteSize(1L << 30);
     assertThatThrownBy(() -> new JvmOptions().fitTo(2L << 30, storage))
-        .hasMessageContainingAll("2048 MiB", "3072 MiB");
+        .hasMessageContainingAll("2048 MiB", "3840 MiB");
   }
 
   private static List<String> flags(RoleOptions role, Machine machine)

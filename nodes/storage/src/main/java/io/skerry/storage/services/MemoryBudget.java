@@ -97,7 +97,7 @@ public final class MemoryBudget {
     numberBytes += bytes;
   }
 
-  /** The stored tables of series. They take from the readers' allowance, and not from writers. */
+  /** The stored tables of series. Up to their limit they have heap of their own. */
   public long tableBytes() {
     return tableBytes;
   }
@@ -108,7 +108,16 @@ public final class MemoryBudget {
 
   /** Above this, followers drop their tables, and then the leaders' largest start again. */
   public long tableLimit() {
+    return tableLimitOf(limit);
+  }
+
+  private static long tableLimitOf(long limit) {
     return limit * 3 / 4;
+  }
+
+  /** The heap for a budget of this size: that of the writers, the readers and the tables. */
+  public static long heapFor(long limit) {
+    return 2 * limit + tableLimitOf(limit);
   }
 
   /**
@@ -294,7 +303,10 @@ public final class MemoryBudget {
   }
 
   public boolean readersHoldTooMuch() {
-    long allowance = limit - Math.clamp(used() - limit, 0, maxLentBytes()) - tableBytes;
+    long allowance =
+        limit
+            - Math.clamp(used() - limit, 0, maxLentBytes())
+            - Math.max(0, tableBytes - tableLimit());
     return pinnedBytes > Math.max(allowance, limit / 4);
   }
 }
