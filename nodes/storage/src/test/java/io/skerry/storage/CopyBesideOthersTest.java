@@ -230,7 +230,7 @@ class CopyBesideOthersTest {
         key -> {
           if (ObjectKeys.isData(key) && purges[0] < most) {
             long id = ++purges[0];
-            Deletes deletes = new Deletes(List.of(), id, id, id, id, 0);
+            Deletes deletes = new Deletes(List.of(), id, id, id, id, 0, List.of());
             SettingsStore.update(store, old -> old.with(Deletes.SETTING, deletes));
             flushMore();
             FileInfo rewritten = rig.manifest(0).files().getLast();

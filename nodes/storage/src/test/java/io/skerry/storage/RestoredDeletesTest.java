@@ -280,6 +280,22 @@ class RestoredDeletesTest {
         });
   }
 
+  @Test
+  void aLapseThatHasLeftTheListStillReachesAnOlderManifest() throws IOException {
+    SimStore source = rig.world.store();
+    rig.world.cluster().format(source);
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    Deletes all = Deletes.NONE.with(0, 7, EXPIRED, Deletes.Reach.EVERYWHERE);
+    for (int call = 1; call <= 110; call++) {
+      all = all.with(call, 8, ALL, new Deletes.Reach(List.of(), 1));
+    }
+    Deletes finished = all.reached(all.lastId(), 0).keepingLapsesOf(all);
+    SettingsStore.update(source, old -> old.with(Deletes.SETTING, finished));
+    assertHidesWhatHadExpired(restore(source, source));
+    assertThat(finished.reached(0, 7).unlistedLapses()).isEmpty();
+  }
+
   private static void assertHidesWhatHadExpired(SimStore restored) throws IOException {
     ManifestKey key = Baseline.load(restored, 0).manifests().getFirst();
     Manifest manifest = Manifest.load(restored, 0, key.checkpoint());

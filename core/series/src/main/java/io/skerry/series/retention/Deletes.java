@@ -19,7 +19,10 @@ import java.util.stream.Stream;
  *     readers
  * @param purgedThrough the store holds nothing of these
  * @param forgottenLapse the id of the latest delete of {@link Lapses} that the list no longer has
- *     whole. Those have no audit line, so a copy of a region from before it cannot be mended
+ *     whole. Those have no audit line, so a copy of a region from before it cannot be mended unless
+ *     it is among the {@code unlistedLapses}
+ * @param unlistedLapses the latest of those that await their purge, oldest first. Until then the
+ *     store may have manifests from before them
  */
 public record Deletes(
     List<Delete> list,
@@ -27,8 +30,10 @@ public record Deletes(
     long purgeThrough,
     long hastenedThrough,
     long purgedThrough,
-    @Since(4) long forgottenLapse) {
-  public static final Deletes NONE = new Deletes(List.of(), 0, 0, 0, 0, 0);
+    @Since(4) long forgottenLapse,
+    @Since(UNLISTED_LEVEL) List<Delete> unlistedLapses) {
+  public static final Deletes NONE = new Deletes(List.of(), 0, 0, 0, 0, 0, List.of());
+  public static final int UNLISTED_LEVEL = 5;
   public static final Setting<Deletes> SETTING = Setting.of("deletes", Deletes.class, NONE);
 
   /** Every change sends the whole list to every node, so it must not grow with the backlog. */
@@ -106,7 +111,8 @@ public record Deletes(
         purgeThrough,
         hastenedThrough,
         purgedThrough,
-        forgottenLapse);
+        forgottenLapse,
+        unlistedLapses);
   }
 
   /**
@@ -121,7 +127,8 @@ public record Deletes(
         goal,
         hasten ? lastId() : hastenedThrough,
         purgedThrough,
-        forgottenLapse);
+        forgottenLapse,
+        unlistedLapses);
   }
 
   /**
@@ -144,7 +151,8 @@ public record Deletes(
             later.isEmpty() ? purgeThrough : last,
             0,
             Math.min(purgedThrough, oldestStored - 1),
-            forgottenLapse)
+            forgottenLapse,
+            unlistedLapses)
         .reached(last, 0);
   }
 
@@ -176,6 +184,28 @@ public record Deletes(
         purgeThrough,
         hastenedThrough,
         nowPurged,
-        forgotten);
+        forgotten,
+        unlistedLapses.stream().filter(delete -> delete.id > nowPurged).toList());
+  }
+
+  /** These, with the lapses that have left the list since an earlier state. */
+  public Deletes keepingLapsesOf(Deletes earlier) {
+    List<Delete> all = new ArrayList<>(unlistedLapses);
+    earlier.after(purgedThrough).stream()
+        .filter(delete -> delete.id < list.getFirst().id && !delete.deletion.lapses().isEmpty())
+        .forEach(all::add);
+    while (all.size() > APPLIED_KEPT
+        || all.stream().skip(1).mapToLong(delete -> delete.deletion.characters()).sum()
+            >= APPLIED_CHARACTERS_KEPT) {
+      all.removeFirst();
+    }
+    return new Deletes(
+        list,
+        appliedThrough,
+        purgeThrough,
+        hastenedThrough,
+        purgedThrough,
+        forgottenLapse,
+        List.copyOf(all));
   }
 }

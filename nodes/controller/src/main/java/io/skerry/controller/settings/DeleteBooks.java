@@ -83,7 +83,8 @@ final class DeleteBooks {
   }
 
   void reach(long applied, long purged) {
-    deletes = deletes.reached(applied, purged);
+    Deletes next = deletes.reached(applied, purged);
+    deletes = formats.level() >= Deletes.UNLISTED_LEVEL ? next.keepingLapsesOf(deletes) : next;
   }
 
   ClusterSettings close() {

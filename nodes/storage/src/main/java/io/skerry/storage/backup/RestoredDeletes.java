@@ -68,6 +68,7 @@ final class RestoredDeletes {
    */
   static Collection<Delete> late(Deletes listed, List<Delete> others) {
     NavigableMap<Long, Delete> byId = new TreeMap<>();
+    listed.unlistedLapses().forEach(delete -> byId.put(delete.id(), delete));
     listed.after(listed.purgedThrough()).forEach(delete -> byId.put(delete.id(), delete));
     others.forEach(delete -> byId.put(delete.id(), delete));
     return byId.values();
