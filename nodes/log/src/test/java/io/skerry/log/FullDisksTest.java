@@ -46,6 +46,35 @@ class FullDisksTest {
     client.write(lease, 10, 500);
   }
 
+  @Test
+  void anOwnerHearsWhichRegionCrowdsTheDisksLongBeforeTheyAreFull() {
+    cluster.ids().forEach(id -> cluster.host(id).disk().setCapacity(400_000));
+    Client.Lease lease = client.takeOver(0);
+    client.write(client.takeOver(1), 1, 500);
+    lease.flushesWhenAsked = false;
+    while (!client.log.crowdsDisks(0) && !client.log.congested(0)) {
+      client.write(lease, 1, 500);
+      world.runFor(Duration.ofMillis(50));
+    }
+    assertThat(cluster.host(cluster.leader(0)).disk().usedBytes()).isBetween(100_000L, 250_000L);
+    assertThat(client.log.crowdsDisks(1)).isFalse();
+
+    client.flush(lease);
+    cluster.await("the notice to end", () -> !client.log.crowdsDisks(0));
+  }
+
+  @Test
+  void aStartDoesNotCopyEntriesThatHadLongBeenCommitted() {
+    client.write(client.takeOver(0), 1, 3_000);
+    world.runFor(Duration.ofSeconds(2));
+    String follower = cluster.followers(0).getFirst();
+    long before = cluster.host(follower).disk().usedBytes();
+    world.network().isolate(follower);
+    cluster.restart(follower);
+    world.runFor(Duration.ofMillis(200));
+    assertThat(cluster.host(follower).disk().usedBytes() - before).isLessThan(1_000);
+  }
+
   /** These appends would use up the room above the reserve between two periodic notices. */
   @Test
   void aFastWriterHearsOfFullDisksWhileItsAppendsStillCommit() {

@@ -4,11 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.storage.services.StorageSettings;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeldRegionTest {
   private static final long BUDGET = 1 << 20;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAHeldRegionIsClosedForCrowdingTheLogsDisks(boolean held) {
+    Rig rig = new Rig(3, 1);
+    rig.order("s2", new RegionOrder.Lead(0, 2, Optional.empty(), held));
+    rig.awaitLeader("s2", 0);
+    List<Boolean> admitted = new ArrayList<>();
+    rig.keepWriting(100, () -> admitted.add(rig.sender.offer(0, 0)));
+    rig.host("l1").post(() -> rig.log.reportCrowding(0));
+    rig.runMillis(2_000);
+    assertThat(admitted.getLast()).isEqualTo(!held);
+    rig.runMillis(5_000);
+    assertThat(admitted.getLast()).isTrue();
+  }
 
   @Test
   void aHeldRegionLogsAnyAmountAndKeepsNoMemoryForIt() {

@@ -2,6 +2,7 @@ package io.skerry.logclient;
 
 import io.skerry.base.env.Loop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 
@@ -10,7 +11,7 @@ final class Headrooms {
   /** A notice outlasts an election, and ends by itself once the disks are roomy again. */
   private static final long VALID_NANOS = 5_000_000_000L;
 
-  private record Notice(long bytes, long nanos) {}
+  private record Notice(long bytes, List<Integer> crowding, long nanos) {}
 
   private final Loop loop;
   private final Map<Integer, Notice> byTopic = new HashMap<>();
@@ -20,9 +21,16 @@ final class Headrooms {
   }
 
   /** Says whether the topic has less than before. */
-  boolean put(int topic, long bytes) {
-    Notice before = byTopic.put(topic, new Notice(bytes, loop.nowNanos()));
+  boolean put(int topic, long bytes, List<Integer> crowding) {
+    Notice before = byTopic.put(topic, new Notice(bytes, crowding, loop.nowNanos()));
     return before == null || bytes < before.bytes;
+  }
+
+  boolean crowds(int topic, int region) {
+    Notice notice = byTopic.get(topic);
+    return notice != null
+        && loop.nowNanos() - notice.nanos < VALID_NANOS
+        && notice.crowding.contains(region);
   }
 
   long least(IntPredicate leftOut) {

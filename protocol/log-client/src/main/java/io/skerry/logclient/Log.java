@@ -66,6 +66,9 @@ public interface Log {
    */
   long headroomBytes();
 
+  /** Whether a region's entries take more of the log's disks than writes may still use. */
+  boolean crowdsDisks(int region);
+
   /** Whether no log node at all has answered for a few seconds, so this process may be cut off. */
   boolean silent();
 

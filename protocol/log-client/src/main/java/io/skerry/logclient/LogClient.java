@@ -231,6 +231,11 @@ public final class LogClient implements Log {
   }
 
   @Override
+  public boolean crowdsDisks(int region) {
+    return headrooms.crowds(context.cluster().topicOf(region), region);
+  }
+
+  @Override
   public long headroomBytes() {
     return headrooms.least(this::congested);
   }
@@ -323,8 +328,8 @@ public final class LogClient implements Log {
           withLink(topic, TopicLink::onPressure);
           onPressure.run();
         }
-        case LogMessage.Headroom(int topic, long bytes) -> {
-          if (headrooms.put(topic, bytes)) {
+        case LogMessage.Headroom(int topic, long bytes, List<Integer> crowding) -> {
+          if (headrooms.put(topic, bytes, crowding)) {
             onPressure.run();
           }
         }

@@ -226,9 +226,11 @@ public sealed interface LogMessage {
   /**
    * To owners, each second while the topic's disks are filling, and at once when it falls: admit no
    * more than this at a time.
+   *
+   * @param crowding the regions that each take more of the disks than writes may still use
    */
   @Tag(25)
-  record Headroom(int topic, long bytes) implements LogMessage {}
+  record Headroom(int topic, long bytes, List<Integer> crowding) implements LogMessage {}
 
   /**
    * To a client or gateway, from a replica that has started since it last heard its {@link

@@ -76,6 +76,12 @@ public final class FakeLog {
         region, new LogMessage.FlushWanted(context.cluster().topicOf(region), new int[] {region}));
   }
 
+  public void reportCrowding(int region) {
+    notifyOwner(
+        region,
+        new LogMessage.Headroom(context.cluster().topicOf(region), 1 << 20, List.of(region)));
+  }
+
   public void reportPressure(int region) {
     notifyOwner(region, new LogMessage.Pressure(context.cluster().topicOf(region)));
   }

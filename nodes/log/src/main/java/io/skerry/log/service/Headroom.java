@@ -22,6 +22,7 @@ final class Headroom {
   private long toldBytes = Long.MAX_VALUE;
 
   private long shareBytes;
+  private List<Integer> crowding = List.of();
   private int ticks;
 
   Headroom(Replica replica, Leader leader, Clients clients) {
@@ -46,13 +47,16 @@ final class Headroom {
       List<Address> owners = replica.log().state().ownerAddresses();
       // Those that append to the node's other topics fill the same disk.
       shareBytes = toldBytes / Math.max(1, Math.max(owners.size(), clients.appenders()));
+      // Admission stops when the spare room is down to one reserve.
+      long usableBytes = leader.spareBytesOnQuorum() - host.store().room().reserveBytes();
+      crowding = replica.log().regionsOver(Math.max(0, usableBytes));
       owners.forEach(this::tell);
     }
   }
 
   void tell(Address owner) {
     if (toldBytes < Long.MAX_VALUE) {
-      clients.send(owner, new LogMessage.Headroom(replica.log().topic(), shareBytes));
+      clients.send(owner, new LogMessage.Headroom(replica.log().topic(), shareBytes, crowding));
     }
   }
 }

@@ -234,6 +234,12 @@ public final class DiskContents implements TopicLog.Recorder {
         log.commit(installed.committed(), TopicLog.Listener.NONE);
         log.reset(installed.snapshot(), 0);
       }
+      case JournalRecord.Committed committed -> {
+        if (committed.index() > log.lastIndex()) {
+          return false;
+        }
+        log.commit(committed.index(), TopicLog.Listener.NONE);
+      }
       case JournalRecord.Logged logged -> {
         if (logged.index() > log.lastIndex() + 1) {
           return false;

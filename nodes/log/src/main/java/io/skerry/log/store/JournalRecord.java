@@ -3,6 +3,7 @@ package io.skerry.log.store;
 import io.skerry.base.codec.Codec;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.codec.positional.PositionalCodec;
+import io.skerry.base.format.Since;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Snapshot;
 
@@ -31,4 +32,9 @@ sealed interface JournalRecord {
    */
   @Tag(3)
   record Installed(int topic, long committed, Snapshot snapshot) implements JournalRecord {}
+
+  /** An index that is committed, and that no later {@link Logged} has yet said so of. */
+  @Tag(4)
+  @Since(5)
+  record Committed(int topic, long index) implements JournalRecord {}
 }

@@ -37,6 +37,10 @@ public final class RegionIndex {
     return topic;
   }
 
+  long liveBytes() {
+    return extents.stream().mapToLong(Extent::liveBytes).sum();
+  }
+
   public int region() {
     return region;
   }

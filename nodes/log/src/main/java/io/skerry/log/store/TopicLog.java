@@ -56,6 +56,7 @@ public final class TopicLog {
   private boolean whole;
   private boolean dropped;
   private long termBatch;
+  private long unrecordedBytes;
   private long wholeBatch;
   private long durableIndex;
 
@@ -212,7 +213,19 @@ public final class TopicLog {
     }
   }
 
+  /**
+   * Records how far the log is committed, if so much has been since it last did. A start would take
+   * those entries for uncommitted, and copy them to its index file.
+   */
+  void recordCommitsOver(long bytes) {
+    if (unrecordedBytes > bytes) {
+      unrecordedBytes = 0;
+      recorder.record(new JournalRecord.Committed(topic, committed()), false);
+    }
+  }
+
   private void write(long at, Entry entry, boolean proposal) {
+    unrecordedBytes = 0;
     long batch = recorder.record(new JournalRecord.Logged(topic, at, committed(), entry), proposal);
     put(at, entry, recorder.segment(), Math.toIntExact(recorder.segment().size), batch);
   }
@@ -243,6 +256,7 @@ public final class TopicLog {
     while (committed() < upTo) {
       Tail.Item item = tail.at(committed() + 1);
       index.locate(item);
+      unrecordedBytes += item.entry().weight();
       listener.onApplied(item.entry(), state.apply(item.entry(), index));
     }
   }
@@ -312,6 +326,15 @@ public final class TopicLog {
 
   void recordTo(Recorder live) {
     recorder = live;
+    unrecordedBytes = 0;
+  }
+
+  /** Those whose unflushed entries take more than this, as of a moment ago. */
+  public List<Integer> regionsOver(long bytes) {
+    return index.unsorted().stream()
+        .filter(region -> region.liveBytes() > bytes)
+        .map(RegionIndex::region)
+        .toList();
   }
 
   JournalRecord hardState() {

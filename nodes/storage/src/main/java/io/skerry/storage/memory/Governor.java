@@ -203,11 +203,13 @@ public final class Governor {
   private List<Room.Limit> limits() {
     hotRegions.review(leaders, followerBytes, workers.writes().gateways().active());
     List<Room.Limit> limits = new ArrayList<>();
-    for (Leader leader : leaders) {
+    for (Region region : led) {
+      Leader leader = (Leader) region.role();
       Room.Limit limit = hotRegions.limit(leader);
       if (leader.data().unreadable()) {
         limits.add(Room.Limit.closing(leader.region(), Room.Closure.UNREADABLE));
-      } else if (congested(leader.region())) {
+      } else if (congested(region.id())
+          || (region.held() && services.log().crowdsDisks(region.id()))) {
         limits.add(Room.Limit.closing(leader.region(), Room.Closure.LOG));
       } else if (limit != null) {
         limits.add(limit);
