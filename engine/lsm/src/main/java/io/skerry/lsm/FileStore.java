@@ -226,6 +226,11 @@ public final class FileStore {
     objects.sweep(wanted);
   }
 
+  /** The latest file that was found damaged or missing since the last call, or empty. */
+  public String takeLost() {
+    return files.takeLost();
+  }
+
   /** Drops the cached copies of a file. Blocks. */
   public void forget(String name) {
     files.forget(name);

@@ -23,6 +23,7 @@ import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesSnapshot.Prefetch;
 import io.skerry.series.retention.Selector;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,8 @@ final class OpenFiles {
   private final Predicate<FileInfo> isYoung;
 
   private final Map<String, Slot<OpenFile>> open = new ConcurrentHashMap<>();
+
+  private final AtomicReference<String> lost = new AtomicReference<>("");
 
   OpenFiles(CachedObjects objects, MemoryCache memory) {
     this(objects, memory, _ -> false);
@@ -279,10 +282,20 @@ final class OpenFiles {
           : objects.read(file.name(), (int) file.bytes(), offset, length, miss, check);
     } catch (MalformedException e) {
       throw damaged(file, String.valueOf(e.getMessage()));
+    } catch (UncheckedIOException failure) {
+      if (FileCheck.isDamage(failure)) {
+        lost.set(file.name());
+      }
+      throw failure;
     }
   }
 
-  private static MalformedException damaged(FileInfo file, String how) {
+  String takeLost() {
+    return lost.getAndSet("");
+  }
+
+  private MalformedException damaged(FileInfo file, String how) {
+    lost.set(file.name());
     return new MalformedException("file " + file.name() + " is damaged: " + how);
   }
 

@@ -234,6 +234,8 @@ public final class StorageNode implements Node {
   }
 
   private final class Orders implements StorageLink.Listener {
+    private final LostFiles lostFiles = new LostFiles(services, regions);
+
     @Override
     public void onOrder(RegionOrder order) {
       early.remove(order.region());
@@ -290,6 +292,16 @@ public final class StorageNode implements Node {
     @Override
     public String nameKeptApart() {
       return services.namesKeptApart().latest();
+    }
+
+    @Override
+    public String lostFile() {
+      return lostFiles.latest();
+    }
+
+    @Override
+    public int followersWithoutRoom() {
+      return (int) regions.all().stream().filter(Region::lacksRoomToFollow).count();
     }
 
     @Override

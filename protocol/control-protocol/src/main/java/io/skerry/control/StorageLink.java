@@ -70,6 +70,16 @@ public final class StorageLink extends ControlLink {
       return "";
     }
 
+    /** See {@link NodeStatus.Storage#lostFile}. */
+    default String lostFile() {
+      return "";
+    }
+
+    /** See {@link NodeStatus.Storage#followersWithoutRoom}. */
+    default int followersWithoutRoom() {
+      return 0;
+    }
+
     /** Whether work waits for a topic of which no leader answers. */
     default boolean missesLogLeader() {
       return false;
@@ -139,7 +149,9 @@ public final class StorageLink extends ControlLink {
         store.troubled(),
         store.uploadMicros(),
         meter.memoryBytes(),
-        listener.nameKeptApart());
+        listener.nameKeptApart(),
+        listener.lostFile(),
+        listener.followersWithoutRoom());
   }
 
   @Override

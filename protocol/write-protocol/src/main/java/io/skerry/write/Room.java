@@ -52,7 +52,7 @@ public record Room(
     NONE("is open"),
     MEMORY("is over its share of memory"),
     LOG("has a log topic that is nearly full or does not answer"),
-    UNREADABLE("cannot be read, since the log fails to serve one of its entries");
+    UNREADABLE("cannot be read, since its table of series or one of its log entries is lost");
 
     private final String text;
 

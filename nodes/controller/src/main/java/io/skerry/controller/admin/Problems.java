@@ -115,6 +115,23 @@ public final class Problems {
         "Put the object back, or follow \"Force a recovery\" in the runbook.");
   }
 
+  static Problem ofLostFile(String name) {
+    return new Problem(
+        true,
+        "Reads that need the file " + name + " fail.",
+        "The object store has lost or damaged it.",
+        "Put it back. A store of backups has it under the same key.");
+  }
+
+  static Problem ofStoppedFollowers(List<String> nodes, int count) {
+    return new Problem(
+        false,
+        "%d of the followers on %s have stopped, so their reads go to the leaders, and failovers to them need the object store."
+            .formatted(count, named("storage node", nodes)),
+        "Their tables of series do not fit beside those of the regions that are led there.",
+        "Raise --write-buffer, or add storage nodes.");
+  }
+
   static Problem ofStuckReplays(List<Integer> regions, String firstCause) {
     return new Problem(
         true,

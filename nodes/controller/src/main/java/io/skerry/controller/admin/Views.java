@@ -43,6 +43,7 @@ public final class Views {
       List.of("up", "recovering", "sick", "slow", "draining", "drained", "down", "standby");
   private static final int OUTAGES_TOLD = 3;
   private static final int HOT_KEYS_TOLD = 8;
+  private static final int LOST_FILES_TOLD = 8;
 
   private final Surroundings around;
   private final Roster roster;
@@ -179,6 +180,22 @@ public final class Views {
         .findFirst()
         .map(Problems::ofNameKeptApart)
         .ifPresent(problems::add);
+    List<Member> storage = roster.withRole(Role.STORAGE).stream().filter(Member::up).toList();
+    storage.stream()
+        .map(node -> node.storage.lostFile())
+        .filter(name -> !name.isEmpty())
+        .distinct()
+        .limit(LOST_FILES_TOLD)
+        .map(Problems::ofLostFile)
+        .forEach(problems::add);
+    List<Member> crowded =
+        storage.stream().filter(node -> node.storage.followersWithoutRoom() > 0).toList();
+    if (!crowded.isEmpty()) {
+      problems.add(
+          Problems.ofStoppedFollowers(
+              crowded.stream().map(Member::id).toList(),
+              crowded.stream().mapToInt(node -> node.storage.followersWithoutRoom()).sum()));
+    }
     around.storeAccess().problem().ifPresent(problems::add);
     firstDamage().ifPresent(problems::add);
     stuckReplays().ifPresent(problems::add);

@@ -106,6 +106,7 @@ public final class Region {
     return standing instanceof Standing.Level(long shownThrough)
             && !role.equals(new Role.Following(false))
             && !known.checkpoint().sealed()
+            && !lacksRoomToFollow()
             && (hasRoom() || data.applied() >= shownThrough)
         ? OptionalLong.of(shownThrough)
         : OptionalLong.empty();
@@ -242,12 +243,21 @@ public final class Region {
     return hasRoom() && !held() && !data.awaitsParent() && services.memory().mayReplay();
   }
 
+  /** Whether a follower has stopped, perhaps for good, since its table does not fit. */
+  public boolean lacksRoomToFollow() {
+    return role.equals(new Role.Following(true)) && !hasRoomForTable();
+  }
+
   private boolean hasRoom() {
+    return mayReplay && hasRoomForTable();
+  }
+
+  private boolean hasRoomForTable() {
     long toLoad =
         data.lacksTable()
             ? data.manifest().table().orElseThrow().heapBytes() - data.tableBytes()
             : 0;
-    return mayReplay && services.memory().mayLoadTable(toLoad, role instanceof Role.Following);
+    return services.memory().mayLoadTable(toLoad, role instanceof Role.Following);
   }
 
   boolean yieldsToFailovers() {
@@ -264,9 +274,10 @@ public final class Region {
     }
   }
 
-  void onManifestLost(Exception cause) {
+  void onManifestLost(String key, Exception cause) {
     if (role instanceof Role.Loading loading && loading.step() != Step.OUTDATED) {
-      reporter.damaged(cause.toString());
+      reporter.damaged(
+          key.equals(cause.getMessage()) ? key : key + " (" + cause.getMessage() + ")");
     }
   }
 

@@ -144,7 +144,7 @@ final class Replayer {
               }
               region.onLoadFailed();
               if (isLoss(failure)) {
-                region.onManifestLost(failure);
+                region.onManifestLost(checkpoint.key(), failure);
               }
               pause(backoff.next(), this::describe);
             });

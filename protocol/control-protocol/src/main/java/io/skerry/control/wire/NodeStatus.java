@@ -16,6 +16,8 @@ public sealed interface NodeStatus {
    * @param uploadMicros while work waits, the time for each probe's worth of uploads; otherwise 0
    * @param memoryBytes the sum of the largest buffers that the regions it leads have had lately
    * @param nameKeptApart a metric name that it has lately made for a second spelling, or empty
+   * @param lostFile a data file that it has lately found damaged or missing, or empty
+   * @param followersWithoutRoom how many regions it cannot follow, since their tables do not fit
    */
   @Tag(2)
   record Storage(
@@ -27,9 +29,11 @@ public sealed interface NodeStatus {
       boolean storeTroubled,
       long uploadMicros,
       long memoryBytes,
-      String nameKeptApart)
+      String nameKeptApart,
+      String lostFile,
+      int followersWithoutRoom)
       implements NodeStatus {
-    public static final Storage NOTHING = new Storage(0, 0, 0, 0, false, false, 0, 0, "");
+    public static final Storage NOTHING = new Storage(0, 0, 0, 0, false, false, 0, 0, "", "", 0);
   }
 
   /**
