@@ -1,0 +1,15 @@
+# A backup never ended
+
+**Found by.** An independent test, on real processes of 0.7.0.
+
+**How it showed.** An erasure came every 2.6 s, and a file took 5 s to copy. After 130 s the backup had done nothing, and named no cause.
+
+**Cause.** [New starts that a purge caused](purges_fail_slow_backup.md) were not counted at all.
+
+**Fix.** b40401b1. Every fifth is reported with its cause and remedy, and the fiftieth fails the run.
+
+**Test.** `CopyBesideOthersTest.aBackupThatPurgesAlwaysOvertakeEndsAndSaysSo`.
+
+**Cost.** None.
+
+**What is left.** Such a backup still cannot succeed. It could only if erasures waited for it.
