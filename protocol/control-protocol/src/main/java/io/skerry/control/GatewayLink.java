@@ -31,7 +31,7 @@ public final class GatewayLink extends ControlLink {
   private final RollCaller rollCaller;
   private final Examiner examiner;
   private LongConsumer onSpread = _ -> {};
-  private boolean identified;
+  private volatile @Nullable GatewayIdentity identity;
   private boolean complaining;
   private volatile ControlMessage.@Nullable Outage outage;
   private int outageBeatsLeft;
@@ -66,6 +66,11 @@ public final class GatewayLink extends ControlLink {
 
   public RouteTable routes() {
     return routes;
+  }
+
+  /** Null until the controller has given one. Any thread may ask. */
+  public @Nullable GatewayIdentity identity() {
+    return identity;
   }
 
   /** Where the gateway records how long its writes wait. */
@@ -129,7 +134,7 @@ public final class GatewayLink extends ControlLink {
 
   @Override
   protected NodeStatus status() {
-    return new NodeStatus.Gateway(!identified);
+    return new NodeStatus.Gateway(identity == null);
   }
 
   @Override
@@ -139,8 +144,8 @@ public final class GatewayLink extends ControlLink {
 
   @Override
   protected void acknowledged(ControlMessage.Ack ack) {
-    if (!identified && ack.identity().isPresent()) {
-      identified = true;
+    if (identity == null && ack.identity().isPresent()) {
+      identity = ack.identity().get();
       onIdentity.accept(ack.identity().get());
     }
   }

@@ -10,6 +10,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.control.GatewayLink;
+import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.Packer;
 import io.skerry.gateway.limits.LeftOut;
@@ -156,13 +157,20 @@ public final class WriteApi {
 
   private HttpHandler lines(Precision byDefault) {
     Decoder decoder =
-        (parser, parameters, body) ->
-            parser.lineProtocol(
-                body,
-                parameters.isGzip(),
-                parameters.precision(byDefault),
-                parameters.labels(),
-                arrivalTimes.nextNanos());
+        (parser, parameters, body) -> {
+          GatewayIdentity self = link.identity();
+          Parsed parsed =
+              parser.lineProtocol(
+                  body,
+                  parameters.isGzip(),
+                  parameters.precision(byDefault),
+                  parameters.labels(),
+                  self == null ? 0 : arrivalTimes.nextNanos(self));
+          if (self == null && parsed.hasUntimedLines()) {
+            throw new HttpException(503, link.explain("the gateway is starting"));
+          }
+          return parsed;
+        };
     return exchange -> write(InfluxHandshake.announce(exchange), decoder, Style.LINES);
   }
 
@@ -259,7 +267,11 @@ public final class WriteApi {
       } catch (BodyException bad) {
         reject(bad.tooLarge() ? 413 : 400, bad);
       } catch (HttpException bad) {
-        reject(bad.status(), bad);
+        if (bad.status() == 503) {
+          refuse(String.valueOf(bad.getMessage()));
+        } else {
+          reject(bad.status(), bad);
+        }
       } catch (RuntimeException | Error thrown) {
         if (thrown instanceof RuntimeException exception && Parsers.breaksOff(exception)) {
           throw thrown;
