@@ -1,5 +1,6 @@
 package io.skerry.storage.census;
 
+import io.skerry.base.NameKeptApart;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
 import io.skerry.series.Labels;
@@ -9,6 +10,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.regex.Regex;
 import io.skerry.write.SeriesMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,8 +36,15 @@ final class FirstPoint {
   private FirstPoint() {}
 
   static boolean is(SeriesMessage.Probe probe, SeriesSnapshot region) {
-    List<Matcher> matchers = new ArrayList<>();
-    matchers.add(Matcher.equal(Labels.METRIC_NAME, probe.metric()));
+    String keptApart = Regex.quote(NameKeptApart.of(probe.metric(), "")) + ".+";
+    return isFirstOf(Matcher.metric(probe.metric()), probe, region)
+        && isFirstOf(
+            Matcher.accepted(Matcher.Type.REGEX, Labels.METRIC_NAME, keptApart), probe, region);
+  }
+
+  private static boolean isFirstOf(
+      Matcher metric, SeriesMessage.Probe probe, SeriesSnapshot region) {
+    List<Matcher> matchers = new ArrayList<>(List.of(metric));
     Keys.decode(probe.key()).forEach((name, value) -> matchers.add(Matcher.equal(name, value)));
     long window = SeriesMessage.WINDOW.toNanos();
     long nanos = Math.max(probe.nanos(), Long.MIN_VALUE + window);

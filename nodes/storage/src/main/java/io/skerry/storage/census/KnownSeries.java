@@ -1,5 +1,6 @@
 package io.skerry.storage.census;
 
+import io.skerry.base.NameKeptApart;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.query.node.RegionSource;
@@ -310,6 +311,10 @@ final class KnownSeries {
               int length = ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length());
               long keyHash = Partitioner.hash(key.bytes(), key.offset(), length);
               hashes.add(SeriesHashes.ofSeries(keyHash, SeriesHashes.ofName(key.metric())));
+              String sent = NameKeptApart.asSent(key.metric());
+              if (!sent.equals(key.metric())) {
+                hashes.add(SeriesHashes.ofSeries(keyHash, SeriesHashes.ofName(sent)));
+              }
               if (hashes.size() > tableCapacity) {
                 hashes.halve();
               }

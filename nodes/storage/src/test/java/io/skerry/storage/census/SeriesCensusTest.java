@@ -9,6 +9,10 @@ import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.query.node.RegionSource;
+import io.skerry.rows.Partitioner;
+import io.skerry.rows.Schema;
+import io.skerry.series.Labels;
+import io.skerry.series.MemorySnapshot;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -23,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -41,6 +46,7 @@ class SeriesCensusTest {
           node -> node.network().open(SeriesMessage.PROTOCOL, (_, answer) -> answers.add(answer)));
 
   private Loop storageLoop;
+  private SeriesSnapshot stored = new Empty();
   private boolean readable = true;
   private long readableSinceNanos = Long.MIN_VALUE;
   private Duration readTime = Duration.ZERO;
@@ -53,6 +59,28 @@ class SeriesCensusTest {
     send(new SeriesMessage.Learn(rows(1, 60, 1), 0, new long[0]));
     assertThat(count(rows(1, 100, 1))).isEqualTo(80);
     assertThat(count(rows(1, 100, 2))).isEqualTo(200);
+  }
+
+  @Test
+  void aSecondSpellingIsKnownByItsNameAsSent() {
+    start(1 << 20);
+    long nanos = storageLoop.wallMillis() * 1_000_000;
+    Points points = new Points();
+    points.addFloat(nanos, 1);
+    stored = new MemorySnapshot(Map.of(Labels.of(Labels.METRIC_NAME, "a_b_c::a"), points));
+    var rows = new SeriesHashes.Writer(1);
+    rows.add(
+        0,
+        0,
+        1,
+        Partitioner.hash(new byte[0], 0, 0),
+        0,
+        SeriesHashes.ofNames(Schema.of("a_b_c", "a_b_d")));
+    assertThat(count(rows.rows())).isEqualTo(1);
+    assertThat(
+            FirstPoint.is(
+                new SeriesMessage.Probe(1, 0, "a_b_c", Slice.EMPTY, nanos + 1, false), stored))
+        .isFalse();
   }
 
   @Test
@@ -179,7 +207,7 @@ class SeriesCensusTest {
                     onDone.accept(
                         List.of(
                             readable
-                                ? new RegionSource.Pinned(request.regions()[0], new Empty(), false)
+                                ? new RegionSource.Pinned(request.regions()[0], stored, false)
                                 : new RegionSource.NotHere(
                                     request.regions()[0],
                                     Optional.empty(),
