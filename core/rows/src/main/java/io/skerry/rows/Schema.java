@@ -1,22 +1,39 @@
 package io.skerry.rows;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.skerry.base.NameKeptApart;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The metric names of a row's values, in order, with no name twice. Equal bytes mean equal names,
- * but one name may appear in any number of schemas.
+ * but one name may appear in any number of schemas. After the names it may say how their sender
+ * {@linkplain Spellings spelled} them.
  */
 public final class Schema {
-  /** A byte after the names, from format level 4: their prefix is a line's measurement. */
-  private static final int OF_LINE = 1;
+  /** Receives a name, which is valid only during the call. It may write on behind the name. */
+  @FunctionalInterface
+  public interface NameVisitor {
+    void visit(int field, ByteWriter name);
+  }
+
+  /** The byte after the names at format level 4: their prefix is a line's measurement. */
+  static final int OF_LINE_AT_LEVEL_4 = 1;
+
+  /** From level 5, like all that follow. */
+  static final int OF_LINE = 2;
+
+  /** A hash of four bytes follows for each name. */
+  static final int OF_OTLP = 3;
+
+  /** There is one name, which came with its spelling added, as in an import. */
+  static final int KEPT_APART = 4;
 
   private final Slice bytes;
   private final int hash;
@@ -40,11 +57,42 @@ public final class Schema {
     return new Schema(Slice.of(out.toArray()));
   }
 
-  /** The names of a line's fields, which say where the measurement ends. See {@link Spellings}. */
+  /** The names of a line's fields, which say where the measurement ends. */
   public static Schema ofLine(String measurement, List<String> fields) {
+    return of(measurement + "_", fields).spelled(OF_LINE);
+  }
+
+  public static Schema ofLineAtLevel4(String measurement, List<String> fields) {
+    return of(measurement + "_", fields).spelled(OF_LINE_AT_LEVEL_4);
+  }
+
+  /** One name, as if it came in a {@linkplain NameKeptApart#isSpellingOf spelling} of it. */
+  public static Schema ofSpelling(String name, String spelling) {
+    return NameKeptApart.isMeasurementOf(name, spelling)
+        ? ofLine(spelling, List.of(name.substring(spelling.length() + 1)))
+        : of(name).fromOtlp(NameKeptApart.otlpHash(spelling));
+  }
+
+  /** One {@link NameKeptApart}, under which the sender of that spelling is to go on. */
+  public static Schema ofKeptApart(String name) {
+    return of(name).spelled(KEPT_APART);
+  }
+
+  /**
+   * These names, which have no spelling yet, each with a hash of how OTLP gave its series, or with
+   * zero for none.
+   */
+  public Schema fromOtlp(int... hashes) {
+    return spelled(OF_OTLP, hashes);
+  }
+
+  private Schema spelled(int kind, int... hashes) {
     ByteWriter out = new ByteWriter();
-    out.write(of(measurement + "_", fields).bytes);
-    out.writeByte(OF_LINE);
+    out.write(bytes);
+    out.writeByte(kind);
+    for (int each : hashes) {
+      out.writeInt(each);
+    }
     return new Schema(Slice.of(out.toArray()));
   }
 
@@ -54,7 +102,8 @@ public final class Schema {
     // The count comes first, and then the length of the prefix and of each suffix.
     long at = text.offset();
     boolean unprefixed = false;
-    for (long index = 0, last = 1; index <= last; index++) {
+    long last = 1;
+    for (long index = 0; index <= last; index++) {
       long number = 0;
       int next = -1;
       for (int shift = 0; next < 0; shift += 7) {
@@ -68,20 +117,44 @@ public final class Schema {
       at += index == 0 ? 0 : number;
       unprefixed |= index == 1 && number == 0;
     }
-    return at == text.end() || (!unprefixed && at == text.end() - 1 && array[(int) at] == OF_LINE);
+    if (at >= text.end()) {
+      return at == text.end();
+    }
+    return switch (array[(int) at++]) {
+      case KEPT_APART -> last == 2 && at == text.end();
+      case OF_LINE_AT_LEVEL_4, OF_LINE -> !unprefixed && at == text.end();
+      case OF_OTLP -> at + Integer.BYTES * (last - 1) == text.end();
+      default -> false;
+    };
   }
 
-  /** Null unless it was made by {@link #ofLine}. */
-  @Nullable String measurement() {
+  Slice prefix() {
+    ByteReader in = new ByteReader(bytes);
+    in.readCount();
+    return in.readSized();
+  }
+
+  /** What follows the names. Empty if they have no spelling. */
+  Slice spelling() {
+    ByteReader in = new ByteReader(bytes);
+    for (int texts = 1 + in.readCount(); texts > 0; texts--) {
+      in.skip(in.readVarInt());
+    }
+    return new Slice(bytes.array(), in.position(), bytes.end() - in.position());
+  }
+
+  /** Spells out one name at a time, since all together can be 200 times the schema's size. */
+  public void forEachName(NameVisitor visitor) {
     ByteReader in = new ByteReader(bytes);
     int count = in.readCount();
     Slice prefix = in.readSized();
-    for (int index = 0; index < count; index++) {
-      in.skip(in.readVarInt());
+    ByteWriter name = new ByteWriter();
+    for (int field = 0; field < count; field++) {
+      name.reset();
+      name.write(prefix);
+      name.write(in.readSized());
+      visitor.visit(field, name);
     }
-    return in.hasRemaining()
-        ? new String(prefix.array(), prefix.offset(), prefix.length() - 1, UTF_8)
-        : null;
   }
 
   public Slice bytes() {
@@ -116,8 +189,22 @@ public final class Schema {
         suffixes.add(suffix);
       }
     }
-    String measurement = measurement();
-    return measurement == null ? of(prefix, suffixes) : ofLine(measurement, suffixes);
+    Schema rest = of(prefix, suffixes);
+    Slice spelling = spelling();
+    if (spelling.length() == 0) {
+      return rest;
+    }
+    return rest.spelled(
+        spelling.array()[spelling.offset()],
+        IntStream.range(0, spelling.length() / Integer.BYTES)
+            .filter(field -> !places.get(field))
+            .map(field -> otlpHash(spelling, field))
+            .toArray());
+  }
+
+  /** That of a name, in a {@link #spelling} that has such. */
+  static int otlpHash(Slice spelling, int field) {
+    return Bytes.getInt(spelling.array(), spelling.offset() + 1 + Integer.BYTES * field);
   }
 
   @Override

@@ -2,110 +2,263 @@ package io.skerry.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.skerry.base.NameKeptApart;
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps apart the lines that give one metric name in two ways, as {@code grid_power max} and {@code
- * grid power_max} do. A region remembers the first spelling of each name, and stores a later one as
- * {@code grid_power_max::grid}. It sees schemas in the order of its log, so every copy of the
- * region decides alike. Any thread may call it.
+ * Keeps apart the senders that give one series in two ways, as {@code grid_power max} and {@code
+ * grid power_max} do with the same tags. A region remembers each series' first spelling, and stores
+ * another as {@code grid_power_max::grid}. It sees rows in the order of its log, so every copy of
+ * the region decides alike. Any thread may call it.
+ *
+ * <p>Its memory is bounded, and it renames nothing without having seen another spelling. Once it
+ * has no room for series, all further series of one db and name count as one. Further names, and
+ * OTLP's series, are remembered while they are in use, and for good once they clash.
  */
 public final class Spellings {
-  /** Further names are not remembered, and their spellings share a series. */
-  static final int NAMES_MAX = 16_384;
+  /** From this format level a spelling belongs to a series. Before, it belonged to a name. */
+  public static final int BY_SERIES_LEVEL = 5;
 
-  /** A name's hash, and the length of its measurement. */
-  private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+  static final int LEVEL_4_NAMES_MAX = 16_384;
+
+  // The sizes up to which the lasting entries take a line's series, a db's name, and a clash.
+  static final int SERIES_END = 32_768;
+  static final int NAMES_END = SERIES_END + 16_384;
+  private static final int CLASHES_END = NAMES_END + 16_384;
+
+  /** An entry that is not lasting outlives at least so many others. */
+  static final int RECENT_MAX = 16_384;
+
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  // What an entry is of. One that says "this spelling came renamed" has the spelling here instead.
+  private static final long LINE_SERIES = 1L << Integer.SIZE;
+  private static final long OTLP_SERIES = 2L << Integer.SIZE;
+  private static final long NAME_IN_DB = 3L << Integer.SIZE;
+
+  /**
+   * All that is remembered. Level 4 saved the first part alone. From level 5 each part follows its
+   * length, of four bytes, so that the whole is never a multiple of an entry's size.
+   */
+  private record Parts(
+      FirstSpellings ofLevel4,
+      FirstSpellings lasting,
+      FirstSpellings recent,
+      FirstSpellings older) {
+    static Parts of(Slice saved) {
+      if (saved.length() % FirstSpellings.ENTRY_BYTES == 0) {
+        return new Parts(new FirstSpellings(saved), none(), none(), none());
+      }
+      ByteReader in = new ByteReader(saved);
+      return new Parts(read(saved, in), read(saved, in), read(saved, in), read(saved, in));
+    }
+
+    private static FirstSpellings read(Slice saved, ByteReader in) {
+      int length = Bytes.getInt(saved.array(), in.skip(Integer.BYTES));
+      return new FirstSpellings(new Slice(saved.array(), in.skip(length), length));
+    }
+
+    static FirstSpellings none() {
+      return new FirstSpellings(Slice.EMPTY);
+    }
+
+    boolean areOfLevel4() {
+      return lasting.size() + recent.size() == 0;
+    }
+
+    Slice save() {
+      if (areOfLevel4()) {
+        return ofLevel4.save();
+      }
+      List<Slice> all = List.of(ofLevel4.save(), lasting.save(), recent.save(), older.save());
+      var out = new ByteWriter(all.stream().mapToInt(part -> Integer.BYTES + part.length()).sum());
+      for (Slice part : all) {
+        out.writeInt(part.length());
+        out.write(part);
+      }
+      return out.slice();
+    }
+  }
+
+  /** The hashes of the entries that may be about a key's series. */
+  private static final class Entries {
+    private final Slice key;
+    private final long keyHash;
+    private @Nullable Long dbHash;
+
+    Entries(Slice marked) {
+      key = ReplicaMarks.seriesOf(marked);
+      keyHash = Partitioner.hash(key.array(), key.offset(), key.length());
+    }
+
+    long ofSeries(long name, boolean otlp) {
+      return HASHER.hashLongLongLongToLong(keyHash, name, otlp ? OTLP_SERIES : LINE_SERIES);
+    }
+
+    long ofRenamed(long name, int spelling) {
+      return HASHER.hashLongLongLongToLong(keyHash, name, spelling);
+    }
+
+    long ofName(long name) {
+      if (dbHash == null) {
+        dbHash = hash(Keys.decode(key).getOrDefault("db", ""));
+      }
+      return HASHER.hashLongLongLongToLong(dbHash, name, NAME_IN_DB);
+    }
+  }
 
   private final Consumer<String> onKeptApart;
+  private Parts parts;
 
-  /** In order of hash. It is replaced, and never changed. */
-  private Slice entries;
+  /** Null if something has been added since. */
+  private @Nullable Slice saved;
 
-  /** Goes on from what {@link #save} gave, and reports each name that it keeps apart. */
+  /** Those of a region that has seen nothing, and reports to nobody. */
+  public Spellings() {
+    this(Slice.EMPTY, _ -> {});
+  }
+
+  /** Goes on from what {@link #save} gave. */
   public Spellings(Slice saved, Consumer<String> onKeptApart) {
-    entries = saved;
+    this.saved = saved;
     this.onKeptApart = onKeptApart;
+    parts = Parts.of(saved);
   }
 
-  /** All names that rows may be stored under if a text is their schema; none if it cannot be. */
-  public static List<String> possibleNames(Slice text) {
-    if (!Schema.isFormOf(text)) {
-      return List.of();
-    }
-    Schema schema = new Schema(text);
-    String measurement = schema.measurement();
-    List<String> names = new ArrayList<>();
-    for (String name : schema.names()) {
-      names.add(name);
-      if (measurement != null && mayClash(name)) {
-        names.add(NameKeptApart.of(name, measurement));
-      }
-    }
-    return List.copyOf(names);
-  }
-
-  private static boolean mayClash(String name) {
-    return name.indexOf('_') != name.lastIndexOf('_');
+  /**
+   * Whether two copies of a region had decided alike when they saved. What is in use shows once in
+   * each buffer, so copies whose buffers end at different entries may forget different things.
+   */
+  public static boolean agree(Slice saved, Slice other) {
+    return Parts.of(saved).lasting.save().equals(Parts.of(other).lasting.save());
   }
 
   public synchronized Slice save() {
-    return entries;
+    if (saved == null) {
+      saved = parts.save();
+      // So that the manifest's copy is the only one.
+      parts = Parts.of(saved);
+    }
+    return saved;
   }
 
-  /** The schema to store rows under, given that of the log. Both are in their coded form. */
-  public synchronized Slice stored(Slice logged) {
-    Schema schema = new Schema(logged);
-    String measurement = schema.measurement();
-    if (measurement == null) {
-      return logged;
-    }
-    List<String> names = new ArrayList<>();
-    boolean renamed = false;
-    for (String name : schema.names()) {
-      if (!mayClash(name) || isFirst(name, measurement.length())) {
-        names.add(name);
-      } else {
-        names.add(NameKeptApart.of(name, measurement));
-        onKeptApart.accept(names.getLast());
-        renamed = true;
+  /** The fields to store with their spelling added, of a row that is the next in the log. */
+  public synchronized BitSet keptApart(SpelledNames names, Slice key) {
+    BitSet apart = new BitSet(0);
+    Entries entries = new Entries(key);
+    for (int field = names.next(0); field >= 0; field = names.next(field + 1)) {
+      if (needsSuffix(names, entries, names.hashOf(field), names.spellingOf(field))) {
+        apart.set(field);
       }
     }
-    return renamed ? Schema.of("", names).bytes() : logged;
+    return apart;
   }
 
-  /** Whether this is the name's first spelling, which it becomes if the name is new. */
-  private boolean isFirst(String name, int measurementLength) {
-    byte[] text = name.getBytes(UTF_8);
-    long hash = Partitioner.hash(text, 0, text.length);
-    int count = entries.length() / ENTRY_BYTES;
-    int low = 0;
-    for (int high = count; low < high; ) {
-      int middle = (low + high) >>> 1;
-      int at = entries.offset() + middle * ENTRY_BYTES;
-      long found = Bytes.getLong(entries.array(), at);
-      if (found == hash) {
-        return Bytes.getInt(entries.array(), at + Long.BYTES) == measurementLength;
-      } else if (found < hash) {
-        low = middle + 1;
-      } else {
-        high = middle;
+  /** Tells of a name that {@link #keptApart} has led to. */
+  public void report(String stored) {
+    onKeptApart.accept(stored);
+  }
+
+  private boolean needsSuffix(SpelledNames names, Entries entries, long name, int spelling) {
+    long renamed = entries.ofRenamed(name, spelling);
+    if (names.isKeptApart()) {
+      if (parts.lasting.size() < CLASHES_END && parts.lasting.get(renamed) == null) {
+        add(parts.lasting, renamed, spelling);
       }
+      return false;
     }
-    if (count < NAMES_MAX) {
-      ByteWriter out = new ByteWriter(entries.length() + ENTRY_BYTES);
-      out.write(entries.slice(0, low * ENTRY_BYTES));
-      out.writeLong(hash);
-      out.writeInt(measurementLength);
-      out.write(entries.slice(low * ENTRY_BYTES, (count - low) * ENTRY_BYTES));
-      entries = out.slice();
+    long series = entries.ofSeries(name, names.isOtlp());
+    Integer first = parts.lasting.get(series);
+    if (first != null) {
+      return first != spelling;
+    } else if (parts.lasting.get(renamed) != null && find(series) == null) {
+      // An import has brought this spelling's history, under its new name.
+      return true;
+    } else if (names.isOtlp()) {
+      return use(series, spelling, 0) != spelling;
     }
-    return true;
+    first = parts.ofLevel4.get(name);
+    if (first != null) {
+      return first != spelling;
+    } else if (names.isOfLevel4() && parts.areOfLevel4()) {
+      if (parts.ofLevel4.size() < LEVEL_4_NAMES_MAX) {
+        add(parts.ofLevel4, name, spelling);
+      }
+      return false;
+    } else if (parts.lasting.size() < SERIES_END) {
+      add(parts.lasting, series, spelling);
+      return false;
+    }
+    long inDb = entries.ofName(name);
+    first = parts.lasting.get(inDb);
+    return (first == null ? use(inDb, spelling, NAMES_END) : first) != spelling;
+  }
+
+  /**
+   * Notes the use of an entry that is not lasting, and returns its first spelling.
+   *
+   * @param lastingEnd up to this many lasting entries, it becomes one without a clash
+   */
+  private int use(long entry, int spelling, int lastingEnd) {
+    Integer recent = parts.recent.get(entry);
+    Integer known = recent == null ? parts.older.get(entry) : recent;
+    int first = known == null ? spelling : known;
+    if (parts.lasting.size() < (first == spelling ? lastingEnd : CLASHES_END)) {
+      add(parts.lasting, entry, first);
+    } else if (recent == null) {
+      if (parts.recent.size() >= RECENT_MAX) {
+        parts = new Parts(parts.ofLevel4, parts.lasting, Parts.none(), parts.recent);
+      }
+      add(parts.recent, entry, first);
+    }
+    return first;
+  }
+
+  private void add(FirstSpellings part, long entry, int spelling) {
+    part.add(entry, spelling);
+    saved = null;
+  }
+
+  private @Nullable Integer find(long entry) {
+    Integer first = parts.lasting.get(entry);
+    first = first == null ? parts.recent.get(entry) : first;
+    return first == null ? parts.older.get(entry) : first;
+  }
+
+  /** The spelling that a stored series owes its name to, or an empty text if none is known. */
+  public synchronized String of(String metric, Slice key) {
+    String first = firstOf(NameKeptApart.asSent(metric), key);
+    String added = NameKeptApart.spellingOf(metric);
+    if (added.isEmpty()) {
+      return first;
+    }
+    return first.isEmpty() || first.equals(added) ? "" : added;
+  }
+
+  private String firstOf(String metric, Slice key) {
+    Entries entries = new Entries(key);
+    long name = hash(metric);
+    Integer otlp = find(entries.ofSeries(name, true));
+    if (otlp != null) {
+      return NameKeptApart.otlpSpelling(otlp);
+    }
+    Integer length = parts.lasting.get(entries.ofSeries(name, false));
+    length = length == null ? parts.ofLevel4.get(name) : length;
+    length = length == null ? find(entries.ofName(name)) : length;
+    return length == null ? "" : metric.substring(0, length);
+  }
+
+  private static long hash(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return Partitioner.hash(bytes, 0, bytes.length);
   }
 }

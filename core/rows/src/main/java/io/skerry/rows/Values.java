@@ -85,6 +85,12 @@ public final class Values {
     return putDecimal(array, offset, mantissa, scale);
   }
 
+  /** Writes the float whose bits a sender gave. Those of a void become an ordinary NaN. */
+  public static int putSentBits(byte[] array, int offset, long bits) {
+    return putDouble(
+        array, offset, bits == ReplicaMarks.VOID_BITS ? Double.NaN : Double.longBitsToDouble(bits));
+  }
+
   public static int putInteger(byte[] array, int offset, long value) {
     return putNumber(array, offset, INTEGER, value);
   }

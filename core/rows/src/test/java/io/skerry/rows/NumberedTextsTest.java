@@ -1,5 +1,6 @@
 package io.skerry.rows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.ByteWriter;
@@ -24,7 +25,7 @@ class NumberedTextsTest {
       numbers.putIfAbsent(text, numbers.size());
       assertThat(table.intern(text)).isEqualTo(numbers.get(text));
       assertThat(table.text(numbers.get(text), scratch)).isEqualTo(text);
-      assertThat(Spellings.possibleNames(text)).hasSizeLessThanOrEqualTo(2 * text.length());
+      assertThat(possibleNames(text)).hasSizeLessThanOrEqualTo(2 * text.length());
     }
     List<Slice> unpacked = new ArrayList<>();
     PackedTexts.unpack(
@@ -63,9 +64,15 @@ class NumberedTextsTest {
 
   @Test
   void aLinesSchemaMayBeStoredUnderEitherSpelling() {
-    assertThat(Spellings.possibleNames(Schema.ofLine("grid", List.of("hz", "power_max")).bytes()))
+    assertThat(possibleNames(Schema.ofLine("grid", List.of("hz", "power_max")).bytes()))
         .containsExactly("grid_hz", "grid_power_max", "grid_power_max::grid");
-    assertThat(Spellings.possibleNames(Schema.of("up").bytes())).containsExactly("up");
+    assertThat(possibleNames(Schema.of("up").bytes())).containsExactly("up");
+  }
+
+  private static List<String> possibleNames(Slice text) {
+    List<String> names = new ArrayList<>();
+    SpelledNames.forEachPossible(text, name -> names.add(new String(name.toArray(), UTF_8)));
+    return names;
   }
 
   private Slice anyText() {

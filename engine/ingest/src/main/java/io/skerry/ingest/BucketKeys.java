@@ -3,6 +3,7 @@ package io.skerry.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Rows;
@@ -53,15 +54,19 @@ final class BucketKeys {
     rest.write(array, place, own.end() - place);
   }
 
-  /**
-   * The key with a bound, which is valid until the next call. It is null if the point has such a
-   * label of its own, or if a limit may be passed.
-   */
+  /** False if the point has such a label of its own, or if a limit may be passed. */
+  boolean takes(double bound) {
+    int length = text(bound).length();
+    return takesLabel
+        && boundAt + Bytes.varLongSize(length) + length + rest.size() <= Rows.MAX_KEY_BYTES;
+  }
+
+  /** The key with a bound that it {@link #takes}, or null. Valid until the next call. */
   @Nullable Slice with(double bound) {
     key.setSize(boundAt);
     key.writeSized(text(bound));
     key.write(rest.slice());
-    return takesLabel && key.size() <= Rows.MAX_KEY_BYTES ? key.slice() : null;
+    return takes(bound) ? key.slice() : null;
   }
 
   LabelSet labelOf(double bound) {

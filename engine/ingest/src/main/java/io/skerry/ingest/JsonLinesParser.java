@@ -41,6 +41,7 @@ final class JsonLinesParser {
   private static final Set<String> NEEDED = Set.of("metric", "values", "timestamps");
 
   private final PointWriter points;
+  private final JsonSchemas schemas;
   private final String clustersReplicaLabel;
   private final Precision precision;
   private final Map<String, String> labels = new HashMap<>();
@@ -48,14 +49,17 @@ final class JsonLinesParser {
   private final ByteWriter timestamps = new ByteWriter();
   private final ValueReader reader = new ValueReader();
   private @Nullable String replicaLabel;
+  private String spelling = "";
   private int valueCount;
   private boolean wholeIsInteger;
   private boolean mayBeSeconds;
 
   /** It makes the replicas' marks itself, so the writer's output must have no replica label. */
-  JsonLinesParser(PointWriter points, Precision precision, String clustersReplicaLabel) {
+  JsonLinesParser(
+      PointWriter points, JsonSchemas schemas, Precision precision, String clustersReplicaLabel) {
     this.clustersReplicaLabel = clustersReplicaLabel;
     this.points = points;
+    this.schemas = schemas;
     this.precision = precision;
   }
 
@@ -106,6 +110,7 @@ final class JsonLinesParser {
     wholeIsInteger = false;
     mayBeSeconds = false;
     replicaLabel = null;
+    spelling = "";
     boolean milliseconds = false;
     for (String name; (name = json.nextName()) != null; ) {
       json.nextToken();
@@ -126,6 +131,10 @@ final class JsonLinesParser {
         case "replica_label" -> {
           expect(json.hasToken(JsonToken.VALUE_STRING), "replica_label is not a string");
           replicaLabel = json.getString();
+        }
+        case "spelling" -> {
+          expect(json.hasToken(JsonToken.VALUE_STRING), "spelling is not a string");
+          spelling = json.getString();
         }
         case "values" -> {
           valuesOffset = (int) json.currentTokenLocation().getByteOffset();
@@ -236,7 +245,13 @@ final class JsonLinesParser {
       long nanos = Bytes.getLong(timestamps.array(), index * Long.BYTES);
       try {
         expect(isCopy || !isVoid, "only a replica's value can be marked as overwritten");
-        points.add(metric, key, nanos, new Slice(encoded, from, reader.position() - from));
+        points.checkIsTimely(metric, key, nanos);
+        points.addRow(
+            schemas.of(metric, spelling),
+            1,
+            key,
+            nanos,
+            new Slice(encoded, from, reader.position() - from));
       } catch (Flaw flaw) {
         refused = flaw;
       }

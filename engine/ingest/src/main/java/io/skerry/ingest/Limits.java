@@ -28,8 +28,8 @@ public final class Limits {
    */
   public static final int NAME_BYTES = 1024;
 
-  /** The longest metric name that can be stored: a measurement joined to a field. */
-  public static final int JOINED_NAME_BYTES = 2 * NAME_BYTES + 1;
+  /** The longest metric name that can be stored: a line's that is kept apart, as {@code m_f::m}. */
+  public static final int JOINED_NAME_BYTES = 3 * NAME_BYTES + 3;
 
   public static final int LABELS = 256;
 

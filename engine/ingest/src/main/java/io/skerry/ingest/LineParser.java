@@ -3,6 +3,7 @@ package io.skerry.ingest;
 import static io.skerry.ingest.FieldParser.BAD;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.NameKeptApart;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Rows;
@@ -35,7 +36,7 @@ final class LineParser {
   private final int[] tagOffsets = new int[Limits.LABELS + Limits.REQUEST_LABELS];
   private final int[] tagLengths = new int[Limits.LABELS + Limits.REQUEST_LABELS];
   private byte[] text = Slice.EMPTY.array();
-  private boolean keepsNamesApart;
+  private boolean spellsBySeries;
   private long unitNanos;
   private long defaultNanos;
 
@@ -55,15 +56,15 @@ final class LineParser {
     this.output = output;
   }
 
-  void parse(Precision precision, long nowNanos, boolean namesApart) {
+  void parse(Precision precision, long nowNanos, boolean bySeries) {
     text = input.array();
     unitNanos = precision.nanos();
     defaultNanos = nowNanos;
     countedLine = 1;
     countedTo = 0;
     input.checkIsText();
-    if (namesApart != keepsNamesApart) {
-      keepsNamesApart = namesApart;
+    if (bySeries != spellsBySeries) {
+      spellsBySeries = bySeries;
       tokens.clear();
     }
     int place = KeyPlan.FIRST_REQUEST_LABEL;
@@ -197,7 +198,11 @@ final class LineParser {
       Token measurement, Token last, int count, byte[] out, int from, int to) {
     output.effort().spell(count * measurement.length);
     Schema schema = last.schema == null ? makeSchema(measurement, last, count) : last.schema;
-    if (last.replaced != null) {
+    if (schema == null) {
+      return "a field's name ends in "
+          + NameKeptApart.SEPARATOR
+          + " and the measurement, or otherwise has the form that is kept for second spellings";
+    } else if (last.replaced != null) {
       to = dropFields(last.replaced, count, out, from);
       count = schema.size();
     }
@@ -378,8 +383,15 @@ final class LineParser {
     return LineText.isControl(text[position]) && !LineText.isLineEnd(text, position);
   }
 
-  private Schema makeSchema(Token measurement, Token last, int count) {
+  /** Null if a field could overwrite another that is kept apart. */
+  private @Nullable Schema makeSchema(Token measurement, Token last, int count) {
     List<String> names = last.lastNames(count);
+    for (String field : names) {
+      if (field.contains(NameKeptApart.SEPARATOR)
+          && !NameKeptApart.spellingOf(measurement.name + "_" + field).isEmpty()) {
+        return null;
+      }
+    }
     SequencedSet<String> kept = new LinkedHashSet<>();
     BitSet replaced = new BitSet();
     for (int index = count - 1; index >= 0; index--) {
@@ -387,9 +399,9 @@ final class LineParser {
     }
     List<String> fieldNames = List.copyOf(kept.reversed());
     Schema schema =
-        keepsNamesApart
+        spellsBySeries
             ? Schema.ofLine(measurement.name, fieldNames)
-            : Schema.of(measurement.name + "_", fieldNames);
+            : Schema.ofLineAtLevel4(measurement.name, fieldNames);
     last.schema = schema;
     last.replaced = kept.size() < count ? replaced : null;
     tokens.charge(schema.bytes().length() + count);

@@ -52,23 +52,10 @@ final class OtlpNames {
           "s", "second", "m", "minute", "h", "hour", "d", "day", "w", "week", "mo", "month", "y",
           "year");
 
-  /** Below format level 4. */
-  static final OtlpNames ASCII = new OtlpNames(false);
-
-  static final OtlpNames EVERY_LETTER = new OtlpNames(true);
-
-  private final boolean everyLetter;
-
-  private OtlpNames(boolean everyLetter) {
-    this.everyLetter = everyLetter;
-  }
-
-  boolean marksDeltas() {
-    return everyLetter;
-  }
+  private OtlpNames() {}
 
   /** The counter {@code http.sent} in {@code By} is {@code http_sent_bytes_total}. */
-  String metric(String name, String unit, Kind kind) {
+  static String metric(String name, String unit, Kind kind) {
     List<String> words = words(name);
     if (words.isEmpty()) {
       return "";
@@ -95,7 +82,7 @@ final class OtlpNames {
     return Character.isDigit(joined.charAt(0)) ? "_" + joined : joined;
   }
 
-  String label(String attribute) {
+  static String label(String attribute) {
     StringBuilder replaced = new StringBuilder();
     attribute
         .codePoints()
@@ -108,14 +95,14 @@ final class OtlpNames {
   }
 
   /** A unit in braces, such as {@code {request}}, is only a note. */
-  private String unitWord(String unit, Map<String, String> known) {
+  private static String unitWord(String unit, Map<String, String> known) {
     String code = unit.strip();
     return code.contains("{") || code.contains("}")
         ? ""
         : String.join("_", words(known.getOrDefault(code, code)));
   }
 
-  private List<String> words(String text) {
+  private static List<String> words(String text) {
     List<String> words = new ArrayList<>();
     for (int start = 0, end = 0, width; end <= text.length(); end += width) {
       int next = end == text.length() ? ' ' : text.codePointAt(end);
@@ -131,18 +118,17 @@ final class OtlpNames {
   }
 
   /** Marks are the accents and vowels of many scripts, and the ₂ of CO₂ is an "other number". */
-  private boolean isAlphanumeric(int character) {
+  private static boolean isAlphanumeric(int character) {
     if (character < 0x80) {
       return Character.isLetterOrDigit(character);
     }
-    return everyLetter
-        && switch (Character.getType(character)) {
-          case Character.NON_SPACING_MARK,
-              Character.COMBINING_SPACING_MARK,
-              Character.LETTER_NUMBER,
-              Character.OTHER_NUMBER ->
-              true;
-          default -> Character.isLetterOrDigit(character);
-        };
+    return switch (Character.getType(character)) {
+      case Character.NON_SPACING_MARK,
+          Character.COMBINING_SPACING_MARK,
+          Character.LETTER_NUMBER,
+          Character.OTHER_NUMBER ->
+          true;
+      default -> Character.isLetterOrDigit(character);
+    };
   }
 }

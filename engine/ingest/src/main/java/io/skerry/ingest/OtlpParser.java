@@ -64,7 +64,7 @@ final class OtlpParser {
   private static final int NAMES_KEPT = 10_000;
   private static final int NAME_SHOWN_BYTES = 100;
 
-  private final OtlpNames translation;
+  private final boolean keepsApart;
   private final Input input;
   private final PointWriter points;
   private final Protobuf in = new Protobuf();
@@ -78,24 +78,23 @@ final class OtlpParser {
   /** Why no point of the current resource and scope can be stored, if that is so. */
   private @Nullable String refusal;
 
+  /** Whether the current resource may be that of several processes. */
+  private boolean lacksInstance;
+
+  /** Below format level 5 it must not keep apart the points that get one name, labels and time. */
   OtlpParser(
-      Input input, PointWriter points, OtlpRows rows, OtlpNames translation, long lookbackNanos) {
-    this.translation = translation;
+      Input input, PointWriter points, OtlpRows rows, boolean keepsApart, long lookbackNanos) {
+    this.keepsApart = keepsApart;
     this.input = input;
     this.points = points;
     in.reset(input.array());
-    attributes = new OtlpAttributes(input.array(), "", translation, points.effort());
-    scopeAttributes =
-        new OtlpAttributes(input.array(), "otel_scope_", translation, points.effort());
+    attributes = new OtlpAttributes(input.array(), "", points.effort());
+    scopeAttributes = new OtlpAttributes(input.array(), "otel_scope_", points.effort());
     point = new OtlpPoint(input.array());
     this.rows = rows;
     rows.beginRequest(points.replicaLabel());
     series =
         new OtlpSeries(points, rows, attributes, LabelSet.of(input.requestLabels()), lookbackNanos);
-  }
-
-  String addedMetric() {
-    return series.addedMetric();
   }
 
   void parse() {
@@ -125,9 +124,11 @@ final class OtlpParser {
     attributes.read(resource, RESOURCE_ATTRIBUTES);
     String name = attributes.remove(SERVICE);
     String namespace = name.isEmpty() ? "" : attributes.remove(NAMESPACE);
+    String instance = attributes.remove(INSTANCE);
+    lacksInstance = instance.isEmpty();
     LabelSet service =
         LabelSet.of("job", namespace.isEmpty() ? name : namespace + "/" + name)
-            .over(LabelSet.of("instance", attributes.remove(INSTANCE)));
+            .over(LabelSet.of("instance", instance));
     series.beginResource(service, attributes.labels());
   }
 
@@ -179,9 +180,11 @@ final class OtlpParser {
   }
 
   private void readData(int type, Slice name, Slice unit, int end) {
+    Kind kind;
     Names metric;
     try {
-      metric = namesOf(new Naming(name, unit, kindOf(type, end)));
+      kind = kindOf(type, end);
+      metric = namesOf(new Naming(name, unit, kind));
     } catch (Flaw flaw) {
       while (in.seek(POINTS, end)) {
         in.position = in.readEnd(end);
@@ -192,7 +195,7 @@ final class OtlpParser {
     while (in.seek(POINTS, end)) {
       int pointEnd = in.readEnd(end);
       try {
-        readPoint(type, metric, in.position, pointEnd);
+        readPoint(type, kind, metric, in.position, pointEnd);
       } catch (Flaw flaw) {
         reject(name, flaw.getMessage());
       }
@@ -200,20 +203,19 @@ final class OtlpParser {
     }
   }
 
-  private void readPoint(int type, Names metric, int start, int end) throws Flaw {
+  private void readPoint(int type, Kind kind, Names metric, int start, int end) throws Flaw {
     switch (type) {
-      case HISTOGRAM -> {
-        point.readHistogram(start, end);
-        series.addHistogram(metric, point);
-      }
-      case SUMMARY -> {
-        point.readSummary(start, end);
-        series.addSummary(metric, point);
-      }
-      default -> {
-        point.readNumber(start, end);
-        series.addNumber(metric, point);
-      }
+      case HISTOGRAM -> point.readHistogram(start, end);
+      case SUMMARY -> point.readSummary(start, end);
+      default -> point.readNumber(start, end);
+    }
+    if (keepsApart && lacksInstance && kind == Kind.DELTA) {
+      point.moveByStart();
+    }
+    switch (type) {
+      case HISTOGRAM -> series.addHistogram(metric, point);
+      case SUMMARY -> series.addSummary(metric, point);
+      default -> series.addNumber(metric, point);
     }
   }
 
@@ -228,9 +230,6 @@ final class OtlpParser {
     }
     long temporality = in.findVarint(TEMPORALITY, end);
     if (temporality == AggregationTemporality.AGGREGATION_TEMPORALITY_DELTA_VALUE) {
-      if (!translation.marksDeltas()) {
-        throw new Flaw("deltas are stored only once the upgrade is finalized");
-      }
       return Kind.DELTA;
     } else if (temporality != AggregationTemporality.AGGREGATION_TEMPORALITY_CUMULATIVE_VALUE) {
       throw new Flaw("its temporality is neither cumulative nor delta");
@@ -246,8 +245,8 @@ final class OtlpParser {
       }
       known =
           new Names(
-              translation.metric(
-                  checkedString(naming.name), checkedString(naming.unit), naming.kind));
+              OtlpNames.metric(checkedString(naming.name), checkedString(naming.unit), naming.kind),
+              keepsApart ? OtlpAttributes.spellingOf(naming.name, 0) : 0);
       if (known.plain().isEmpty()) {
         throw new Flaw("the series has no metric name");
       } else if (PointWriter.utf8(known.bucket()).length > Limits.NAME_BYTES) {

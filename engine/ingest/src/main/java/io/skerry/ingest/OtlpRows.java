@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +25,27 @@ import org.jspecify.annotations.Nullable;
  * being parsed kept the collector busy for a third of the time.
  */
 final class OtlpRows {
+  /** See {@link Schema#fromOtlp}. */
+  record Name(String metric, int spelling) {}
+
   /** A list of metric names, which all rows with those names share. */
   private static final class Metrics {
-    final List<String> names;
-    final Map<String, Metrics> longer = new HashMap<>();
+    final List<Name> names;
+    final Map<Name, Metrics> longer = new HashMap<>();
     @Nullable Schema schema;
 
-    Metrics(List<String> names) {
+    Metrics(List<Name> names) {
       this.names = names;
+    }
+
+    Schema schema() {
+      if (schema == null) {
+        schema = SeriesWriter.schemaOf(names.stream().map(Name::metric).toList());
+        if (names.stream().anyMatch(name -> name.spelling != 0)) {
+          schema = schema.fromOtlp(names.stream().mapToInt(Name::spelling).toArray());
+        }
+      }
+      return schema;
     }
   }
 
@@ -51,7 +65,7 @@ final class OtlpRows {
   private final TextTable groups = new TextTable();
 
   /** Each group by how a request spells its labels, which spares making its key again. */
-  private final TextTable spellings = new TextTable();
+  private final TextTable sentLabels = new TextTable();
 
   /** Each value, after the offset of its row's next, its point's number and a byte of length. */
   private final ByteWriter values = new ByteWriter();
@@ -75,27 +89,37 @@ final class OtlpRows {
   private Metrics none = new Metrics(List.of());
   private long listBytes;
   private int point;
+  private int pointCount;
+  private IntStream.Builder dataPoints = IntStream.builder();
 
   void beginRequest(String replicaLabelName) {
     replicaLabel = Slice.of(replicaLabelName.getBytes(StandardCharsets.UTF_8));
+    pointCount = 0;
+    dataPoints = IntStream.builder();
     clear();
   }
 
   /** Forgets every group and row. */
   private void clear() {
     groups.clear();
-    spellings.clear();
+    sentLabels.clear();
     moments.clear();
     values.reset();
     closedRows.clear();
     rowMetrics.clear();
     none = new Metrics(List.of());
     listBytes = 0;
-    point = 0;
   }
 
-  TextTable spellings() {
-    return spellings;
+  /** Ends a request whose rows are all flushed. */
+  DataPoints takeDataPoints() {
+    var all = new DataPoints(dataPoints.build().toArray());
+    dataPoints = IntStream.builder();
+    return all;
+  }
+
+  TextTable sentLabels() {
+    return sentLabels;
   }
 
   /** Holds until the next {@link #flush}. */
@@ -134,11 +158,16 @@ final class OtlpRows {
 
   /** The values that follow are of the next data point. */
   void beginPoint() {
-    point++;
+    point = ++pointCount;
+  }
+
+  /** The values that follow are the parser's own. */
+  void beginAddedPoint() {
+    point = DataPoints.ADDED;
   }
 
   /** Adds a number in the form of {@link Values}. */
-  void add(int group, String metric, long nanos, byte[] value, int length) {
+  void add(int group, Name metric, long nanos, byte[] value, int length) {
     int row = groups.get(group);
     Metrics metrics =
         mayGrow(row, group) && rowNanos[row] == nanos ? with(rowMetrics.get(row), metric) : null;
@@ -169,7 +198,7 @@ final class OtlpRows {
 
   boolean isFull() {
     long rowBytes = values.size() + (long) ROW_BYTES * rowMetrics.size();
-    return groups.bytes() + spellings.bytes() + rowBytes + listBytes > BUFFERED_BYTES_MAX;
+    return groups.bytes() + sentLabels.bytes() + rowBytes + listBytes > BUFFERED_BYTES_MAX;
   }
 
   /** Writes the rows out, and forgets every group. */
@@ -178,15 +207,13 @@ final class OtlpRows {
     byte[] all = values.array();
     for (int row = 0; row < rowMetrics.size(); row++) {
       Metrics metrics = rowMetrics.get(row);
-      if (metrics.schema == null) {
-        metrics.schema = SeriesWriter.schemaOf(metrics.names);
-      }
       rowValues.reset();
       for (int at = firstValues[row]; at != NONE; at = Bytes.getInt(all, at)) {
         rowValues.write(all, at + VALUE_HEAD_BYTES, all[at + VALUE_HEAD_BYTES - 1]);
+        dataPoints.add(Bytes.getInt(all, at + Integer.BYTES));
       }
       points.addRow(
-          metrics.schema,
+          metrics.schema(),
           metrics.names.size(),
           key(rowGroups[row]),
           rowNanos[row],
@@ -212,7 +239,7 @@ final class OtlpRows {
         var replaced = new ReplacedPoints(points, values.array(), reported);
         for (int row = moments.get(entry); row != NONE; row = earlier[row]) {
           int at = firstValues[row];
-          for (String metric : rowMetrics.get(row).names) {
+          for (Name metric : rowMetrics.get(row).names) {
             replaced.add(
                 metric, at + VALUE_HEAD_BYTES, Bytes.getInt(values.array(), at + Integer.BYTES));
             at = Bytes.getInt(values.array(), at);
@@ -239,24 +266,25 @@ final class OtlpRows {
   }
 
   /** Null if a row with these metrics cannot take that one too. */
-  private @Nullable Metrics with(Metrics metrics, String metric) {
+  private @Nullable Metrics with(Metrics metrics, Name metric) {
     Metrics known = metrics.longer.get(metric);
     if (known != null) {
       return known;
     }
-    return metrics.names.size() == ROW_VALUES_MAX || metrics.names.contains(metric)
+    return metrics.names.size() == ROW_VALUES_MAX
+            || metrics.names.stream().anyMatch(name -> name.metric.equals(metric.metric))
         ? null
         : extend(metrics, metric);
   }
 
-  private Metrics extend(Metrics metrics, String metric) {
+  private Metrics extend(Metrics metrics, Name metric) {
     Metrics longer = metrics.longer.get(metric);
     if (longer == null) {
-      List<String> names = new ArrayList<>(metrics.names);
+      List<Name> names = new ArrayList<>(metrics.names);
       names.add(metric);
       longer = new Metrics(names);
       metrics.longer.put(metric, longer);
-      listBytes += LIST_BYTES + metric.length() + Long.BYTES * (long) names.size();
+      listBytes += LIST_BYTES + metric.metric.length() + Long.BYTES * (long) names.size();
     }
     return longer;
   }

@@ -16,10 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class OtlpSeries {
   private static final String TARGET_INFO = "target_info";
 
-  /** A metric's name, and the names of the series of a distribution. */
-  record Names(String plain, String count, String sum, String bucket) {
-    Names(String name) {
-      this(name, name + "_count", name + "_sum", name + "_bucket");
+  /**
+   * A metric's name, and the names of the series of a distribution.
+   *
+   * @param spelling a hash of the name as sent, or zero if its series are to have no spelling
+   */
+  record Names(String plain, String count, String sum, String bucket, int spelling) {
+    Names(String name, int spelling) {
+      this(name, name + "_count", name + "_sum", name + "_bucket", spelling);
     }
   }
 
@@ -34,14 +38,18 @@ final class OtlpSeries {
   private final byte[] value = new byte[Values.MAX_NUMBER_BYTES];
   private final BucketKeys buckets = new BucketKeys("le");
   private final BucketKeys quantiles = new BucketKeys("quantile");
-  private final ByteWriter spelling = new ByteWriter();
+  private final ByteWriter sent = new ByteWriter();
   private int scopeNumber;
+
+  /** For each entry of {@link OtlpRows#sentLabels}. */
+  private int[] labelSpellings = new int[16];
 
   /** The current point's attributes, and its labels once they have been needed. */
   private Slice pointAttributes = Slice.EMPTY;
 
   private int attributeTag;
   private @Nullable LabelSet pointLabels;
+  private int pointSpelling;
 
   /** The service's {@code job} and {@code instance}. */
   private LabelSet service = LabelSet.NONE;
@@ -53,7 +61,6 @@ final class OtlpSeries {
   private long[] times = new long[16];
 
   private int timeCount;
-  private boolean sentTargetInfo;
 
   OtlpSeries(
       PointWriter points,
@@ -84,7 +91,7 @@ final class OtlpSeries {
   }
 
   void addNumber(Names names, OtlpPoint point) throws Flaw {
-    int group = begin(point, OtlpPoint.NUMBER_ATTRIBUTES);
+    int group = begin(names, point, OtlpPoint.NUMBER_ATTRIBUTES);
     if (point.isInteger) {
       add(group, names.plain, point, Values.putInteger(value, 0, point.value));
     } else if (point.hasValue || point.stale) {
@@ -100,8 +107,9 @@ final class OtlpSeries {
     if (!point.stale && point.amounts.count() != count + 1 && point.amounts.count() != count) {
       throw new Flaw("a histogram must have one bucket more than it has bounds");
     }
-    int plain = begin(point, OtlpPoint.HISTOGRAM_ATTRIBUTES);
-    buckets.beginPoint(rows.key(plain));
+    int plain = begin(names, point, OtlpPoint.HISTOGRAM_ATTRIBUTES);
+    beginBounds(buckets, plain, point);
+    checkBound(buckets, Double.POSITIVE_INFINITY);
     addCount(plain, names.count, point, point.count);
     // A point without a recorded value need not have a sum, and must end that series all the same.
     if (point.hasValue || point.stale) {
@@ -118,8 +126,8 @@ final class OtlpSeries {
   }
 
   void addSummary(Names names, OtlpPoint point) throws Flaw {
-    int plain = begin(point, OtlpPoint.SUMMARY_ATTRIBUTES);
-    quantiles.beginPoint(rows.key(plain));
+    int plain = begin(names, point, OtlpPoint.SUMMARY_ATTRIBUTES);
+    beginBounds(quantiles, plain, point);
     addCount(plain, names.count, point, point.count);
     addFloat(plain, names.sum, point, point.value);
     for (int index = 0; index < point.bounds.count(); index++) {
@@ -151,22 +159,19 @@ final class OtlpSeries {
     addTargetInfo(last);
   }
 
-  /** As {@link Parsed#addedMetric}. */
-  String addedMetric() {
-    return sentTargetInfo ? "" : TARGET_INFO;
-  }
-
   private void addTargetInfo(long nanos) {
     flushIfFull();
     try {
-      store(groupOf(resource), TARGET_INFO, nanos, Values.putDouble(value, 0, 1));
+      rows.beginAddedPoint();
+      pointSpelling = 0;
+      store(rows.group(keyOf(resource)), TARGET_INFO, nanos, Values.putDouble(value, 0, 1));
     } catch (Flaw _) {
       // Only its own retention can refuse it. It is no point of the sender's, so none is lost.
     }
   }
 
   /** Starts a data point, and returns the group of its labels. */
-  private int begin(OtlpPoint point, int tag) throws Flaw {
+  private int begin(Names names, OtlpPoint point, int tag) throws Flaw {
     if (point.nanos <= 0 || point.nanos == Limits.TIMESTAMP) {
       throw new Flaw(point.nanos == 0 ? "a point has no timestamp" : Output.TIME_OUT_OF_RANGE);
     } else if (point.bounds.count() > Limits.BUCKETS) {
@@ -179,7 +184,7 @@ final class OtlpSeries {
     pointAttributes = point.attributes();
     attributeTag = tag;
     pointLabels = null;
-    return pointGroup();
+    return pointGroup(names);
   }
 
   private void flushIfFull() {
@@ -189,19 +194,38 @@ final class OtlpSeries {
   }
 
   /** The group of the current point. It holds until another group is asked for. */
-  private int pointGroup() throws Flaw {
+  private int pointGroup(Names names) throws Flaw {
     flushIfFull();
-    spelling.reset();
-    spelling.writeInt(scopeNumber);
-    spelling.writeByte(attributeTag);
-    spelling.write(pointAttributes);
+    sent.reset();
+    sent.writeInt(scopeNumber);
+    sent.writeByte(attributeTag);
+    sent.write(pointAttributes);
     points.effort().spell(pointAttributes.length());
-    TextTable known = rows.spellings();
-    int entry = known.entryOf(spelling.slice());
+    TextTable known = rows.sentLabels();
+    int entry = known.entryOf(sent.slice());
     if (known.get(entry) == TextTable.ABSENT) {
-      known.set(entry, groupOf(pointLabels()));
+      known.set(entry, rows.group(keyOf(pointLabels())));
+      if (entry >= labelSpellings.length) {
+        labelSpellings = Arrays.copyOf(labelSpellings, 2 * entry);
+      }
+      labelSpellings[entry] = pointLabels().spelling();
     }
+    pointSpelling = names.spelling == 0 ? 0 : names.spelling + labelSpellings[entry];
     return known.get(entry);
+  }
+
+  /** Throws before any series of a distribution is added, if a bound's label passes a limit. */
+  private void beginBounds(BucketKeys keys, int plain, OtlpPoint point) throws Flaw {
+    keys.beginPoint(rows.key(plain));
+    for (int index = 0; index < point.bounds.count(); index++) {
+      checkBound(keys, point.bounds.getFloat(index));
+    }
+  }
+
+  private void checkBound(BucketKeys keys, double bound) throws Flaw {
+    if (!keys.takes(bound)) {
+      var _ = keyOf(keys.labelOf(bound).over(pointLabels()));
+    }
   }
 
   /** The same for one of its buckets or quantiles. */
@@ -209,7 +233,7 @@ final class OtlpSeries {
     flushIfFull();
     Slice key = keys.with(bound);
     if (key == null) {
-      return groupOf(keys.labelOf(bound).over(pointLabels()));
+      return rows.group(keyOf(keys.labelOf(bound).over(pointLabels())));
     }
     points.effort().spell(key.length());
     return rows.group(key);
@@ -223,13 +247,13 @@ final class OtlpSeries {
     return pointLabels;
   }
 
-  private int groupOf(LabelSet labels) throws Flaw {
+  private Slice keyOf(LabelSet labels) throws Flaw {
     LabelSet own = service.over(labels);
     points.effort().spell(Math.min(own.keyLength(), Rows.MAX_KEY_BYTES));
     if (own.size() > Limits.LABELS) {
       throw new Flaw(Output.TOO_MANY_LABELS);
     }
-    return rows.group(request.over(own).key());
+    return request.over(own).key();
   }
 
   private void addCount(int group, String name, OtlpPoint point, long count) throws Flaw {
@@ -237,12 +261,11 @@ final class OtlpSeries {
   }
 
   private void addFloat(int group, String name, OtlpPoint point, long bits) throws Flaw {
-    add(group, name, point, Values.putDouble(value, 0, Double.longBitsToDouble(bits)));
+    add(group, name, point, Values.putSentBits(value, 0, bits));
   }
 
   private void add(int group, String name, OtlpPoint point, int valueLength) throws Flaw {
     int length = point.stale ? Values.putDouble(value, 0, PointWriter.STALE) : valueLength;
-    sentTargetInfo |= name.equals(TARGET_INFO);
     store(group, name, point.nanos, length);
     if (timeCount == 0 || times[timeCount - 1] != point.nanos) {
       if (timeCount == times.length) {
@@ -254,6 +277,6 @@ final class OtlpSeries {
 
   private void store(int group, String name, long nanos, int valueLength) throws Flaw {
     points.checkIsTimely(name, rows.key(group), nanos);
-    rows.add(group, name, nanos, value, valueLength);
+    rows.add(group, new OtlpRows.Name(name, pointSpelling), nanos, value, valueLength);
   }
 }

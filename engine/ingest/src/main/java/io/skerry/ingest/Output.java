@@ -195,7 +195,7 @@ final class Output {
     if (rows.batchBytes() > Limits.ROWS_BYTES) {
       RegionShares.check(built, partitioner);
     }
-    return new Parsed(built, rejected, List.copyOf(causes), hasUntimedLines, "");
+    return new Parsed(built, rejected, List.copyOf(causes), hasUntimedLines, DataPoints.EACH_VALUE);
   }
 
   void reset() {

@@ -9,15 +9,14 @@ import java.util.List;
  * @param rejected how many lines or series were left out, in whole or in part
  * @param causes where and why, for the first few
  * @param hasUntimedLines whether a line had no timestamp, so that resending it makes a new point
- * @param addedMetric a metric of which the parser added every point, or empty
  */
 public record Parsed(
     RoutedRows rows,
     int rejected,
     List<String> causes,
     boolean hasUntimedLines,
-    String addedMetric) {
-  Parsed withAddedMetric(String name) {
-    return new Parsed(rows, rejected, causes, hasUntimedLines, name);
+    DataPoints dataPoints) {
+  Parsed with(DataPoints points) {
+    return new Parsed(rows, rejected, causes, hasUntimedLines, points);
   }
 }

@@ -7,7 +7,6 @@ import io.skerry.rows.Keys;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +29,8 @@ final class PointWriter {
   static final int STORED_LABELS = Limits.LABELS + Limits.REQUEST_LABELS;
   static final String TOO_MANY_STORED_LABELS = "there are over " + STORED_LABELS + " labels";
 
-  private static final int SCHEMAS_KEPT = 10_000;
-
   private final Output output;
   private final RequestLabels requestLabels;
-  private final Map<String, Schema> schemas = new HashMap<>();
 
   PointWriter(Output output, RequestLabels requestLabels) {
     this.output = output;
@@ -52,25 +48,6 @@ final class PointWriter {
 
   Effort effort() {
     return output.effort();
-  }
-
-  private Schema schema(String metric) throws Flaw {
-    Schema schema = schemas.get(metric);
-    if (schema == null) {
-      if (metric.isEmpty()) {
-        throw new Flaw("the series has no metric name");
-      }
-      effort().spell(metric.length());
-      if (utf8(metric).length > Limits.JOINED_NAME_BYTES) {
-        throw new Flaw("the metric name is over " + Limits.JOINED_NAME_BYTES + " bytes");
-      }
-      if (schemas.size() == SCHEMAS_KEPT) {
-        schemas.clear();
-      }
-      schema = Schema.of(metric);
-      schemas.put(metric, schema);
-    }
-    return schema;
   }
 
   /**
@@ -102,12 +79,6 @@ final class PointWriter {
       throw new Flaw(Output.KEY_TOO_LARGE);
     }
     return key;
-  }
-
-  /** Adds a point whose value is in the form of {@link io.skerry.rows.Values}. */
-  void add(String metric, Slice key, long nanos, Slice value) throws Flaw {
-    checkIsTimely(metric, key, nanos);
-    addRow(schema(metric), 1, key, nanos, value);
   }
 
   void checkIsTimely(String metric, Slice key, long nanos) throws Flaw {

@@ -137,7 +137,7 @@ final class SeriesWriter {
 
   private void addValue(Token name, long bits) {
     open = name;
-    openEnd = Values.putDouble(out, openEnd, Double.longBitsToDouble(bits));
+    openEnd = Values.putSentBits(out, openEnd, bits);
   }
 
   /** Marks the series as not stored in full. */

@@ -2,6 +2,7 @@ package io.skerry.ingest;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Partitioner;
+import io.skerry.rows.Spellings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -15,19 +16,13 @@ public final class WriteParser {
   /** A body or its rows past this size make a request large. */
   public static final int LARGE_BYTES = 4 << 20;
 
-  /**
-   * From this format level lines say how they spell a name, and OTLP's names keep every letter and
-   * mark deltas.
-   */
-  private static final int NAMES_APART_LEVEL = 4;
-
   private final Input input;
   private final Output output;
   private final OtlpRows otlpRows = new OtlpRows();
   private final LineParser lines;
   private final RemoteWriteParser remoteWrite;
   private @Nullable KnownLabels knownLabels;
-  private boolean keepsNamesApart = true;
+  private boolean spellsBySeries = true;
   private int repeatingRowsBytes = Limits.ROWS_BYTES;
 
   public WriteParser(Partitioner partitioner) {
@@ -69,7 +64,7 @@ public final class WriteParser {
 
   /** Names series as a cluster at this format level does. It starts at the newest. */
   public void setFormatLevel(int level) {
-    keepsNamesApart = level >= NAMES_APART_LEVEL;
+    spellsBySeries = level >= Spellings.BY_SERIES_LEVEL;
   }
 
   /** See {@link Limits#repeatingRowsBytes}. */
@@ -81,7 +76,7 @@ public final class WriteParser {
   public Parsed lineProtocol(
       Slice body, boolean gzip, Precision precision, RequestLabels labels, long nowNanos) {
     load(body, gzip, labels);
-    lines.parse(precision, nowNanos, keepsNamesApart);
+    lines.parse(precision, nowNanos, spellsBySeries);
     return output.build();
   }
 
@@ -103,7 +98,12 @@ public final class WriteParser {
     String replicaLabel = output.replicaLabel();
     output.setReplicaLabel("");
     try {
-      new JsonLinesParser(new PointWriter(output, labels), precision, replicaLabel).parse(input);
+      new JsonLinesParser(
+              new PointWriter(output, labels),
+              new JsonSchemas(output.effort(), spellsBySeries),
+              precision,
+              replicaLabel)
+          .parse(input);
     } finally {
       output.setReplicaLabel(replicaLabel);
     }
@@ -126,13 +126,9 @@ public final class WriteParser {
     output.allowRows(repeatingRowsBytes);
     var parser =
         new OtlpParser(
-            input,
-            new PointWriter(output, labels),
-            otlpRows,
-            keepsNamesApart ? OtlpNames.EVERY_LETTER : OtlpNames.ASCII,
-            lookback.toNanos());
+            input, new PointWriter(output, labels), otlpRows, spellsBySeries, lookback.toNanos());
     parser.parse();
-    return output.build().withAddedMetric(parser.addedMetric());
+    return output.build().with(otlpRows.takeDataPoints());
   }
 
   private void load(Slice body, boolean gzip, RequestLabels labels) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Schema;
 import java.math.BigInteger;
 import java.util.HexFormat;
 import java.util.List;
@@ -148,6 +149,27 @@ class JsonLinesTest {
     Parsed parsed = parse(GOOD + "\n" + bad + "\n" + GOOD, RequestLabels.NONE);
     assertThat(parsed.causes()).singleElement().asString().startsWith("line 2: ").contains(cause);
     assertThat(Point.all(parsed)).hasSize(2);
+  }
+
+  @Test
+  void theLongestNameThatIsKeptApartIsTaken() {
+    String measurement = "m".repeat(Limits.NAME_BYTES);
+    String name = measurement + "_" + "f_".repeat(Limits.NAME_BYTES / 2) + "::" + measurement;
+    Parsed parsed = parse(GOOD.replace("'m'", "'" + name + "'"), RequestLabels.NONE);
+    assertThat(parsed.rows().schemas()).containsExactly(Schema.ofKeptApart(name));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a_b_c", "a_b_c::a"})
+  void aLineThatStatesItsSpellingIsNamedByItsRegion(String name) {
+    String line = "{'metric':{'__name__':'%s'},'spelling':'%s','values':[1],'timestamps':[1]}";
+    assertThat(parse(line.formatted(name, "a"), RequestLabels.NONE).rows().schemas())
+        .containsExactly(Schema.ofLine("a", List.of("b_c")));
+    assertThat(parse(line.formatted(name, "b"), RequestLabels.NONE).causes())
+        .containsExactly("line 1: spelling does not fit the metric name");
+    parser.setFormatLevel(4);
+    assertThat(parse(line.formatted(name, "a"), RequestLabels.NONE).rows().schemas())
+        .containsExactly(Schema.ofLineAtLevel4("a", List.of("b_c")));
   }
 
   @Test

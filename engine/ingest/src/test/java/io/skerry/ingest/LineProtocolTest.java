@@ -183,13 +183,21 @@ class LineProtocolTest {
   }
 
   @Test
-  void schemasSayWhereTheMeasurementEndsFromTheFinalizeOn() {
+  void aFieldCannotHaveTheNameOfASecondSpelling() {
+    Parsed parsed = parse("grid power_max=2,power_max::grid=3 1\ngrid std::vector=4 1");
+    assertThat(parsed.causes()).singleElement().asString().contains("line 1", "second spellings");
+    assertThat(Point.all(parsed)).extracting(Point::metric).containsExactly("grid_std::vector");
+  }
+
+  @Test
+  void schemasSayWhereTheMeasurementEndsAsTheFormatLevelDoes() {
     String body = "grid_power max=1 1\ngrid power_max=2 1";
-    parser.setFormatLevel(3);
+    parser.setFormatLevel(4);
     assertThat(parse(body).rows().schemas())
         .containsExactly(
-            Schema.of("grid_power_", List.of("max")), Schema.of("grid_", List.of("power_max")));
-    parser.setFormatLevel(4);
+            Schema.ofLineAtLevel4("grid_power", List.of("max")),
+            Schema.ofLineAtLevel4("grid", List.of("power_max")));
+    parser.setFormatLevel(5);
     assertThat(parse(body).rows().schemas())
         .containsExactly(
             Schema.ofLine("grid_power", List.of("max")),

@@ -11,12 +11,14 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.RoutedRows;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,20 +44,17 @@ class OtlpTest {
   })
   void namesMetricsAsPrometheusDoes(
       String name, String unit, OtlpNames.Kind kind, String expected) {
-    assertThat(OtlpNames.EVERY_LETTER.metric(name, unit, kind)).isEqualTo(expected);
+    assertThat(OtlpNames.metric(name, unit, kind)).isEqualTo(expected);
   }
 
   @Test
-  void lettersOutsideAsciiAreKeptFromTheFinalizeOn() {
+  void lettersOutsideAsciiAreKept() {
     String gauge =
         "{'name':'zähler.stand','gauge':{'dataPoints':[{'timeUnixNano':'7','asInt':'1','attributes':["
             + attribute("город.𠮷", "x")
             + "]}]}}";
     assertThat(Point.all(parse("", gauge)))
         .containsExactly(new Point("zähler_stand", Map.of("город_𠮷", "x"), 7, 1L));
-    parser.setFormatLevel(3);
-    assertThat(Point.all(parse("", gauge)))
-        .containsExactly(new Point("z_hler_stand", Map.of("_______", "x"), 7, 1L));
   }
 
   /** The values of kwh are 1 and then 2. The first copy also has an earlier metric at that time. */
@@ -237,10 +236,6 @@ class OtlpTest {
             "h_delta_count=2",
             "h_delta_sum=1.5",
             "h_delta_bucket=2");
-    parser.setFormatLevel(3);
-    assertThat(parse("", metrics).causes())
-        .hasSize(3)
-        .allMatch(cause -> cause.endsWith("finalized"));
   }
 
   @Test
@@ -377,7 +372,9 @@ class OtlpTest {
           'timeUnixNano':1,'flags':1                  | 0
           'timeUnixNano':2,'asInt':2                  | 0
           """)
-  void aPointThatALaterOneOfAnotherNameReplacesIsReported(String first, int rejected) {
+  void aPointThatALaterOneOfAnotherNameReplacesIsReportedBeforeTheFinalize(
+      String first, int rejected) {
+    parser.setFormatLevel(4);
     String between =
         IntStream.range(0, 100)
             .mapToObj(n -> gauge("other" + n, "{'timeUnixNano':" + (1 + n / 90) + ",'asInt':7}"))
@@ -395,6 +392,91 @@ class OtlpTest {
   }
 
   @Test
+  void namesKeysAndTypesThatBecomeOneHaveTheirOwnSpellings() {
+    String dotted = attribute("meter.id", "1");
+    String plain = attribute("meter_id", "1");
+    String number = "{'key':'meter_id','value':{'intValue':1}}";
+    String point = "{'timeUnixNano':1,'asInt':%d,'attributes':[%s]}";
+    Parsed parsed =
+        parse(
+            "",
+            String.join(
+                ",",
+                gauge("a.b", point.formatted(1, dotted)),
+                gauge("a_b", point.formatted(2, dotted)),
+                gauge("a.b", point.formatted(3, plain)),
+                gauge("a.b", point.formatted(4, number))));
+    assertThat(parsed.rejected()).isZero();
+    assertThat(parsed.rows().schemas()).hasSize(4).doesNotHaveDuplicates();
+    assertThat(parse(dotted, gauge("a.b", point.formatted(1, ""))).rows().schema(0))
+        .as("an attribute that moves to the resource")
+        .isEqualTo(parsed.rows().schema(0));
+  }
+
+  @Test
+  void deltasThatEndTogetherGetTheirOwnTimesUnlessTheirWritersAreToldApart() {
+    long end = 1_800_000_000_000_000_000L;
+    List<Long> times =
+        LongStream.range(1, 1000)
+            .mapToObj(worker -> timeOfDelta("", end - 9_000_000_000L - worker * 1_000_000, end))
+            .filter(nanos -> nanos != end)
+            .toList();
+    assertThat(times)
+        .hasSizeGreaterThan(990)
+        .doesNotHaveDuplicates()
+        .allMatch(nanos -> nanos > end - 1_000_000 && nanos < end);
+    assertThat(timeOfDelta("", end - 9_001_000_000L, end)).isEqualTo(times.getFirst());
+    assertThat(timeOfDelta("", end - 60_000_000_000L, end)).isEqualTo(end);
+    assertThat(timeOfDelta(attribute("service.instance.id", "i"), end - 9_001_000_000L, end))
+        .isEqualTo(end);
+  }
+
+  private long timeOfDelta(String resource, long start, long end) {
+    String delta =
+        """
+        {'name':'d','sum':{'aggregationTemporality':1,
+          'dataPoints':[{'startTimeUnixNano':'%d','timeUnixNano':'%d','asInt':1}]}}
+        """
+            .formatted(start, end);
+    return parse(resource, delta).rows().nanos(0);
+  }
+
+  @Test
+  void aHistogramsValuesCountAsOneDataPointAndTargetInfoAsNone() {
+    String resource = attribute("service.name", "s") + "," + attribute("host.name", "h");
+    Parsed parsed =
+        parse(
+            resource, histogram(attribute("k", "known")) + "," + histogram(attribute("k", "new")));
+    List<Point> values = Point.all(parsed);
+    BitSet leftOut = new BitSet();
+    for (int at = 0; at < values.size(); at++) {
+      leftOut.set(at, !"known".equals(values.get(at).labels().get("k")));
+    }
+    assertThat(leftOut.cardinality()).isEqualTo(5);
+    assertThat(parsed.dataPoints().among(leftOut)).isEqualTo(1);
+    assertThat(parsed.dataPoints().among(values.size())).isEqualTo(2);
+  }
+
+  @Test
+  void aHistogramWhoseBucketsHaveTooManyLabelsIsLeftOutWhole() {
+    String labels =
+        IntStream.range(0, Limits.LABELS)
+            .mapToObj(n -> attribute("k" + n, "v"))
+            .collect(Collectors.joining(","));
+    Parsed parsed = parse("", histogram(labels));
+    assertThat(parsed.rejected()).isEqualTo(1);
+    assertThat(Point.all(parsed)).isEmpty();
+  }
+
+  private static String histogram(String attributes) {
+    return """
+    {'name':'h','histogram':{'aggregationTemporality':2,'dataPoints':[{'timeUnixNano':1,
+      'count':3,'sum':1,'explicitBounds':[1],'bucketCounts':[1,2],'attributes':[%s]}]}}
+    """
+        .formatted(attributes);
+  }
+
+  @Test
   void aReplacedHistogramIsOnePoint() {
     Parsed parsed =
         parse(
@@ -408,7 +490,8 @@ class OtlpTest {
   }
 
   @Test
-  void aPointThatOneOfAnotherSpellingOfItsAttributesReplacesIsReported() {
+  void aPointThatOneOfAnotherSpellingOfItsAttributesReplacesIsReportedBeforeTheFinalize() {
+    parser.setFormatLevel(4);
     String point = "{'timeUnixNano':1,'asInt':%d,'attributes':[%s]}";
     Parsed parsed =
         parse(

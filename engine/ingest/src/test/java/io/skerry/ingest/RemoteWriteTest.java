@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.RemoteWrites.Sample;
 import io.skerry.ingest.RemoteWrites.Series;
+import io.skerry.rows.ReplicaMarks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +41,14 @@ class RemoteWriteTest {
         .containsExactly(
             new Point("up", expected, -1_000_000, Double.NaN), new Point("up", expected, 0, 0.0));
     assertThat(Double.doubleToRawLongBits((Double) points.getFirst().value())).isEqualTo(STALE);
+  }
+
+  @Test
+  void theNaNThatStandsForNoPointBecomesAnOrdinaryOne() {
+    Parsed parsed =
+        parse("", Series.of(Double.longBitsToDouble(ReplicaMarks.VOID_BITS), 1, NAME, "up"));
+    assertThat(Double.doubleToRawLongBits((Double) Point.all(parsed).getFirst().value()))
+        .isEqualTo(Double.doubleToRawLongBits(Double.NaN));
   }
 
   @Test

@@ -4,12 +4,12 @@ import io.skerry.lsm.buffer.BufferContents;
 import io.skerry.lsm.buffer.Inbox;
 import io.skerry.lsm.scan.MergingCursor;
 import io.skerry.rows.Digests;
+import io.skerry.rows.Spellings;
 import io.skerry.series.ChangedTimes;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * The whole batches that a {@link WriteBuffer} had at one moment. Immutable, safe for any thread,
@@ -18,9 +18,7 @@ import java.util.function.UnaryOperator;
 public final class BufferSnapshot {
   static final BufferSnapshot EMPTY =
       new BufferSnapshot(
-          new Inbox(
-                  new SeriesTable(SeriesTable.UNSTORED, new Digests(0)).keys(),
-                  UnaryOperator.identity())
+          new Inbox(new SeriesTable(SeriesTable.UNSTORED, new Digests(0)).keys(), new Spellings())
               .mark(),
           0);
 

@@ -5,9 +5,8 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.TableKeys;
 import io.skerry.rows.Digests;
 import io.skerry.rows.NumberedTexts;
-import io.skerry.rows.Spellings;
+import io.skerry.rows.SpelledNames;
 import io.skerry.series.LabelSummary;
-import java.nio.charset.StandardCharsets;
 
 /**
  * The keys and schemas that a region is being written with, each once and by number. Its buffers
@@ -85,10 +84,8 @@ public final class SeriesTable {
       if (texts().mayBeKey(number)) {
         into.addKey(text.array(), text.offset(), text.length());
       }
-      for (String name : Spellings.possibleNames(text)) {
-        byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-        into.addMetric(bytes, 0, bytes.length);
-      }
+      SpelledNames.forEachPossible(
+          text, name -> into.addMetric(name.array(), name.offset(), name.length()));
     }
   }
 

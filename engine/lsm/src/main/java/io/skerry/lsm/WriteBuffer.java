@@ -5,8 +5,8 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.Inbox;
 import io.skerry.rows.Aliases;
 import io.skerry.rows.Digests;
+import io.skerry.rows.Spellings;
 import java.util.function.IntUnaryOperator;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,7 @@ public final class WriteBuffer {
 
   private final SeriesTable table;
   private final long paidBytes;
-  private final UnaryOperator<Slice> storedSchema;
+  private final Spellings spellings;
   private @Nullable Inbox inbox;
   private @Nullable BufferSnapshot snapshot;
   private long memoryBytes;
@@ -28,7 +28,7 @@ public final class WriteBuffer {
 
   /** Makes a buffer with a table of its own. */
   public WriteBuffer() {
-    this(new SeriesTable(SeriesTable.UNSTORED, new Digests(0)), 0, UnaryOperator.identity());
+    this(new SeriesTable(SeriesTable.UNSTORED, new Digests(0)), 0, new Spellings());
   }
 
   /**
@@ -36,13 +36,13 @@ public final class WriteBuffer {
    *
    * @param paidBytes what the table takes beyond this counts as the buffer's, so that new keys fill
    *     it as rows do
-   * @param storedSchema gives the schemas to store rows under. It is called in the order of the
-   *     rows, on any thread, and for the last time by {@link #freeze}
+   * @param spellings gives the names to store rows under. It is called in the order of the rows, on
+   *     any thread, and for the last time by {@link #freeze}
    */
-  public WriteBuffer(SeriesTable table, long paidBytes, UnaryOperator<Slice> storedSchema) {
+  public WriteBuffer(SeriesTable table, long paidBytes, Spellings spellings) {
     this.table = table;
     this.paidBytes = paidBytes;
-    this.storedSchema = storedSchema;
+    this.spellings = spellings;
   }
 
   public SeriesTable table() {
@@ -84,7 +84,7 @@ public final class WriteBuffer {
     Invariant.check(!frozen, "a frozen buffer takes no rows");
     snapshot = null;
     if (inbox == null) {
-      inbox = new Inbox(table.keys(), storedSchema);
+      inbox = new Inbox(table.keys(), spellings);
       onTableGrown();
     }
     return inbox;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Digests;
+import io.skerry.rows.Spellings;
 import io.skerry.series.Grouper;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
@@ -19,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,7 +146,7 @@ final class WideScansTest {
   }
 
   private WriteBuffer newBuffer() {
-    return new WriteBuffer(table, 0, UnaryOperator.identity());
+    return new WriteBuffer(table, 0, new Spellings());
   }
 
   private void freeze(boolean flushes) throws IOException {

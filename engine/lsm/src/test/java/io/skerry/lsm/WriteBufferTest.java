@@ -15,6 +15,7 @@ import io.skerry.rows.Keys;
 import io.skerry.rows.Numbering;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
+import io.skerry.rows.Spellings;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
@@ -116,13 +117,20 @@ final class WriteBufferTest {
         new WriteBuffer(
             new SeriesTable(SeriesTable.UNSTORED, new Digests(0)),
             0,
-            schema -> {
-              loading.complete(null);
-              written.join();
-              return schema;
-            });
+            new Spellings(
+                Slice.EMPTY,
+                _ -> {
+                  loading.complete(null);
+                  written.join();
+                }));
     BufferFeed feed = new BufferFeed(buffer, Integer.MAX_VALUE);
-    feed.append(new BatchBuilder().point("m", Map.of("k", "a"), 0, 0).build());
+    Slice key = Keys.encode(Map.of("k", "a"));
+    feed.append(
+        new BatchBuilder()
+            .point("m", Map.of("k", "a"), 0, 0)
+            .row(Schema.ofLine("x", List.of("y_z")), key, 0, 0L)
+            .row(Schema.ofLine("x_y", List.of("z")), key, 0, 0L)
+            .build());
     BufferSnapshot first = buffer.snapshot();
     var reader = new FutureTask<>(first::textCount);
     Thread.ofPlatform().daemon().start(reader);
@@ -133,7 +141,7 @@ final class WriteBufferTest {
     }
     written.complete(null);
 
-    assertThat(reader.get()).isEqualTo(2);
+    assertThat(reader.get()).isEqualTo(4);
     SeriesCursor series = buffer.freeze().scan(Selection.of());
     assertThat(series.next()).isTrue();
     assertThat(series.pointCount()).isEqualTo(10_000);

@@ -17,6 +17,7 @@ import io.skerry.rows.RoutedRows;
 import io.skerry.write.Room;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -144,8 +145,8 @@ class LimiterTest implements Sender {
   }
 
   @Override
-  public Sender withoutPoints(int points, String cause) {
-    endings.add(points + " left out");
+  public Sender withoutPoints(BitSet places, int total, String cause) {
+    endings.add(places.cardinality() + " left out");
     return this;
   }
 

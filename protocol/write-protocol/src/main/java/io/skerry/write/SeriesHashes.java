@@ -29,7 +29,10 @@ public final class SeriesHashes {
   }
 
   public static long[] ofNames(Schema schema) {
-    return schema.names().stream().mapToLong(SeriesHashes::ofName).toArray();
+    long[] hashes = new long[schema.size()];
+    schema.forEachName(
+        (field, name) -> hashes[field] = Partitioner.hash(name.array(), 0, name.size()));
+    return hashes;
   }
 
   /** The key's hash is multiplied so that a key and a name with equal bytes cannot trade places. */

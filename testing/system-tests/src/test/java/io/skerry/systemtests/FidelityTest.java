@@ -3,10 +3,7 @@ package io.skerry.systemtests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.bench.store.StoreClient;
-import io.skerry.rows.Keys;
-import io.skerry.rows.Partitioner;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Scale;
@@ -46,10 +43,8 @@ class FidelityTest {
   private final Random random = new Random(SEED);
   private final Map<Point, Object> model = new HashMap<>();
 
-  /** The measurement that first gave each name in each region. */
+  /** The measurement that first gave each series. */
   private final Map<String, String> spellings = new HashMap<>();
-
-  private final Partitioner partitioner = new Partitioner(3, List.of());
 
   @Test
   void everyPointReadsBackAsWritten(@TempDir Path dir) throws Exception {
@@ -93,9 +88,6 @@ class FidelityTest {
     tags.add(unit.isEmpty() ? "" : ",unit=" + unit);
     Collections.shuffle(tags, random);
     List<String> fields = new ArrayList<>();
-    Slice key =
-        Keys.encode(unit.isEmpty() ? Map.of("place", place) : Map.of("place", place, "unit", unit));
-    int region = partitioner.regionOf(key.array(), key.offset(), key.length());
     for (int count = 1 + random.nextInt(6); count > 0; count--) {
       String field = pick(FIELDS);
       // Some series keep to one kind of value, so that each packed encoding gets its turn.
@@ -103,7 +95,9 @@ class FidelityTest {
       Object value = value(kind);
       String name = measurement + "_" + field;
       boolean first =
-          spellings.computeIfAbsent(region + name, _ -> measurement).equals(measurement);
+          spellings
+              .computeIfAbsent(String.join("/", name, place, unit), _ -> measurement)
+              .equals(measurement);
       model.put(new Point(first ? name : name + "::" + measurement, place, unit, nanos), value);
       fields.add(escape(field) + "=" + spell(value));
     }

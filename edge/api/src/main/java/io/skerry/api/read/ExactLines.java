@@ -29,6 +29,11 @@ public final class ExactLines {
 
   /** Adds one line, which says whether the stored key is a replica's. There must be points. */
   public void add(SeriesKey stored, Points points) {
+    add(stored, "", points);
+  }
+
+  /** The same, and it states the series' spelling, unless that is empty. */
+  public void add(SeriesKey stored, String spelling, Points points) {
     Slice key = new Slice(stored.bytes(), stored.offset(), stored.length());
     byte[] labels = ReplicaMarks.seriesOf(key).toArray();
     String name = "";
@@ -43,6 +48,9 @@ public final class ExactLines {
       labels = LabelKeys.with(labels, name.getBytes(UTF_8), ReplicaMarks.replicaOf(mark).toArray());
     }
     lines.begin(new SeriesKey().set(stored.metric(), labels, 0, labels.length), name);
+    if (!spelling.isEmpty()) {
+      out.raw(",\"spelling\":").string(spelling);
+    }
     lines.endWith(points);
   }
 

@@ -4,11 +4,11 @@ import io.skerry.control.GatewayLink;
 import io.skerry.gateway.WriteResult;
 import io.skerry.gateway.limits.LeftOut;
 import io.skerry.gateway.limits.Sender;
+import io.skerry.ingest.DataPoints;
 import io.skerry.ingest.Parsed;
-import io.skerry.rows.RoutedRows;
 import io.skerry.runtime.http.HttpExchange;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ record Answer(
     String causes,
     LeftOut leftOut,
     boolean hasUntimedLines,
-    String addedMetric,
+    DataPoints dataPoints,
     Style style,
     GatewayLink link)
     implements Sender {
@@ -34,12 +34,12 @@ record Answer(
   Answer(HttpExchange exchange, Parsed parsed, Style style, GatewayLink link) {
     this(
         exchange,
-        ownPoints(parsed.addedMetric(), parsed.rows()),
+        parsed.dataPoints().among(parsed.rows().points()),
         parsed.rejected(),
         listCauses(parsed),
         LeftOut.of(parsed.rejected(), parsed.causes()),
         parsed.hasUntimedLines(),
-        parsed.addedMetric(),
+        parsed.dataPoints(),
         style,
         link);
   }
@@ -79,38 +79,22 @@ record Answer(
   }
 
   @Override
-  public int ownPoints(RoutedRows rows) {
-    return ownPoints(addedMetric, rows);
-  }
-
-  private static int ownPoints(String addedMetric, RoutedRows rows) {
-    int points = rows.points();
-    if (!addedMetric.isEmpty()) {
-      List<Boolean> hasIt =
-          Arrays.stream(rows.schemas())
-              .map(schema -> schema.names().contains(addedMetric))
-              .toList();
-      for (int row = 0; row < rows.count(); row++) {
-        points -= hasIt.get(rows.schemaIndexes()[row]) ? 1 : 0;
-      }
-    }
-    return points;
-  }
-
-  @Override
-  public @Nullable Sender withoutPoints(int count, String cause) {
+  public @Nullable Sender withoutPoints(BitSet places, int total, String cause) {
     if (!new WriteParameters(exchange).acceptsPartial()) {
       style.failed(exchange, 400, "nothing was stored, as accept_partial is false: " + cause);
       return null;
     }
+    int count = dataPoints.among(places);
+    BitSet kept = (BitSet) places.clone();
+    kept.flip(0, total);
     return new Answer(
         exchange,
-        points - count,
+        dataPoints.among(kept),
         rejected + count,
         causes.isEmpty() ? cause : cause + "; " + causes,
         LeftOut.of(count, List.of(cause)).plus(leftOut),
         hasUntimedLines,
-        addedMetric,
+        dataPoints,
         style,
         link);
   }

@@ -13,6 +13,7 @@ import io.skerry.runtime.store.WholeFile;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
 import io.skerry.storage.data.LoggedPoints;
 import java.io.File;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Writes the unflushed points on a stopped log node's disk as the lines that an import takes. */
 final class LogExport {
@@ -30,6 +32,10 @@ final class LogExport {
   private final ObjectStore store;
   private final ClusterSpec cluster;
   private final ExactLines lines;
+
+  /** Those of the current region. */
+  private Function<SeriesKey, String> spellings = _ -> "";
+
   private long points;
   private boolean whole = true;
 
@@ -87,6 +93,7 @@ final class LogExport {
               entries.region(),
               entries.state().checkpoint(),
               batch -> write(batch, out));
+      spellings = reader::spellingOf;
       entries.forEach(reader::add);
       long last = entries.state().nextSequence() - 1;
       boolean allRead = reader.finish(last);
@@ -106,7 +113,7 @@ final class LogExport {
     try (SeriesCursor series = batch.scan(Selection.of(Matcher.COPIES_FOR_IMPORT))) {
       while (series.next()) {
         points += series.points().size();
-        lines.add(series.key(), series.points());
+        lines.add(series.key(), spellings.apply(series.key()), series.points());
         if (lines.bytes() >= BATCH_BYTES) {
           out.write(lines.take());
         }

@@ -16,6 +16,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -98,7 +99,8 @@ public final class BufferContents implements Source {
       int schema = number;
       guard.check();
       schemas.forEachField(
-          schema, (_, suffixAt) -> names.accept(schemas.name(schema, suffixAt, scratch)));
+          schema,
+          (field, suffixAt) -> names.accept(schemas.name(schema, field, suffixAt, scratch)));
     }
   }
 
@@ -123,7 +125,7 @@ public final class BufferContents implements Source {
 
   /** How many keys and schemas it has. */
   public int textCount() {
-    return keyCount + schemas.count();
+    return keyCount + (int) Arrays.stream(schemas.starts(), 0, schemas.count()).distinct().count();
   }
 
   /** The same for every moment of one table. It refers to none of the table's memory. */
@@ -141,8 +143,8 @@ public final class BufferContents implements Source {
       Slice text = texts.text(Streams.key(records, stream), keyScratch);
       schemas.forEachField(
           schema,
-          (_, suffixAt) -> {
-            Slice name = schemas.name(schema, suffixAt, scratch);
+          (field, suffixAt) -> {
+            Slice name = schemas.name(schema, field, suffixAt, scratch);
             String metric =
                 new String(name.array(), name.offset(), name.length(), StandardCharsets.UTF_8);
             found.accept(key.set(metric, text.array(), text.offset(), text.length()));

@@ -2,13 +2,13 @@ package io.skerry.lsm.buffer;
 
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Spellings;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntUnaryOperator;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +45,8 @@ public final class Inbox {
   private volatile long tableBytes;
   private volatile int spareBytes;
 
-  public Inbox(TableKeys keys, UnaryOperator<Slice> storedSchema) {
-    table = new RowTable(keys, storedSchema);
+  public Inbox(TableKeys keys, Spellings spellings) {
+    table = new RowTable(keys, spellings);
     tableBytes = table.heapBytes();
   }
 

@@ -20,6 +20,7 @@ final class RowLoader {
   private ByteWriter values = new ByteWriter();
   private final int[] keys = new int[GROUP_ROWS];
   private final int[] schemas = new int[GROUP_ROWS];
+  private final int[] ownSchemas = new int[GROUP_ROWS];
   private final long[] nanos = new long[GROUP_ROWS];
   private final int[] valueOffsets = new int[GROUP_ROWS];
   private final int[] valueLengths = new int[GROUP_ROWS];
@@ -80,21 +81,25 @@ final class RowLoader {
       keys[row] = numbers.applyAsInt(keys[row]);
     }
     for (int row = 0; row < size; row++) {
-      schemas[row] = table.ownSchema(numbers.applyAsInt(schemas[row]));
+      schemas[row] = numbers.applyAsInt(schemas[row]);
+      ownSchemas[row] = table.usualSchema(schemas[row]);
     }
     int sum = 0;
     for (int row = 0; row < size; row++) {
-      sum += index.touch(keys[row], schemas[row]);
+      sum += index.touch(keys[row], ownSchemas[row]);
     }
     for (int row = 0; row < size; row++) {
-      guesses[row] = index.guess(keys[row], schemas[row]);
+      guesses[row] = index.guess(keys[row], ownSchemas[row]);
     }
     for (int row = 0; row < size; row++) {
       sum += guesses[row] == StreamIndex.NONE ? 0 : table.touch(guesses[row]);
     }
     guesses[GROUP_ROWS] = sum;
     for (int row = 0; row < size; row++) {
-      int stream = index.stream(keys[row], schemas[row], guesses[row]);
+      int stream = index.find(keys[row], ownSchemas[row], guesses[row]);
+      if (stream == StreamIndex.NONE) {
+        stream = table.stream(keys[row], schemas[row]);
+      }
       table.add(stream, nanos[row], values.array(), valueOffsets[row], valueLengths[row]);
     }
   }

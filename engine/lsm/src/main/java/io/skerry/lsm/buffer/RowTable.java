@@ -1,12 +1,6 @@
 package io.skerry.lsm.buffer;
 
-import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.coding.IntList;
-import io.skerry.rows.Schema;
-import io.skerry.series.ByteKeyTable;
-import java.util.function.UnaryOperator;
-import org.agrona.collections.Int2IntHashMap;
+import io.skerry.rows.Spellings;
 
 /**
  * The writer's side of a buffer: finds each row's {@link Streams stream} and appends it to the
@@ -20,38 +14,22 @@ final class RowTable {
 
   private final RowLog rows = new RowLog();
   private final StreamIndex streams = new StreamIndex();
-  private final ByteKeyTable schemas = new ByteKeyTable();
-
+  private final OwnSchemas schemas;
   private final TableKeys keys;
-  private final UnaryOperator<Slice> storedSchema;
-
-  /** By a schema's number in the region's table. */
-  private final Int2IntHashMap ownSchemas = new Int2IntHashMap(-1);
-
   private final Object identity = new Object();
-  private final IntList schemaStarts = new IntList();
-  private long fieldCount;
 
   private int rowCount;
   private long minNanos = Long.MAX_VALUE;
   private long maxNanos = Long.MIN_VALUE;
 
-  RowTable(TableKeys keys, UnaryOperator<Slice> storedSchema) {
+  RowTable(TableKeys keys, Spellings spellings) {
     this.keys = keys;
-    this.storedSchema = storedSchema;
+    schemas = new OwnSchemas(keys.texts(), spellings);
   }
 
-  /**
-   * Without the keys. With what a flush takes for each field of a schema, since a field can be just
-   * five bytes of a row and its schema.
-   */
+  /** Without the keys. */
   long heapBytes() {
-    return FIXED_BYTES
-        + rows.heapBytes()
-        + streams.heapBytes()
-        + schemas.heapBytes()
-        + schemaStarts.heapBytes()
-        + BufferFlush.HEAP_PER_FIELD * fieldCount;
+    return FIXED_BYTES + rows.heapBytes() + streams.heapBytes() + schemas.heapBytes();
   }
 
   int spareBytes() {
@@ -61,39 +39,27 @@ final class RowTable {
   /** What the table holds now, for any thread to read while rows keep coming. */
   BufferContents contents() {
     return new BufferContents(
-        rows,
-        rows.limit(),
-        rowCount,
-        streams,
-        new Schemas(schemas.arena(), schemaStarts.array(), schemas.size()),
-        keys,
-        identity,
-        minNanos,
-        maxNanos);
+        rows, rows.limit(), rowCount, streams, schemas.now(), keys, identity, minNanos, maxNanos);
   }
 
   StreamIndex streams() {
     return streams;
   }
 
-  /** Finds or makes this buffer's own number for a schema of the region's table. */
-  int ownSchema(int number) {
-    int own = ownSchemas.get(number);
-    if (own < 0) {
-      own = intern(storedSchema.apply(keys.texts().text(number, new ByteWriter())));
-      ownSchemas.put(number, own);
-    }
-    return own;
+  /** See {@link OwnSchemas#usual}. */
+  int usualSchema(int number) {
+    return schemas.usual(number);
   }
 
-  private int intern(Slice text) {
-    int known = schemas.size();
-    int schema = schemas.intern(text.array(), text.offset(), text.end());
-    if (schema == known) {
-      schemaStarts.add(schemas.start(schema));
-      fieldCount += new Schema(text).size();
+  /** Finds or makes the stream of a row, by its numbers in the region's table. */
+  int stream(int key, int schema) {
+    int stream = streams.find(key, schemas.usual(schema), StreamIndex.NONE);
+    if (stream != StreamIndex.NONE) {
+      return stream;
     }
-    return schema;
+    int own = schemas.of(key, schema);
+    stream = streams.find(key, own, StreamIndex.NONE);
+    return stream == StreamIndex.NONE ? streams.make(key, own) : stream;
   }
 
   /** Brings a stream's record into the cache. The caller must keep the result. */

@@ -42,10 +42,11 @@ final class SelectedFields {
     int fields = schemas.fieldCount(schema);
     int at = schemas.prefixAt(schema);
     int prefixLength = schemas.length(at);
+    boolean anyLength = nameLength == Selection.ANY_LENGTH || !schemas.isPlain(schema);
     for (int field = 0; field < fields; field++) {
       at = schemas.after(at);
-      if (nameLength == Selection.ANY_LENGTH || prefixLength + schemas.length(at) == nameLength) {
-        Slice name = schemas.name(schema, at, scratch);
+      if (anyLength || prefixLength + schemas.length(at) == nameLength) {
+        Slice name = schemas.name(schema, field, at, scratch);
         if (selection.matchesMetric(name.array(), 0, name.length())) {
           visitor.visit(field, at);
           visited++;

@@ -46,10 +46,9 @@ final class SortedFields {
     int schemaB = records[b * STRIDE];
     int suffixA = records[a * STRIDE + 2];
     int suffixB = records[b * STRIDE + 2];
-    return schemaA == schemaB
+    return schemaA == schemaB && schemas.isPlain(schemaA)
         ? Slice.compare(schemas.text(suffixA), schemas.text(suffixB))
-        : Slice.compare(
-            schemas.name(schemaA, suffixA, left), schemas.name(schemaB, suffixB, right));
+        : Slice.compare(nameOf(a, left), nameOf(b, right));
   }
 
   int size() {
@@ -65,7 +64,12 @@ final class SortedFields {
   }
 
   Slice name(int place, ByteWriter scratch) {
-    return schemas.name(schema(place), records[order[place] * STRIDE + 2], scratch);
+    return nameOf(order[place], scratch);
+  }
+
+  private Slice nameOf(int record, ByteWriter scratch) {
+    int at = record * STRIDE;
+    return schemas.name(records[at], records[at + 1], records[at + 2], scratch);
   }
 
   /** The place after the last field of the metric whose first field is at this place. */

@@ -82,26 +82,33 @@ final class StreamIndex {
     return streamIn(slots[probe(hash, home(hash))]);
   }
 
-  /** Finds or makes a stream. */
-  int stream(int key, int schema, int guess) {
+  /** The stream, or {@link #NONE} if it is yet to be made. */
+  int find(int key, int schema, int guess) {
     if (guess != NONE && Streams.isOf(records, guess, key, schema)) {
       return guess;
     }
     int first = key < keyLimit ? streamIn(firstOfKey[key]) : NONE;
-    if (first == NONE) {
-      return addFirst(key, schema);
-    } else if (hasBitsOf(firstOfKey[key], schema) && Streams.isOf(records, first, key, schema)) {
+    if (first == NONE
+        || (hasBitsOf(firstOfKey[key], schema) && Streams.isOf(records, first, key, schema))) {
       return first;
     }
     int hash = hash(key, schema);
-    int at = probe(hash, home(hash));
-    for (; slots[at] != 0; at = probe(hash, next(at))) {
+    for (int at = probe(hash, home(hash)); slots[at] != 0; at = probe(hash, next(at))) {
       if (Streams.isOf(records, streamIn(slots[at]), key, schema)) {
         return streamIn(slots[at]);
       }
     }
+    return NONE;
+  }
+
+  /** Makes a stream that {@link #find} has not found. */
+  int make(int key, int schema) {
+    int first = key < keyLimit ? streamIn(firstOfKey[key]) : NONE;
+    if (first == NONE) {
+      return addFirst(key, schema);
+    }
     int stream = add(key, schema);
-    slots[at] = slotOf(stream, hash);
+    file(stream, hash(key, schema));
     link(first, stream);
     if (3L * (streamCount - keyCount) > 2L * slots.length) {
       growSlots();
@@ -153,14 +160,17 @@ final class StreamIndex {
     for (int stream = 0; stream < streamCount; stream++) {
       int key = Streams.key(records, stream);
       if (streamIn(firstOfKey[key]) != stream) {
-        int hash = hash(key, Streams.schema(records, stream));
-        int at = home(hash);
-        while (slots[at] != 0) {
-          at = next(at);
-        }
-        slots[at] = slotOf(stream, hash);
+        file(stream, hash(key, Streams.schema(records, stream)));
       }
     }
+  }
+
+  private void file(int stream, int hash) {
+    int at = home(hash);
+    while (slots[at] != 0) {
+      at = next(at);
+    }
+    slots[at] = slotOf(stream, hash);
   }
 
   /** The first slot from {@code start} on that is free or has the bits of this hash. */

@@ -17,6 +17,7 @@ import io.skerry.rows.Digests;
 import io.skerry.rows.Keys;
 import io.skerry.rows.NumberedTexts;
 import io.skerry.rows.Schema;
+import io.skerry.rows.Spellings;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -27,7 +28,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -71,7 +71,7 @@ final class FileFuzzTest {
           List.of("on", Double.NaN, 7).get(random.nextInt(3)));
     }
     NumberedTexts texts = new NumberedTexts(new Digests(0));
-    Inbox inbox = new Inbox(new TableKeys(texts), UnaryOperator.identity());
+    Inbox inbox = new Inbox(new TableKeys(texts), new Spellings());
     Aliases aliases = new Aliases();
     inbox.add(aliases, aliases.number(batch.build(), texts));
     return inbox.mark().contents().toFile().content().toArray();

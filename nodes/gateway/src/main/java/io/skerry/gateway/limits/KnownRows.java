@@ -45,6 +45,11 @@ final class KnownRows {
     }
   }
 
+  /** Their places among all the write's points. */
+  BitSet newPoints() {
+    return newPoints;
+  }
+
   RoutedRows build(Partitioner partitioner) {
     RowsBuilder known = new RowsBuilder(partitioner);
     Map<Cut, Schema> schemas = new HashMap<>();

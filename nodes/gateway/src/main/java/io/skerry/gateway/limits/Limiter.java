@@ -169,13 +169,12 @@ public final class Limiter {
     String limit =
         "would take the token %s over its limit of %d an hour"
             .formatted(account.token, account.newSeries.limit());
-    RoutedRows known = check.knownRows();
+    KnownRows judged = check.knownRows();
+    RoutedRows known = judged.build(gateway.partitioner());
     String cause =
         "%d new series, such as %s, %s".formatted(growth.newSeries(), growth.example(), limit);
     int leftOut = write.points - known.points();
-    Sender rest =
-        write.sender.withoutPoints(
-            write.sender.ownPoints(check.rows()) - write.sender.ownPoints(known), cause);
+    Sender rest = write.sender.withoutPoints(judged.newPoints(), check.rows().points(), cause);
     usePoints(account, rest == null ? -write.points : -leftOut);
     if (rest != null) {
       gateway.write(gateway.pack(known), arrivedNanos, new Charged(account, known, rest));

@@ -1,8 +1,8 @@
 package io.skerry.gateway.limits;
 
 import io.skerry.gateway.WriteListener;
-import io.skerry.rows.RoutedRows;
 import java.time.Duration;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Whoever waits for a write that a token sent. Exactly one of its three endings is called. */
@@ -21,14 +21,10 @@ public interface Sender extends WriteListener {
   /** Nothing was stored, and the write would be within the limit after a wait. */
   void onOverLimit(String cause, Duration wait);
 
-  /** How many of the points it sent itself. Its protocol's parser may have added others. */
-  default int ownPoints(RoutedRows rows) {
-    return rows.points();
-  }
-
   /**
-   * Some of its own points will not be stored, and are not to be sent again. Returns who waits for
-   * the rest, or null if the write has now ended, as its sender wants all of it stored or nothing.
+   * The points at some places, of so many in its rows, will not be stored, and are not to be sent
+   * again. Returns who waits for the rest, or null if the write has now ended, as its sender wants
+   * all of it stored or nothing.
    */
-  @Nullable Sender withoutPoints(int points, String cause);
+  @Nullable Sender withoutPoints(BitSet places, int total, String cause);
 }

@@ -94,12 +94,12 @@ final class SeriesChecks {
     }
 
     /** The write without its new series. */
-    RoutedRows knownRows() {
+    KnownRows knownRows() {
       KnownRows known = new KnownRows(rows);
       for (Claims.Share share : withNewSeries.values()) {
         known.markNew(new SeriesHashes.Reader(share.rows()), share.newFields());
       }
-      return known.build(gateway.partitioner());
+      return known;
     }
 
     Map<Address, Claims.Share> shares() {

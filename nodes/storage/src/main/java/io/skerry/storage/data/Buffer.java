@@ -26,11 +26,11 @@ public final class Buffer {
   private int readers;
   private boolean dropped;
 
-  /** See {@link WriteBuffer#WriteBuffer(SeriesTable, long, java.util.function.UnaryOperator)}. */
+  /** See {@link WriteBuffer#WriteBuffer(SeriesTable, long, Spellings)}. */
   Buffer(MemoryBudget memory, SeriesTable table, long paidBytes, Spellings spellings) {
     this.memory = memory;
     this.table = table;
-    writable = new WriteBuffer(table, paidBytes, spellings::stored);
+    writable = new WriteBuffer(table, paidBytes, spellings);
   }
 
   /** The one that has all of its keys. */

@@ -11,6 +11,7 @@ import io.skerry.lsm.WriteBuffer;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
+import io.skerry.series.SeriesKey;
 import io.skerry.storage.manifest.KeptTables;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.StoredRegion;
@@ -56,7 +57,7 @@ public final class LoggedPoints {
       Consumer<BufferSnapshot> sink)
       throws IOException {
     this.sink = sink;
-    // The names must be those of the region as it goes on, whatever the log knew of them.
+    // The names should be those of the region as it goes on, whatever the log knew of them.
     Checkpoint newest =
         StoredRegion.of(cluster, region)
             .newest(store)
@@ -102,6 +103,12 @@ public final class LoggedPoints {
     return false;
   }
 
+  /** See {@link Spellings#of}. The running region may have given the names otherwise. */
+  public String spellingOf(SeriesKey stored) {
+    return spellings.of(
+        stored.metric(), new Slice(stored.bytes(), stored.offset(), stored.length()));
+  }
+
   /** Takes the next entry that is left. */
   public void add(Slice entry, long sequence) {
     if (sequence > last + 1) {
@@ -125,7 +132,7 @@ public final class LoggedPoints {
     SeriesTable table = Objects.requireNonNull(numbers.table());
     if (buffer == null || !buffer.table().equals(table)) {
       flush();
-      buffer = new WriteBuffer(table, table.heapBytes(), spellings::stored);
+      buffer = new WriteBuffer(table, table.heapBytes(), spellings);
     }
     buffer.onTableGrown();
     if (rows.length() > 0 && part.numbered()) {

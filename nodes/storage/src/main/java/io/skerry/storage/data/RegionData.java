@@ -674,12 +674,14 @@ public final class RegionData {
         next.version() == checkpoint.version() + 1);
     boolean inherits = awaitsParent();
     long covered = checkpoint.sequence();
-    boolean sameTable = true;
+    boolean sameState = true;
     while (!frozen.isEmpty() && frozen.getFirst().lastSequence <= next.sequence()) {
       Frozen flushed = frozen.removeFirst();
       covered = flushed.lastSequence;
-      // Only what a forced recovery gave up can make two copies differ.
-      sameTable = flushed.tableState.equals(nextManifest.table().map(StoredTable::state));
+      // Two copies can differ in what a forced recovery gave up, or in a spelling that one forgot.
+      sameState =
+          flushed.tableState.equals(nextManifest.table().map(StoredTable::state))
+              && Spellings.agree(flushed.spellings, nextManifest.spellings());
       frozenBytes -= flushed.bytes();
       if (flushed.buffer != null) {
         flushed.buffer.drop(table());
@@ -697,7 +699,7 @@ public final class RegionData {
             .mapToLong(
                 file -> file.bytes() >> services.lineage().splitsSince(file, manifest.region()))
             .sum();
-    if (inherits || covered != next.sequence() || !sameTable) {
+    if (inherits || covered != next.sequence() || !sameState) {
       dropBuffers();
     }
   }

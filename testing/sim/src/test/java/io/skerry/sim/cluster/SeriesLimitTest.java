@@ -23,6 +23,7 @@ import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,8 +74,8 @@ final class SeriesLimitTest {
     }
 
     @Override
-    public Sender withoutPoints(int points, String cause) {
-      leftOut = points;
+    public Sender withoutPoints(BitSet places, int total, String cause) {
+      leftOut = places.cardinality();
       return this;
     }
 

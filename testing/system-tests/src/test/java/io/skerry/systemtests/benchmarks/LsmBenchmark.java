@@ -32,6 +32,7 @@ import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Schema;
+import io.skerry.rows.Spellings;
 import io.skerry.runtime.PrometheusMetrics;
 import io.skerry.runtime.store.DirectoryStore;
 import io.skerry.runtime.store.LocalDisk;
@@ -55,7 +56,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
-import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -115,7 +115,7 @@ public final class LsmBenchmark implements Callable<Integer> {
     final ByteWriter rows = new ByteWriter();
     final SeriesTable table = new SeriesTable(1, new Digests(1));
     final Numbering numbering = Numbering.continuing(table.texts());
-    WriteBuffer buffer = new WriteBuffer(table, 0, UnaryOperator.identity());
+    WriteBuffer buffer = new WriteBuffer(table, 0, new Spellings());
     List<FileInfo> files = new ArrayList<>();
   }
 
@@ -259,8 +259,7 @@ public final class LsmBenchmark implements Callable<Integer> {
   private void flush(Region region) throws IOException {
     long start = cpuNanos();
     BufferSnapshot frozen = region.buffer.freeze();
-    region.buffer =
-        new WriteBuffer(region.table, region.table.heapBytes(), UnaryOperator.identity());
+    region.buffer = new WriteBuffer(region.table, region.table.heapBytes(), new Spellings());
     region.files.add(store.flush(frozen, "files/" + nextName).withSerial(nextName++));
     flush.nanos += cpuNanos() - start;
     flush.bytes += region.files.getLast().bytes();

@@ -1,0 +1,71 @@
+package io.skerry.ingest;
+
+import static io.skerry.ingest.JsonLinesParser.expect;
+
+import io.skerry.base.NameKeptApart;
+import io.skerry.ingest.PointWriter.Flaw;
+import io.skerry.rows.Schema;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Makes the schemas of one request's JSON lines. */
+final class JsonSchemas {
+  private record Name(String metric, String spelling) {}
+
+  private static final int KEPT = 10_000;
+
+  private final Map<Name, Schema> known = new HashMap<>();
+  private final Effort effort;
+  private final boolean spellsBySeries;
+
+  JsonSchemas(Effort effort, boolean spellsBySeries) {
+    this.effort = effort;
+    this.spellsBySeries = spellsBySeries;
+  }
+
+  /** If the line states a spelling, the region decides whether the name has that added. */
+  Schema of(String metric, String spelling) throws Flaw {
+    Name name = new Name(metric, spelling);
+    Schema schema = known.get(name);
+    if (schema == null) {
+      expect(!metric.isEmpty(), "the series has no metric name");
+      checkLength(metric);
+      schema = spelling.isEmpty() ? literal(metric) : spelled(metric, spelling);
+      if (known.size() == KEPT) {
+        known.clear();
+      }
+      known.put(name, schema);
+    }
+    return schema;
+  }
+
+  private Schema literal(String metric) {
+    return spellsBySeries && !NameKeptApart.spellingOf(metric).isEmpty()
+        ? Schema.ofKeptApart(metric)
+        : Schema.of(metric);
+  }
+
+  private Schema spelled(String metric, String spelling) throws Flaw {
+    String sent = NameKeptApart.asSent(metric);
+    String keptApart = NameKeptApart.of(sent, spelling);
+    checkLength(keptApart);
+    expect(
+        NameKeptApart.isSpellingOf(sent, spelling)
+            && (metric.equals(sent) || metric.equals(keptApart)),
+        "spelling does not fit the metric name");
+    if (spellsBySeries) {
+      return Schema.ofSpelling(sent, spelling);
+    }
+    return NameKeptApart.isMeasurementOf(sent, spelling)
+        ? Schema.ofLineAtLevel4(spelling, List.of(sent.substring(spelling.length() + 1)))
+        : Schema.of(metric);
+  }
+
+  private void checkLength(String metric) throws Flaw {
+    effort.spell(metric.length());
+    if (PointWriter.utf8(metric).length > Limits.JOINED_NAME_BYTES) {
+      throw new Flaw("the metric name is over " + Limits.JOINED_NAME_BYTES + " bytes");
+    }
+  }
+}
