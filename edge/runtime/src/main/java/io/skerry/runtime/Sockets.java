@@ -150,6 +150,15 @@ public final class Sockets {
     return info(channel).map(info -> 1_000_000L * info.getInt(LAST_DATA_SENT_AT)).orElse(0L);
   }
 
+  /**
+   * How long before {@linkplain #ageNanos that} its client can have taken it for open, and sent a
+   * request. The kernel repeats its half of the handshake after 1 s, and then doubles each wait.
+   */
+  public static long handshakeNanos(Channel channel) {
+    int repeats = info(channel).map(info -> info.getInt(TOTAL_RETRANS_AT)).orElse(0);
+    return repeats == 0 ? 0 : Duration.ofSeconds(2L << Math.min(repeats, 16)).toNanos();
+  }
+
   /** How many bytes the kernel has received, read or not, or 0. */
   public static long bytesReceived(Channel channel) {
     return info(channel).map(info -> info.getLong(BYTES_RECEIVED_AT)).orElse(0L);

@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
+import io.skerry.runtime.Sockets;
 import io.skerry.runtime.security.Access;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -108,8 +109,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Whether requests were dropped. The answer to the last one before them ends the connection. */
   private boolean overflowed;
 
-  /** When it was opened, or last had no request in hand or waiting. */
-  private long idleSinceNanos = System.nanoTime();
+  /** When its client can have opened it, or it last had no request in hand or waiting. */
+  private long idleSinceNanos;
 
   private boolean moving;
   private boolean inputEnded;
@@ -117,6 +118,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   HttpConnection(HttpServer server, SocketChannel channel, RequestDecoder decoder) {
     this.server = server;
     this.decoder = decoder;
+    idleSinceNanos =
+        System.nanoTime() - Sockets.ageNanos(channel) - Sockets.handshakeNanos(channel);
     heads = new HeadMemory(server.headBudget(), () -> onLoop(this::closeForRoom));
     this.channel = channel;
     unread = new UnreadBytes(channel);

@@ -235,6 +235,10 @@ public final class HttpServer implements AutoCloseable {
             .allMatch(named -> named.isEmpty() || named.equals(db) || named.startsWith(db + "/"));
   }
 
+  Channel listener() {
+    return listener;
+  }
+
   HttpLimits limits() {
     return options.limits();
   }

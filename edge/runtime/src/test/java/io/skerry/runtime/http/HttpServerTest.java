@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Credentials;
 import io.skerry.runtime.security.Tokens;
@@ -306,6 +307,23 @@ class HttpServerTest {
       HttpExchange next = uploads.take();
       Duration silence = since(silentNanos);
       assertThat(next.greatestAge()).isBetween(silence, since(answeredNanos));
+    }
+  }
+
+  @Test
+  void aFirstRequestCanBeAsOldAsItsHandshake() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    // The kernel then drops the client's last packet of the handshake, as a network may.
+    server.listener().config().setOption(EpollChannelOption.TCP_DEFER_ACCEPT, 1);
+    try (Socket socket = send(server, "")) {
+      long openedNanos = System.nanoTime();
+      while (server.openConnections() == 0) {
+        Thread.sleep(10);
+      }
+      socket.getOutputStream().write((post("/upload", 0) + "\r\n").getBytes(UTF_8));
+      HttpExchange first = uploads.take();
+      Duration open = since(openedNanos);
+      assertThat(first.greatestAge()).isGreaterThanOrEqualTo(open);
     }
   }
 
