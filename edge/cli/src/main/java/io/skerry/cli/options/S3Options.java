@@ -67,6 +67,11 @@ public final class S3Options {
     String url = firstSet(endpoint, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");
     if (url != null && !url.matches("https?://[\\w.:/\\[\\]-]+")) {
       throw new StartupException("the S3 endpoint " + url + " is not an http:// or https:// URL");
+    } else if (url != null && URI.create(url).getHost() == null) {
+      throw new StartupException(
+          "the S3 endpoint "
+              + url
+              + " has no valid host and port. A host's name cannot have an underscore");
     }
     return S3Store.open(
         store,
