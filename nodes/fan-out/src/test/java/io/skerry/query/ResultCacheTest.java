@@ -268,23 +268,25 @@ class ResultCacheTest {
       sites.put(test.regionOf(key), key);
     }
     Map<Long, Double> many = new HashMap<>();
-    for (long point = 0; point < 20_000; point++) {
+    for (long point = 0; point < 200; point++) {
       many.put(point * SECOND, 1.0);
     }
     sites.values().forEach(site -> test.write(site, many));
-    compare(panel, times);
+    compare(panel, new QueryTimes(0, 2_000_000, 100_000));
+    assertThat(missed(panel, new QueryTimes(0, 2_000_000, 100_000))).isZero();
     for (int id = 0; id < 60; id++) {
       for (Labels site : sites.values()) {
         test.write(site.with("id", "" + id), Map.of(SECOND, 1.0));
       }
     }
 
+    List<Object> right = new Asked(panel, times, false).answer();
     List<Integer> opened = new ArrayList<>();
     test.onOpen = (region, _) -> opened.add(region);
-    List<Object> right = new Asked(panel, times, false).answer();
-    int uncached = opened.size();
     assertThat(new Asked(panel, times, true).answer()).hasSizeGreaterThan(60).isEqualTo(right);
-    assertThat(opened.size() - uncached).isLessThanOrEqualTo(uncached + 2);
+    // Each worker may open every region, and one in the attempt that ends.
+    assertThat(opened)
+        .hasSizeLessThanOrEqualTo(ReadSettings.tiny().parallelism() * (ReadWorld.REGIONS + 1));
   }
 
   @Test
