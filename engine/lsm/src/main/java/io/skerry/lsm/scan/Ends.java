@@ -53,6 +53,14 @@ final class Ends {
         endNanos = Math.max(endNanos, Timelines.after(other.timestamps()[next - 1], patience));
       }
     }
+    for (Points other : copies) {
+      int later = Timelines.firstFrom(other, nanos + 1);
+      for (; later < other.size() && other.timestamps()[later] <= endNanos; later++) {
+        if (!other.isStaleMarker(later)) {
+          return OptionalLong.empty();
+        }
+      }
+    }
     return at + 1 == copy.size() || endNanos < copy.timestamps()[at + 1]
         ? OptionalLong.of(endNanos)
         : OptionalLong.empty();

@@ -11,8 +11,9 @@ import java.util.List;
  * Makes one series of an HA pair's copies, by their timestamps.
  *
  * <p>The first copy shows whole. A later copy's sample shows if each copy before it has a gap there
- * of over one and a half intervals, and no sample within half an interval. The interval is the
- * median step around that time in whichever of the two copies is quicker, and at most the reach.
+ * of over one and a half intervals, and no sample within half an interval. A gap that the next step
+ * makes up for is only a late scrape. The interval is the median step around that time in whichever
+ * of the two copies is quicker, and at most the reach.
  *
  * <p>Nothing beyond the reach bears on a point, so reads of different ranges show the same points.
  *
@@ -48,7 +49,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
       } else if (onlyUnmarked) {
         continue;
       }
-      shown = Timelines.union(shown, fills(samples.get(rank), earlier, fromNanos, toNanos));
+      shown = Timelines.union(shown, fills(samples, earlier, fromNanos, toNanos));
     }
     for (int rank = 1; rank < copies.size(); rank++) {
       if (samples.get(rank).size() < copies.get(rank).size()
@@ -80,29 +81,51 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     return shown;
   }
 
-  /** One copy's samples in the gaps of the earlier ones. */
-  private Points fills(Points copy, List<Points> earlier, long fromNanos, long toNanos) {
+  /** The samples of the copy after the earlier ones that lie in their gaps. */
+  private Points fills(List<Points> all, List<Points> earlier, long fromNanos, long toNanos) {
+    Points copy = all.get(earlier.size());
+    List<Skew> skews =
+        use == Selection.Use.COUNTERS
+            ? earlier.stream().map(other -> new Skew(this, copy, other)).toList()
+            : List.of();
     Points fills = new Points();
     int[] next = new int[earlier.size()];
     for (int at = Timelines.firstFrom(copy, fromNanos); isUpTo(copy, at, toNanos); at++) {
+      long nanos = copy.timestamps()[at];
       boolean shows = !Overwritten.isVoid(copy, at);
+      int value = at;
       for (int rank = 0; shows && rank < next.length; rank++) {
         Points other = earlier.get(rank);
-        while (next[rank] < other.size()
-            && other.timestamps()[next[rank]] < copy.timestamps()[at]) {
+        if (other.size() == 0) {
+          continue;
+        }
+        while (next[rank] < other.size() && other.timestamps()[next[rank]] < nanos) {
           next[rank]++;
         }
-        shows = other.size() == 0 || fillsGap(copy, at, other, next[rank], rank == 0);
+        long interval = interval(copy, at, other, next[rank]);
+        if (rank == 0) {
+          // A correction may be of a third copy's sample, which then tells the interval.
+          interval = Math.min(interval, quickest(all.subList(1, all.size()), nanos));
+        }
+        shows = fillsGap(copy, at, other, next[rank], interval, rank == 0);
+        if (shows && !skews.isEmpty()) {
+          int peak =
+              rank == 0 ? -1 : peakFor(skews.get(rank), copy, at, other, next[rank], interval);
+          value = peak < 0 ? value : peak;
+          shows = peak >= 0 || !skews.get(rank).fakesReset(at, next[rank]);
+        }
       }
       if (shows) {
-        fills.addFrom(copy, at);
+        fills.addFrom(copy, value);
+        fills.timestamps()[fills.size() - 1] = nanos;
       }
     }
     return fills;
   }
 
   /** Judges a sample that lies between the other copy's {@code next - 1} and {@code next}. */
-  private boolean fillsGap(Points copy, int at, Points other, int next, boolean isUnmarked) {
+  private boolean fillsGap(
+      Points copy, int at, Points other, int next, long interval, boolean isUnmarked) {
     long nanos = copy.timestamps()[at];
     long before = distance(other, next - 1, nanos);
     long after = distance(other, next, nanos);
@@ -113,11 +136,29 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
       before = before < distance(copy, at - 1, nanos) ? before : Timelines.FAR;
       after = after < distance(copy, at + 1, nanos) ? after : Timelines.FAR;
     }
-    long interval = interval(copy, at, other, next);
     return 2 * before >= interval
         && 2 * after > interval
         && 2 * (before + after) > 3 * interval
-        && !(use == Selection.Use.COUNTERS && new Skew(this).fakesReset(copy, at, other, next));
+        && (isUnmarked || 2 * (before + distance(other, next + 1, nanos)) > 5 * interval);
+  }
+
+  /** The {@link Skew#peakBeyond} of a gap's first or last sample, or -1. */
+  private int peakFor(Skew skew, Points copy, int at, Points other, int next, long interval) {
+    long nanos = copy.timestamps()[at];
+    long before = distance(other, next - 1, nanos) - distance(copy, at - 1, nanos);
+    long after = distance(other, next, nanos) - distance(copy, at + 1, nanos);
+    return Math.max(
+        2 * before < interval ? skew.peakBeyond(at, next, -1) : -1,
+        2 * after <= interval ? skew.peakBeyond(at, next, 1) : -1);
+  }
+
+  private long quickest(List<Points> copies, long nanos) {
+    long interval = reachNanos;
+    for (Points copy : copies) {
+      int next = Timelines.firstFrom(copy, nanos);
+      interval = Math.min(interval, medianStep(copy, next - 1 - STEPS, next + STEPS, nanos));
+    }
+    return interval;
   }
 
   /** That at a copy's point, which lies between the other's {@code next - 1} and {@code next}. */

@@ -1,0 +1,111 @@
+package io.skerry.lsm.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.series.Points;
+import io.skerry.series.Selection.Use;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Holds the joined series against histories whose true scrapes are known. */
+class ReplicaChoiceTest {
+  private static final long SECOND = 1_000_000_000L;
+  private static final List<Slice> MARKS =
+      List.of(
+          Slice.EMPTY, Slice.of(new byte[] {0, 2, 'a', -1}), Slice.of(new byte[] {0, 2, 'b', -1}));
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 30, 60, 300, 1500})
+  void aResetCountsOnceAndTheIncreaseIsWholeAtAnySkew(int skewMax) {
+    Random random = new Random(skewMax);
+    List<String> wrong = new ArrayList<>();
+    for (int round = 0; round < 2000; round++) {
+      int skew = random.nextInt(-skewMax, skewMax + 1);
+      int phase = random.nextInt(15);
+      int gapEnd = 3000 + 15 * random.nextInt(1, 20);
+      int resetAt = random.nextInt(2950 - skewMax, gapEnd + 50 + skewMax);
+      IntUnaryOperator counter = second -> second > resetAt ? second - resetAt : 1_000_000 + second;
+      Points a = points(every(15, 0, 6000).filter(at -> at < 3000 || at >= gapEnd), counter);
+      Points b = points(every(15, 15 + phase, 5970), at -> counter.applyAsInt(at - skew));
+      Points joined = join(Use.COUNTERS, new Points(), a, b);
+      double increase = 0;
+      int resets = 0;
+      for (int at = 1; at < joined.size(); at++) {
+        boolean falls = joined.number(at) < joined.number(at - 1);
+        increase += joined.number(at) - (falls ? 0 : joined.number(at - 1));
+        resets += falls ? 1 : 0;
+      }
+      // No replica sees what the counter gains between its last scrape and the reset.
+      if (resets != 1 || increase > 5985 || increase < 5985 - 30) {
+        wrong.add(
+            "%d resets and %.0f: skew %d, phase %d, gap to %d, reset at %d"
+                .formatted(resets, increase, skew, phase, gapEnd, resetAt));
+      }
+    }
+    assertThat(wrong.stream().limit(5)).as("%d in all", wrong.size()).isEmpty();
+  }
+
+  @Test
+  void aStallOfTheFirstReplicaAddsNoSample() {
+    for (int phase = -7; phase <= 7; phase++) {
+      for (int stall = 0; stall < 15; stall++) {
+        int late = 300 + stall;
+        Points a = ones(every(15, 0, 600).map(at -> at == 300 ? late : at));
+        Points b = ones(every(15, phase, 600 + phase));
+        assertThat(seconds(join(Use.POINTS, new Points(), a, b))).isEqualTo(seconds(a));
+      }
+    }
+  }
+
+  @Test
+  void aCorrectionHidesNoOtherScrapeOfASparseFirstReplica() {
+    Points a = ones(every(15, 0, 900).filter(at -> at < 150 || at % 150 == 0));
+    Points b = ones(every(15, 2, 900));
+    List<Integer> before = seconds(join(Use.POINTS, new Points(), a, b));
+    assertThat(before).hasSize(60);
+    for (int corrected : before) {
+      assertThat(seconds(join(Use.POINTS, ones(IntStream.of(corrected)), a, b))).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aDelayedMarkerEndsNoSeriesThatHasGoneOn() {
+    Points a = ones(every(60, 0, 300));
+    a.add(300 * SECOND, Points.FLOAT, Points.STALE_BITS);
+    Points joined = join(Use.INSTANTS, ones(every(10, 340, 380)), a, ones(every(60, 55, 300)));
+    assertThat(joined.isStaleMarker(joined.size() - 1)).isFalse();
+  }
+
+  private static Points join(Use use, Points unmarked, Points a, Points b) {
+    return new ReplicaChoice(3600 * SECOND, use)
+        .join(MARKS, List.of(unmarked, a, b), -100_000 * SECOND, 100_000 * SECOND);
+  }
+
+  private static IntStream every(int step, int from, int end) {
+    return IntStream.iterate(from, at -> at < end, at -> at + step);
+  }
+
+  private static Points ones(IntStream seconds) {
+    return points(seconds, _ -> 1);
+  }
+
+  private static Points points(IntStream seconds, IntUnaryOperator value) {
+    Points points = new Points();
+    seconds.forEach(second -> points.addFloat(second * SECOND, value.applyAsInt(second)));
+    return points;
+  }
+
+  private static List<Integer> seconds(Points points) {
+    return Arrays.stream(points.timestamps(), 0, points.size())
+        .mapToObj(nanos -> (int) (nanos / SECOND))
+        .toList();
+  }
+}
