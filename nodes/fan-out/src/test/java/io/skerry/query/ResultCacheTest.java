@@ -274,7 +274,7 @@ class ResultCacheTest {
     sites.values().forEach(site -> test.write(site, many));
     compare(panel, new QueryTimes(0, 2_000_000, 100_000));
     assertThat(missed(panel, new QueryTimes(0, 2_000_000, 100_000))).isZero();
-    for (int id = 0; id < 60; id++) {
+    for (int id = 0; id < 120; id++) {
       for (Labels site : sites.values()) {
         test.write(site.with("id", "" + id), Map.of(SECOND, 1.0));
       }
@@ -283,7 +283,7 @@ class ResultCacheTest {
     List<Object> right = new Asked(panel, times, false).answer();
     List<Integer> opened = new ArrayList<>();
     test.onOpen = (region, _) -> opened.add(region);
-    assertThat(new Asked(panel, times, true).answer()).hasSizeGreaterThan(60).isEqualTo(right);
+    assertThat(new Asked(panel, times, true).answer()).hasSizeGreaterThan(120).isEqualTo(right);
     // Each worker may open every region, and one in the attempt that ends.
     assertThat(opened)
         .hasSizeLessThanOrEqualTo(ReadSettings.tiny().parallelism() * (ReadWorld.REGIONS + 1));
