@@ -8,6 +8,7 @@ import io.skerry.base.bytes.Slice;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -175,6 +176,17 @@ public final class Schema {
       names.add(prefix + in.readString());
     }
     return names;
+  }
+
+  /** Decodes one full name. */
+  public String name(int place) {
+    ByteReader in = new ByteReader(bytes);
+    Objects.checkIndex(place, in.readCount());
+    String prefix = in.readString();
+    for (int index = 0; index < place; index++) {
+      in.skip(in.readVarInt());
+    }
+    return prefix + in.readString();
   }
 
   /** This schema without the names at some places. */

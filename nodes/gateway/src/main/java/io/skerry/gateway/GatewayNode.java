@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +80,7 @@ public final class GatewayNode implements Node {
 
   private long stopMark = -1;
   private Runnable onStopped = () -> {};
+  private LongSupplier roomBytes = () -> Long.MAX_VALUE;
 
   public GatewayNode(NodeContext context, GatewaySettings settings) {
     this.context = context;
@@ -89,7 +91,7 @@ public final class GatewayNode implements Node {
     link.onSpread(partitioner::spreadOver);
     destinations = new Destinations();
     cutter = new Cutter();
-    numbers = new KeyNumbers(loop, settings.memoryBytes());
+    numbers = new KeyNumbers(loop, this::numberBytesMax);
     resize();
     routing = currentRouting();
     packer = newPacker();
@@ -109,6 +111,16 @@ public final class GatewayNode implements Node {
     link.routes().onChange(this::rerouted);
     link.routes().onSplit(this::onSplit);
     loop.every(CLOCK_ROUND, this::onRound);
+  }
+
+  /** Keys' numbers only save work, so they get what unanswered writes leave of this memory. */
+  public void fitNumbersInto(LongSupplier bytes) {
+    roomBytes = bytes;
+  }
+
+  private long numberBytesMax() {
+    long left = roomBytes.getAsLong() - admission.admittedBytes() - admission.waitingBytes();
+    return Math.clamp(left, settings.memoryBytes() / 8, settings.memoryBytes());
   }
 
   /** The log, as this gateway's reads may ask it. */

@@ -5,6 +5,7 @@ import io.skerry.base.env.Loop;
 import io.skerry.rows.NumberSlots;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 
 /**
  * Each region's numbers for keys and schemas, so that its leader is sent a text once and not with
@@ -23,7 +24,7 @@ final class KeyNumbers {
   private static final long[] NONE = NumberSlots.withRoomFor(0);
 
   private final Loop loop;
-  private final long limitBytes;
+  private final LongSupplier limitBytes;
 
   private volatile long[][] tables = {};
   private volatile long lastCut;
@@ -39,7 +40,7 @@ final class KeyNumbers {
   private long heapBytes;
   private int nextToForget;
 
-  KeyNumbers(Loop loop, long limitBytes) {
+  KeyNumbers(Loop loop, LongSupplier limitBytes) {
     this.loop = loop;
     this.limitBytes = limitBytes;
   }
@@ -137,7 +138,8 @@ final class KeyNumbers {
 
   /** Ends a new cut, and lets go of as many numberings as the limit calls for. */
   void endCut(long cut) {
-    for (; heapBytes > limitBytes; nextToForget = (nextToForget + 1) % counts.length) {
+    long limit = limitBytes.getAsLong();
+    for (; heapBytes > limit; nextToForget = (nextToForget + 1) % counts.length) {
       forget(nextToForget);
     }
     lastCut = cut;

@@ -8,6 +8,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.RoutedRows;
 import io.skerry.write.WriteMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,24 @@ class PackingTest {
 
     store(early);
     assertRegionsHoldWhatWasWritten();
+  }
+
+  @Test
+  void numbersGiveWayToWhatElseNeedsTheHeap() {
+    int bufferBytes = 256 << 10;
+    var small = new Rig(1, GatewaySettings.defaults().withMemoryBytes(bufferBytes));
+    DoubleSupplier numberBytes = () -> small.host.metrics().sum("skerry_gateway_number_bytes");
+    for (int name = 0; numberBytes.getAsDouble() < bufferBytes / 2.0; name++) {
+      small.await(small.writeNamed("m" + name, 0, 1, 2, 3, 4, 5, 6, 7));
+    }
+
+    small.gateway.fitNumbersInto(() -> bufferBytes / 4);
+    Rig.Sent last = small.write(0);
+    small.await(last);
+    small.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(numberBytes.getAsDouble()).isLessThanOrEqualTo(bufferBytes / 4.0);
+    assertThat(small.rowsStored(last, 0)).isEqualTo(1);
   }
 
   @Test

@@ -117,6 +117,11 @@ public final class ReadApi {
     deadlines.setRemoveOnCancelPolicy(true);
   }
 
+  /** What its reads hold of the query memory. For any thread. */
+  public long usedBytes() {
+    return memory.usedBytes();
+  }
+
   public List<Route> routes() {
     return Stream.concat(readRoutes().stream(), running.routes().stream()).toList();
   }

@@ -38,6 +38,10 @@ final class ParseQueue {
     handover.onRelief(this::wake);
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   boolean isEmpty() {
     return bytes == 0;
   }

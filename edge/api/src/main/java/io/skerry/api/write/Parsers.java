@@ -61,6 +61,9 @@ final class Parsers {
   private static final long SPOT_CHECK_NANOS = 10_000_000;
   private static final int IDLE_THREAD_SECONDS = 5;
 
+  /** About what a thread's parser keeps between requests, in caches of names and in buffers. */
+  private static final int PARSER_BYTES = 16 << 20;
+
   /** Breaks off a request that proves to be large, on a thread that does not take those. */
   private static final class LargeException extends RuntimeException {
     LargeException() {
@@ -173,11 +176,21 @@ final class Parsers {
     ordinary =
         new Pool(
             "parse",
-            Runtime.getRuntime().availableProcessors(),
+            threadsFor(queueBytes, Runtime.getRuntime().availableProcessors()),
             () -> {
               throw new LargeException();
             });
     large = new Pool("parse-large", 1, () -> {});
+  }
+
+  /** The pool's parsers together keep about as much as its queue holds. */
+  private static int threadsFor(long queueBytes, int cores) {
+    return Math.clamp(queueBytes / PARSER_BYTES, Math.min(2, cores), cores);
+  }
+
+  /** The bodies that wait for a parser. */
+  long queuedBytes() {
+    return ordinary.queue.bytes() + large.queue.bytes();
   }
 
   /**

@@ -118,6 +118,11 @@ public final class WriteApi {
     return settings.get(Limit.NEW_SERIES_PER_HOUR.of(token)) != Limit.NONE;
   }
 
+  /** The bodies that wait to be parsed. For any thread. */
+  public long queuedBytes() {
+    return parsers.queuedBytes();
+  }
+
   public List<Route> routes() {
     HttpHandler lines = lines(Precision.NANOSECONDS);
     List<Route> routes = new ArrayList<>(InfluxHandshake.routes());

@@ -11,7 +11,9 @@ import io.skerry.ingest.WriteParser;
 import io.skerry.rows.Partitioner;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,8 @@ class ParsersTest {
   private final Parsers parsers =
       new Parsers(new Partitioner(1, List.of()), 1 << 20, handover, _ -> true);
 
+  private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
+
   /** Completes with the handover's state when the request was parsed, or with "refused". */
   private CompletableFuture<String> submit(int bytes, Duration age) {
     return submit(bytes, age, false);
@@ -36,6 +40,7 @@ class ParsersTest {
         new Parsers.Job() {
           @Override
           public void parse(WriteParser parser, Slice body) {
+            threads.add(Thread.currentThread());
             outcome.complete(handover.isLong() ? "long" : "short");
           }
 
@@ -89,6 +94,15 @@ class ParsersTest {
     long arrived = System.nanoTime() + Duration.ofHours(1).toNanos();
     parsers.submit(job, Slice.of(new byte[ORDINARY_BYTES]), ORDINARY_BYTES, arrived);
     return thread.get().equals(Thread.currentThread());
+  }
+
+  @Test
+  void aSmallBufferHasFewParsersHoweverManyCoresThereAre() {
+    for (int request = 0; request < 8; request++) {
+      submit(2 << 20, Duration.ofHours(-1), true).join();
+    }
+    threads.remove(Thread.currentThread());
+    assertThat(threads).hasSizeBetween(1, 2);
   }
 
   @Test

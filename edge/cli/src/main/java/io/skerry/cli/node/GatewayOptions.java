@@ -126,7 +126,8 @@ public final class GatewayOptions implements RoleOptions {
     List<Route> routes = new ArrayList<>();
     Limiter limiter =
         new Limiter(context, gateway, tokens.get().writers().stream().map(Caller::name).toList());
-    routes.addAll(new WriteApi(context, gateway, limiter).routes());
+    WriteApi writeApi = new WriteApi(context, gateway, limiter);
+    routes.addAll(writeApi.routes());
     routes.addAll(new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens).routes());
     routes.addAll(new StoreApi(context.store(), storeLocation).routes());
     ReadSettings reads =
@@ -135,6 +136,9 @@ public final class GatewayOptions implements RoleOptions {
                 queryMemory != null ? queryMemory.bytes() : Runtime.getRuntime().maxMemory() / 4);
     ReadApi readApi = new ReadApi(context, gateway.controlLink(), gateway.log(), reads);
     routes.addAll(readApi.routes());
+    // The other half is for arriving requests, parsers and the collector.
+    long halfOfHeap = Runtime.getRuntime().maxMemory() / 2;
+    gateway.fitNumbersInto(() -> halfOfHeap - readApi.usedBytes() - writeApi.queuedBytes());
     routes.addAll(new RulesApi(rulesUrl).routes());
     routes.addAll(new AdminApi(context, gateway.controlLink(), readApi, limiter).routes());
     routes.addAll(new UpgradeApi(context, gateway.controlLink()).routes());

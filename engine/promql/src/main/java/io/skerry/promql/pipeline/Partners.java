@@ -51,6 +51,7 @@ public final class Partners {
   }
 
   /** Keeps the row's values, and never changes them. */
+  @SuppressWarnings("ReferenceEquality")
   public void add(Row row) {
     SeriesKey key = keyOf(row);
     int signature = signatures.groupOf(key);

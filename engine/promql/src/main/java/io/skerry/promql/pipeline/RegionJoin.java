@@ -41,6 +41,7 @@ final class RegionJoin implements AutoCloseable {
    * Yields the values of each result, with the key pointed at its labels. Returns the {@linkplain
    * Partners#work work}.
    */
+  @SuppressWarnings("ReferenceEquality")
   long pair(SeriesKey key, double[] values, Consumer<double[]> sink) {
     long workBefore = partners.work();
     partners.pair(

@@ -6,13 +6,13 @@ import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.rows.RoutedRows;
+import io.skerry.rows.Schema;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
@@ -117,8 +117,8 @@ final class GrowthSampler {
 
   private Point draw(RoutedRows rows, String host) {
     int row = loop.random().nextInt(rows.count());
-    List<String> names = rows.schema(row).names();
-    int field = loop.random().nextInt(names.size());
+    Schema schema = rows.schema(row);
+    int field = loop.random().nextInt(schema.size());
     ValueReader values = new ValueReader();
     values.reset(rows.bodies(), rows.valuesOffset(row));
     for (int skipped = 0; skipped < field; skipped++) {
@@ -126,11 +126,11 @@ final class GrowthSampler {
     }
     return new Point(
         rows.partition(row),
-        names.get(field),
+        schema.name(field),
         Slice.of(Growth.keyOf(rows, row).toArray()),
         rows.nanos(row),
         values.next() == Values.STRING,
-        names.size(),
+        schema.size(),
         host);
   }
 

@@ -89,7 +89,7 @@ final class SeriesChecks {
         return null;
       }
       int row = example.exampleRow();
-      String metric = rows.schema(row).names().get(example.exampleField());
+      String metric = rows.schema(row).name(example.exampleField());
       return Growth.of(newSeries, metric, Growth.keyOf(rows, row), host);
     }
 
