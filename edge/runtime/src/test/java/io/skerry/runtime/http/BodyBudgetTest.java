@@ -64,7 +64,7 @@ class BodyBudgetTest {
   @ValueSource(booleans = {true, false})
   void largeBodiesEndBesideEachOtherAndNoSmallOneIsRefused(boolean announced) {
     // Every body is old, as on a slow link or a starved machine.
-    var budget = new BodyBudget(BUDGET, Duration.ofNanos(-1_000_000_000));
+    var budget = new BodyBudget(BUDGET, Duration.ofSeconds(-1));
     List<Upload> large =
         Stream.generate(() -> new Upload(budget, LARGE, announced)).limit(60).toList();
     var small = new Upload(budget, 30, announced);
