@@ -2,6 +2,8 @@ package io.skerry.controller;
 
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.cluster.Splits;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -10,6 +12,8 @@ import io.skerry.controller.process.ControllerSettings;
 import io.skerry.testkit.FakeLog;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -109,6 +113,16 @@ final class ModelCluster {
         gateway = gateways.get("g1");
       }
       case LOG -> throw new IllegalArgumentException("the model log runs throughout");
+    }
+  }
+
+  /** The model log has no nodes that could found a topic, but serves any. */
+  void addTopicForSplits() {
+    Splits withTopic = Splits.NONE.beginning(List.of(), List.of(List.of("l1", "l2", "l3")));
+    try {
+      SettingsStore.update(world.store(), stored -> stored.with(Splits.SETTING, withTopic));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

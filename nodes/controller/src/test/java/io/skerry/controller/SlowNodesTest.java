@@ -76,6 +76,30 @@ final class SlowNodesTest {
     cluster.await("s1 to be empty", 5_000, () -> cluster.ledBy("s1").isEmpty());
   }
 
+  @Test
+  void findingsMayComeAsASplitRetiresARegionThatItsHeirStillReplays() {
+    start(6);
+    cluster.addTopicForSplits();
+    delayed.add("s1");
+    stutter(cluster.world.host("s1"));
+    cluster.await("s1 to be empty", 20_000, () -> cluster.ledBy("s1").isEmpty());
+    List<Integer> orphans = cluster.ledBy("s2");
+    cluster.storage.values().forEach(node -> node.replaysSlowly = true);
+    cluster.world.host("s2").kill();
+    cluster.run(500);
+
+    assertThat(orphans)
+        .isNotEmpty()
+        .map(region -> cluster.call(new AdminRequest.Split(region)))
+        .hasOnlyElementsOfType(AdminReply.Split.class);
+  }
+
+  private void stutter(SimHost node) {
+    node.pause();
+    cluster.world.after(Duration.ofMillis(400), node::resume);
+    cluster.world.after(Duration.ofMillis(450), () -> stutter(node));
+  }
+
   private void workInShortTurns(SimHost node) {
     node.work(Duration.ofMillis(7));
     cluster.world.after(Duration.ofMillis(10), () -> workInShortTurns(node));

@@ -2,14 +2,10 @@ package io.skerry.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.base.cluster.SettingsStore;
-import io.skerry.base.cluster.Splits;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.controller.process.ControllerSettings;
 import io.skerry.controller.splits.SplitPolicy;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,13 +16,7 @@ class SplitPolicyTest {
 
   private static ModelCluster loaded(int regions, int nodes, ControllerSettings settings) {
     ModelCluster cluster = ModelCluster.running(1, regions, nodes, settings);
-    // The model log has no nodes that could found a topic, but serves any.
-    Splits withTopic = Splits.NONE.beginning(List.of(), List.of(List.of("l1", "l2", "l3")));
-    try {
-      SettingsStore.update(cluster.world.store(), stored -> stored.with(Splits.SETTING, withTopic));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    cluster.addTopicForSplits();
     IntStream.range(0, regions).forEach(region -> cluster.setRate(region, 100_000));
     return cluster;
   }

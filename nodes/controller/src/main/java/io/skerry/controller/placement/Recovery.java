@@ -47,6 +47,7 @@ public final class Recovery {
   /** Whether any node on this one's machine is replaying for a dead one. */
   public boolean burdens(Member node) {
     return beganAt.keySet().stream()
+        .filter(region -> !region.retired)
         .anyMatch(region -> heir(region).address().host().equals(node.address().host()));
   }
 
