@@ -133,6 +133,46 @@ class FailoverTest {
   }
 
   @Test
+  void aNodeThatComesAndGoesHoldsUpNoFailoverOfANewController() {
+    var cluster = ModelCluster.running(1, 12, 3, STILL);
+    cluster.call(new AdminRequest.Drain("s3"));
+    SimHost flapping = cluster.world.host("s3");
+    for (int second = 0; second < 30; second += 2) {
+      cluster.world.after(Duration.ofSeconds(second), flapping::kill);
+      cluster.world.after(Duration.ofSeconds(second + 1), () -> cluster.start(flapping));
+    }
+    cluster.run(6_500);
+
+    cluster.activeController().kill();
+    cluster.world.host("s1").kill();
+
+    assertThat(cluster.awaitServed(20_000)).isLessThan(1_400);
+  }
+
+  @Test
+  void aDrainWaitsForANodeThatStillLeadsBecauseItsHeirCannotOpen() {
+    var cluster = ModelCluster.running(1, 4, 2, STILL);
+    cluster.storage.get("s2").opensNothing = true;
+    cluster.stall("s1");
+    cluster.run(5_000);
+
+    var drain = cluster.send(new AdminRequest.Drain("s1"));
+    cluster.run(5_000);
+
+    assertThat(drain.reply).isNull();
+    assertThat(((AdminReply.Nodes) cluster.call(new AdminRequest.ListNodes())).nodes())
+        .filteredOn(node -> node.id().equals("s1"))
+        .singleElement()
+        .extracting(AdminReply.NodeView::state, AdminReply.NodeView::leads)
+        .containsExactly("draining", 2);
+    cluster.addStorage(1);
+    cluster.run(1_000);
+    cluster.world.host("s2").kill();
+    assertThat(cluster.finish(drain)).isEqualTo(new AdminReply.Done());
+    assertThat(cluster.ledBy("s1")).isEmpty();
+  }
+
+  @Test
   void aNewControllerWeighsTheOrphansOfNodesThatItNeverHeard() {
     var cluster = ModelCluster.running(1, 120, 6, STILL);
     for (int region = 0; region < cluster.regions(); region++) {

@@ -246,11 +246,7 @@ public final class Views {
     // Member.leads counts a region at its destination from the start of a move. Operators must see
     // it where the list of regions has it.
     for (Member node : roster.withRole(Role.STORAGE)) {
-      if (node.movesIn == 0) {
-        leads.merge(node.id(), node.leads.size(), Integer::sum);
-      } else {
-        node.leads.forEach(id -> leads.merge(leaderOf(regions.get(id)), 1, Integer::sum));
-      }
+      node.leads.forEach(id -> leads.merge(leaderOf(regions.get(id)), 1, Integer::sum));
     }
     boolean outage = topics.anyBlocked();
     return roster
@@ -265,10 +261,7 @@ public final class Views {
 
   /** Whether a node is known to hold no region or replica. */
   boolean empty(Member node, Topics topics) {
-    return node.involved.isEmpty()
-        && node.leads.isEmpty()
-        && topics.heldBy(node) == 0
-        && knowsWhatItHolds(node, topics);
+    return node.holdsNoRegion() && topics.heldBy(node) == 0 && knowsWhatItHolds(node, topics);
   }
 
   /** A log node may be in a topic that this controller has yet to read of, or to hear from. */

@@ -52,6 +52,10 @@ public final class Member {
     public boolean reported() {
       return reportsVersion > 0;
     }
+
+    private boolean leadsNothing() {
+      return reported() && reports.values().stream().noneMatch(RegionReport::holdsEpoch);
+    }
   }
 
   /** Whether the node is there. */
@@ -175,6 +179,16 @@ public final class Member {
         && !health.sick()
         && process != null
         && (role() != Role.STORAGE || (process.reported() && !pace.slow()));
+  }
+
+  /**
+   * Whether no region depends on it. A caretaker leads though no placement names it, so a live
+   * storage node must say so itself.
+   */
+  public boolean holdsNoRegion() {
+    return involved.isEmpty()
+        && leads.isEmpty()
+        && (role() != Role.STORAGE || down() || (process != null && process.leadsNothing()));
   }
 
   public int leadsIn(int topic) {

@@ -55,8 +55,7 @@ public final class Drainer {
 
   /** Whether a node that is stopping has nothing left, or nobody to give it to. */
   public boolean released(Member node) {
-    return (node.involved.isEmpty() && node.leads.isEmpty())
-        || roster.withRole(Role.STORAGE).stream().noneMatch(Member::usable);
+    return node.holdsNoRegion() || roster.withRole(Role.STORAGE).stream().noneMatch(Member::usable);
   }
 
   private void empty(Member node, Supplier<Placer> placer) {

@@ -6,11 +6,13 @@ import io.skerry.base.env.Address;
 import io.skerry.control.ControlLink;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Which nodes are alive, judged from heartbeats. Standbys keep it too, so a controller that takes
@@ -52,6 +54,10 @@ public final class Liveness {
   private final Map<String, Pulse> pulses = new LinkedHashMap<>();
   private final Map<Address, Pulse> byAddress = new HashMap<>();
   private final List<Places> machinesAndZones;
+
+  /** The storage nodes that have arrived since none was alive. */
+  private final Set<String> arrived = new HashSet<>();
+
   private long stallTicks;
   private long stallSeenAt;
   private long storageArrivedAt;
@@ -71,7 +77,7 @@ public final class Liveness {
     machinesAndZones.forEach(places -> places.heard(node, nowNanos));
     Pulse pulse = pulses.get(node.id());
     if (node.role() == Role.STORAGE && (pulse == null || !pulse.alive)) {
-      storageArrivedAt = ticks.now();
+      onStorageArrived(node.id());
     }
     if (pulse == null) {
       pulse = watch(node);
@@ -90,6 +96,15 @@ public final class Liveness {
     pulse.excusedUntil = 0;
     pulse.breaks = 0;
     pulse.alive = true;
+  }
+
+  private void onStorageArrived(String id) {
+    if (pulses.values().stream().noneMatch(it -> it.alive && it.node.role() == Role.STORAGE)) {
+      arrived.clear();
+    }
+    if (arrived.add(id)) {
+      storageArrivedAt = ticks.now();
+    }
   }
 
   /** Notes whether a node that has just been {@link #heard} waits long for a core. */
@@ -147,6 +162,7 @@ public final class Liveness {
     return pulse != null && pulse.alive;
   }
 
+  /** Each node counts once, or one that comes and goes would never leave a lull. */
   public long ticksSinceStorageArrived() {
     return ticks.since(storageArrivedAt);
   }
