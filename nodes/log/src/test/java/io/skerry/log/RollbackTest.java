@@ -212,6 +212,48 @@ class RollbackTest {
     assertHeld();
   }
 
+  @Test
+  void twoOldDisksBesideALeaderThatSleptAreHeld() {
+    client.write(lease, 5, 10);
+    var old = images();
+    String sleeper = cluster.leader(0);
+    old.remove(sleeper);
+    // It must stay a voter.
+    world.store().failPuts(key -> key.startsWith("log/"));
+    cluster.host(sleeper).pause();
+    world.network().addFilter((_, to, _) -> !to.equals(sleeper) || !deaf);
+    client.write(lease, 5, 10);
+    storeManifest();
+
+    restartOn(old);
+    deaf = false;
+    cluster.host(sleeper).resume();
+
+    assertHeld();
+  }
+
+  @Test
+  void aLeaderWithoutTheStoreHandsOverOnceBothFollowersHaveRestarted() {
+    client.write(lease, 5, 10);
+    String storeless = cluster.leader(0);
+    List<String> followers = cluster.followers(0);
+    world.store().cutOff(storeless, true);
+    world.runFor(Duration.ofSeconds(3));
+
+    for (String id : followers) {
+      cluster.restart(id);
+      world.runFor(Duration.ofSeconds(3));
+    }
+    client.write(lease, 5, 10);
+
+    // It could not stand, so writes do not pause for it.
+    cluster.transferLeader(cluster.leader(0), 0, storeless);
+    long startNanos = world.nowNanos();
+    client.write(lease, 2, 10);
+    assertThat(Duration.ofNanos(world.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(300));
+    assertThat(client.takeOver(0).committed).isEqualTo(12);
+  }
+
   /** The start of a manifest of 0.3.0. */
   record OldManifest(int region, long sequence) {}
 

@@ -302,7 +302,7 @@ final class Follower implements Phase {
             busy(),
             outOfRoom() && replica.host().store().room().forBlockingAppends() > 0,
             replica.backfill().complete(),
-            replica.stopping(),
+            replica.stopping() || !replica.guard().informed(),
             replica.host().store().stalled()));
   }
 

@@ -24,6 +24,9 @@ public interface Guard {
   /** Whether it could judge its state without the store, and so is fit to lead. */
   boolean informed();
 
+  /** Whether it is not {@link #informed}, and a peer that has read the store would do better. */
+  boolean lacksStore();
+
   /** Judges a new leader's log by the state that it leads to, before anything is added to it. */
   boolean mayLog();
 

@@ -32,6 +32,9 @@ public final class Leader implements Phase {
   /** Over a busy link it must first outlast the backlog, or each try would end in resends. */
   private static final int BUSY_TRANSFER_TICKS = 30;
 
+  /** How long a leader serves nothing for want of the object store, before it hands over. */
+  private static final int TICKS_FOR_STORE = 10;
+
   private final Replica replica;
   private final TopicLog log;
   private final Map<String, Progress> followers = new TreeMap<>();
@@ -50,6 +53,7 @@ public final class Leader implements Phase {
 
   private @Nullable Progress transferee;
   private int transferTicks;
+  private int ticksWithoutStore;
 
   Leader(Replica replica) {
     this.replica = replica;
@@ -273,7 +277,12 @@ public final class Leader implements Phase {
       service.onOpen();
     }
     LogStore store = replica.host().store();
-    if (replica.stopping() || store.failing() || store.backlogged() || store.stalled()) {
+    ticksWithoutStore = replica.guard().lacksStore() ? ticksWithoutStore + 1 : 0;
+    if (replica.stopping()
+        || ticksWithoutStore > TICKS_FOR_STORE
+        || store.failing()
+        || store.backlogged()
+        || store.stalled()) {
       transferLeadershipToAny();
     } else if (!store.room().plenty()) {
       followers.values().stream()

@@ -226,6 +226,14 @@ public final class RollbackGuard implements Guard {
     return markReached || mark != null;
   }
 
+  /**
+   * Any successor would repeat the reading that {@link #hold} asks for, so that one may be slow.
+   */
+  @Override
+  public boolean lacksStore() {
+    return !informed() && (failing || askedInTerm < 0);
+  }
+
   @Override
   public boolean reached() {
     return reached;
