@@ -7,6 +7,7 @@ import io.skerry.log.store.EarlierRunFiles;
 import io.skerry.log.store.LogSettings;
 import io.skerry.testkit.SimDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,45 @@ class RegroupTest {
       assertThat(cluster.host(id).disk().corruptEvery(entry)).isPositive();
     }
     cluster.ids().forEach(cluster::start);
+    cluster.awaitReady();
+    assertThat(client.readAll(7, PAGE_BYTES)).isEqualTo(TICKS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"index-", "copy-"})
+  void aFailedImageLeavesNoRunsBehindOnceTheyAreFlushed(String failing) {
+    restart();
+    List<Client.Lease> leases = claimAll();
+    String follower = cluster.followers(0).getFirst();
+    SimDisk disk = cluster.host(follower).disk();
+    String runs = "copy-" + newestSegment(follower) + "-";
+    List<String> refused = new ArrayList<>();
+    disk.failRenames(name -> name.startsWith(failing) && refused.add(name));
+    while (refused.isEmpty()) {
+      write(leases, 1, 40);
+    }
+    leases.forEach(client::flush);
+    cluster.world.runFor(Duration.ofSeconds(1));
+
+    disk.failRenames(_ -> false);
+
+    cluster.await(
+        "the runs to go", () -> disk.fileNames().stream().noneMatch(it -> it.startsWith(runs)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"journal-", "index-", "copy-", "floors-"})
+  void unreadableSectorsOnOneDiskAreMadeGoodAfterAPowerLoss(String kind) {
+    restart();
+    write(claimAll(), TICKS, 40);
+    cluster.ids().forEach(id -> cluster.host(id).losePower());
+    SimDisk disk = cluster.host("l3").disk();
+    List<String> files = disk.fileNames().stream().filter(it -> it.startsWith(kind)).toList();
+    assertThat(files).isNotEmpty();
+    files.forEach(name -> disk.makeUnreadable(name, 2));
+
+    cluster.ids().forEach(cluster::start);
+
     cluster.awaitReady();
     assertThat(client.readAll(7, PAGE_BYTES)).isEqualTo(TICKS);
   }

@@ -10,10 +10,12 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,6 +36,7 @@ public final class SimDisk {
   private static final int MOST_DIRECTORY_STATES = 64;
 
   private final RandomGenerator random;
+  private final IdentityHashMap<SimFile, Long> unreadable = new IdentityHashMap<>();
   private TreeMap<String, SimFile> files = new TreeMap<>();
 
   /** The directory as last synced, then after each change since. */
@@ -44,6 +47,7 @@ public final class SimDisk {
   private long readBytesPerSecond = 1_000_000_000;
   private long nanosPerWrite;
   private long reads;
+  private Predicate<String> failingRenames = _ -> false;
 
   /** When the reads begun so far will have ended, by the world's clock. */
   private long freeAtNanos;
@@ -69,6 +73,16 @@ public final class SimDisk {
    */
   public void setWriteCost(Duration perCall) {
     nanosPerWrite = perCall.toNanos();
+  }
+
+  /** Fails each rename to one of these names, as a directory with no room does. */
+  public void failRenames(Predicate<String> targets) {
+    failingRenames = targets;
+  }
+
+  /** Fails each read that covers this byte of a file, until the file is deleted. */
+  public void makeUnreadable(String name, long position) {
+    unreadable.put(files.get(name), position);
   }
 
   /** The number of read calls so far. */
@@ -227,6 +241,9 @@ public final class SimDisk {
     @Override
     public void rename(String from, String to) throws IOException {
       process.beforeBlockingCall();
+      if (failingRenames.test(to)) {
+        throw new IOException("No space left on device");
+      }
       SimFile file = files.remove(from);
       if (file == null) {
         throw new NoSuchFileException(from);
@@ -286,6 +303,10 @@ public final class SimDisk {
       chargeRead(process, length);
       if (position + length > file.size()) {
         throw new EOFException();
+      }
+      long bad = unreadable.getOrDefault(file, -1L);
+      if (bad >= position && bad < position + length) {
+        throw new IOException("Input/output error");
       }
       System.arraycopy(
           cached ? file.content() : file.uncachedContent(), (int) position, into, offset, length);

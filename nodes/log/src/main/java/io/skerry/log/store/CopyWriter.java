@@ -98,6 +98,8 @@ final class CopyWriter {
             },
             failure -> {
               LOG.warn("cannot write {}: {}", file.name(), failure.toString());
+              // It may exist all the same, and is then deleted as garbage.
+              catalog.add(file, 0);
               parts.forEach(part -> part.onDone.accept(false));
               then.run();
             });

@@ -40,6 +40,7 @@ public final class DiskContents implements TopicLog.Recorder {
   Set<Long> segmentsAwaited = Set.of();
 
   private final Disk disk;
+  private final BadSectors sectors;
   private final ClusterSpec cluster;
   private final LogSettings settings;
   private final NavigableMap<Long, StoredFile> segments = new TreeMap<>();
@@ -53,6 +54,7 @@ public final class DiskContents implements TopicLog.Recorder {
 
   private DiskContents(Disk disk, ClusterSpec cluster, LogSettings settings) {
     this.disk = disk;
+    sectors = new BadSectors(disk);
     floorFiles = new FloorFiles(disk);
     memory = new RunMemory(settings);
     this.cluster = cluster;
@@ -63,7 +65,7 @@ public final class DiskContents implements TopicLog.Recorder {
   public static DiskContents load(Disk disk, ClusterSpec cluster, LogSettings settings)
       throws IOException {
     DiskContents contents = new DiskContents(disk, cluster, settings);
-    List<Floors> floors = contents.floorFiles.load();
+    List<Floors> floors = contents.floorFiles.load(contents.sectors);
     contents.listFiles();
     contents.freeBytes = disk.freeBytes();
     contents.loadImage();
@@ -75,10 +77,13 @@ public final class DiskContents implements TopicLog.Recorder {
       }
       contents.loadExtents();
     }
-    if (contents.damaged) {
+    contents.sectors.requireAnyRead();
+    // Zeros in a segment's last batch would pass for a write that was torn, and never acknowledged.
+    if (contents.damaged
+        || contents.segments.values().stream().anyMatch(contents.sectors::foundIn)) {
       contents.topics.values().forEach(log -> log.restore(log.term(), false));
     }
-    contents.remnants.settle(disk, contents.topics, contents::emptyLog);
+    contents.remnants.settle(disk, contents.sectors, contents.topics, contents::emptyLog);
     return contents;
   }
 
@@ -124,7 +129,7 @@ public final class DiskContents implements TopicLog.Recorder {
       return;
     }
     StoredFile newest = indexes.getLast();
-    Optional<Layout> layout = Layout.read(disk, newest);
+    Optional<Layout> layout = Layout.read(sectors, newest);
     Optional<Image> found = layout.flatMap(Layout::image);
     if (found.isEmpty()) {
       LOG.warn("{} is damaged, so every topic will be fetched from its peers", newest.name());
@@ -178,7 +183,7 @@ public final class DiskContents implements TopicLog.Recorder {
 
   private byte[] read(StoredFile segment) throws IOException {
     byte[] bytes = new byte[Math.toIntExact(segment.size)];
-    try (DiskFile file = disk.open(segment.name())) {
+    try (DiskFile file = sectors.open(segment.name())) {
       file.sync();
       file.read(0, bytes, 0, bytes.length);
     }
@@ -257,7 +262,7 @@ public final class DiskContents implements TopicLog.Recorder {
       if (file.kind == StoredFile.Kind.JOURNAL) {
         continue;
       }
-      Optional<Layout> layout = Layout.read(disk, file);
+      Optional<Layout> layout = Layout.read(sectors, file);
       if (layout.isEmpty()) {
         LOG.warn("{} is damaged; its entries will be fetched from a peer", file.name());
         damagedFiles++;

@@ -70,11 +70,11 @@ final class Framed {
       }
       size += drain(out, file, size);
       file.sync();
+      disk.rename(draft, name);
     } catch (IOException e) {
       disk.delete(draft);
       throw e;
     }
-    disk.rename(draft, name);
     disk.syncDirectory();
     return size;
   }

@@ -188,6 +188,10 @@ final class ImageWriter {
     }
     List<MemoryExtent> left =
         task.regrouped.extents.stream().filter(extent -> !flushed.contains(extent)).toList();
+    if (left.isEmpty() && !flushed.isEmpty()) {
+      // An earlier attempt may have written it, and no later one replaces it. It goes as garbage.
+      catalog.add(task.regrouped.file, 0);
+    }
     var regrouped = new Regrouped(task.regrouped.file, left, task.regrouped.memory);
     return new Task(
         task.file, task.logs, new Image(task.image.nextBatch(), topics), task.extents, regrouped);
