@@ -9,3 +9,5 @@ Found by an independent test of queries in 0.7.0.
 **Fix.** 3af6086e forgets every region's entries for the query, so the second attempt reuses nothing and cannot end that way.
 
 **Test.** `ResultCacheTest.aPanelThatGrowsInEveryRegionBeginsAgainOnlyOnce`.
+
+**A wrong start.** The first test passed without the fix. Its panel was too large to be cached at all, and then too small to outgrow its room.

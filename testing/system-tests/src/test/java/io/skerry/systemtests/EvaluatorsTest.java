@@ -197,7 +197,7 @@ class EvaluatorsTest {
         Map.of(
                 "{__name__=~'odd.+'}",
                 7,
-                "odd_v{U__feeder_2d_id='7',U__U____a='b',U___31__fc_='c'}",
+                "odd_v{U__feeder_2d_id='7',U__a='b',U___31__fc_='c'}",
                 1,
                 "U__odd__v_2e_x",
                 2,
@@ -209,6 +209,33 @@ class EvaluatorsTest {
       assertThat(client(reader).get(path).at("/data/result/0/value/1").asString(""))
           .as(selector.getKey())
           .isEqualTo(selector.getValue().toString());
+    }
+  }
+
+  @Test
+  void whatPrometheus2WritesBackKeepsItsEscapedNames() throws Exception {
+    cluster.write("back,feeder-id=7,site=a v=1 %d000000".formatted(START));
+    write(skerry, series("U__feeder_2d_id=7,__name__=back_v,site=b", List.of(sample(START, 2))));
+    write(skerry, series("__name__=U__back_2e_w", List.of(sample(START, 4))));
+    for (var query :
+        Map.of(
+                "sum by (U__feeder_2d_id) (back_v)",
+                "3",
+                "sum(back_v{U__feeder_2d_id='7'})",
+                "3",
+                "back_v{U__feeder_2d_id!='7'}",
+                "",
+                "U__back_2e_w",
+                "4")
+            .entrySet()) {
+      String path =
+          "/api/v1/query?time="
+              + (START / 1000 + 1)
+              + "&query="
+              + StoreClient.escape(query.getKey());
+      assertThat(client(reader).get(path).at("/data/result/0/value/1").asString(""))
+          .as(query.getKey())
+          .isEqualTo(query.getValue());
     }
   }
 

@@ -48,10 +48,10 @@ enum LegacyNames {
   }
 
   private boolean keeps(String name) {
-    return valid.matcher(name).matches() && !name.startsWith(PREFIX);
+    return valid.matcher(name).matches();
   }
 
-  /** No two names give the same, since one that looks escaped is escaped too. */
+  /** An escaped name stays as it is, since Prometheus may hold the same series itself. */
   String escape(String name) {
     if (keeps(name)) {
       return name;

@@ -59,9 +59,9 @@ final class RemoteReadEndpoint {
     List<ReadTask.Filter> filters = new ArrayList<>();
     List<Pipeline> pipelines = new ArrayList<>();
     for (RemoteReadRequest.Query query : queries) {
-      if (query.hasTime()) {
-        request.setSubject(new Subject(query.selector(), query.endMillis() - query.startMillis()));
-        ReadTask.Evaluate one = rawPoints(query);
+      for (String selector : query.selectors()) {
+        request.setSubject(new Subject(selector, query.endMillis() - query.startMillis()));
+        ReadTask.Evaluate one = rawPoints(query, selector);
         filters.addAll(one.filters());
         pipelines.addAll(one.pipelines());
       }
@@ -70,9 +70,13 @@ final class RemoteReadEndpoint {
         filters.isEmpty()
             ? Collections.emptyIterator()
             : fetch(new ReadTask.Evaluate(filters, pipelines), request).iterator();
-    return queries.stream()
-        .map(query -> query.hasTime() ? sorted(found.next(), request) : List.<RemoteSeries>of())
-        .toList();
+    List<List<RemoteSeries>> results = new ArrayList<>();
+    for (RemoteReadRequest.Query query : queries) {
+      List<Partial> ofQuery = new ArrayList<>();
+      query.selectors().forEach(_ -> ofQuery.addAll(found.next()));
+      results.add(sorted(ofQuery, request));
+    }
+    return results;
   }
 
   private static List<List<Partial>> fetch(ReadTask.Evaluate all, Request request)
@@ -96,7 +100,7 @@ final class RemoteReadEndpoint {
    * As for a range selector, but with the stale markers, which only an instant selector's function
    * sees. Unlike an export's, this task takes its turn on the storage nodes.
    */
-  private static ReadTask.Evaluate rawPoints(RemoteReadRequest.Query query) {
+  private static ReadTask.Evaluate rawPoints(RemoteReadRequest.Query query, String selector) {
     Grid end = Grid.instant(query.endMillis());
     long rangeMillis = query.endMillis() - query.startMillis() + 1;
     var range =
@@ -104,7 +108,7 @@ final class RemoteReadEndpoint {
             RangeFunction.LATEST, end, end, rangeMillis, Scalars.UNUSED, Scalars.UNUSED, 0);
     var selection =
         new Selection(
-            Parser.parseFilter(query.selector()),
+            Parser.parseFilter(selector),
             range.minNanos(),
             range.maxNanos(),
             Selection.Need.ALL_POINTS);

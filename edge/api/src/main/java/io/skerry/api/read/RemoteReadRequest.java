@@ -14,7 +14,6 @@ import io.skerry.series.Labels;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 
 /**
  * Prometheus' {@code ReadRequest}. Its hints are not read, since no answer may depend on them.
@@ -26,6 +25,7 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
   static final int BYTES_MAX = 128 << 10;
 
   private static final int QUERIES_MAX = 1000;
+  private static final int ESCAPED_MAX = 6;
   private static final List<String> OPERATORS = List.of("=", "!=", "=~", "!~");
   private static final long SAMPLES = 0;
   private static final long STREAMED_XOR_CHUNKS = 1;
@@ -33,13 +33,10 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
   /**
    * Both bounds are inclusive.
    *
-   * @param selector its matchers in PromQL, so that they meet the limits of any other selector
+   * @param selectors its matchers in PromQL, so that they meet the limits of any other selector. No
+   *     series matches two
    */
-  record Query(long startMillis, long endMillis, String selector) {
-    boolean hasTime() {
-      return startMillis <= endMillis;
-    }
-  }
+  record Query(long startMillis, long endMillis, List<String> selectors) {}
 
   /** If {@code legacy}, its names may be {@linkplain LegacyNames escaped}. */
   static RemoteReadRequest decode(byte[] snappy, boolean legacy) {
@@ -74,21 +71,50 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
   }
 
   private static Query query(UnknownFieldSet query, boolean legacy) throws IOException {
-    var selector = new StringJoiner(",", "{", "}");
+    List<String> selectors = List.of("");
     for (ByteString bytes : query.getField(3).getLengthDelimitedList()) {
       UnknownFieldSet matcher = UnknownFieldSet.parseFrom(bytes);
       long type = number(matcher, 1);
       if (type < 0 || type >= OPERATORS.size()) {
         throw QueryException.badRequest("a matcher has the unknown type " + type);
       }
-      String name = legacy ? LegacyNames.LABEL.unescape(text(matcher, 2)) : text(matcher, 2);
-      String operator = OPERATORS.get((int) type);
-      boolean namesMetric = name.equals(Labels.METRIC_NAME) && !operator.endsWith("~");
-      String value =
-          legacy && namesMetric ? LegacyNames.METRIC.unescape(text(matcher, 3)) : text(matcher, 3);
-      selector.add(Labels.quoteName(name) + operator + Labels.quote(value));
+      List<String> cases =
+          casesOf(text(matcher, 2), OPERATORS.get((int) type), text(matcher, 3), legacy);
+      selectors =
+          selectors.stream()
+              .flatMap(
+                  first -> cases.stream().map(last -> first.isEmpty() ? last : first + "," + last))
+              .toList();
+      if (selectors.size() > 1 << ESCAPED_MAX) {
+        throw QueryException.badRequest(
+            "a query may have " + ESCAPED_MAX + " matchers with escaped names");
+      }
     }
-    return new Query(millis(query, 1), millis(query, 2), selector.toString());
+    long start = millis(query, 1);
+    long end = millis(query, 2);
+    return new Query(
+        start,
+        end,
+        end < start ? List.of() : selectors.stream().map(each -> "{" + each + "}").toList());
+  }
+
+  /** An escaped name may also be stored as it is, as when Prometheus has written a result back. */
+  private static List<String> casesOf(String name, String operator, String value, boolean legacy) {
+    String asSent = Labels.quoteName(name) + operator + Labels.quote(value);
+    String label = LegacyNames.LABEL.unescape(name);
+    String metric = LegacyNames.METRIC.unescape(value);
+    if (legacy && !label.equals(name)) {
+      String plain = Labels.quoteName(label);
+      return List.of(
+          plain + "!=''," + plain + operator + Labels.quote(value), plain + "=''," + asSent);
+    } else if (legacy
+        && name.equals(Labels.METRIC_NAME)
+        && !operator.endsWith("~")
+        && !metric.equals(value)) {
+      String plain = name + operator + Labels.quote(metric);
+      return operator.equals("=") ? List.of(plain, asSent) : List.of(plain + "," + asSent);
+    }
+    return List.of(asSent);
   }
 
   /** The client lists what it accepts, the best first, either packed or one by one. */

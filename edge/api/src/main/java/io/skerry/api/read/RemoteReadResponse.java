@@ -21,7 +21,7 @@ final class RemoteReadResponse {
       "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse";
 
   /** Clients take frames of up to 50 MB, and not all of them join a series that has several. */
-  private static final int FRAME_BYTES = 32 << 20;
+  private static final int SERIES_BYTES_MAX = 49_990_000;
 
   /** Snappy refers no further back than this, so parts of this size pack as well as the whole. */
   private static final int SNAPPY_PART_BYTES = 64 << 10;
@@ -85,12 +85,15 @@ final class RemoteReadResponse {
       for (RemoteSeries series : results.get(query)) {
         long[] millis = series.millis();
         for (int from = 0; from < series.size(); from += XorChunk.SAMPLES_MAX) {
-          if (message.size() == 0) {
+          if (from == 0) {
             writeLabels(series.labels().key());
           }
           int to = Math.min(series.size(), from + XorChunk.SAMPLES_MAX);
           writeChunk(millis[from], millis[to - 1], chunk.encode(millis, series.values(), from, to));
-          if (to == series.size() || message.size() >= FRAME_BYTES) {
+          if (message.size() > SERIES_BYTES_MAX) {
+            throw QueryException.execution(
+                "one series' chunks take over 50 MB: ask for a shorter time");
+          } else if (to == series.size()) {
             sendFrame(query);
           }
         }
