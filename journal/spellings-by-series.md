@@ -61,7 +61,10 @@ An import of `grid_power_max::grid` leaves an entry that says so, and that sende
 
 ## Costs
 
-- Each series with a spelling costs a look-up in each buffer, where it was one for each schema.
-- A manifest, and so the heap, takes up to 1.4 MB for a region, where it was 0.2 MB. That is not charged to `--write-buffer`.
+- Each series with a spelling costs a look-up in each buffer, where it was one for each schema. In a loop of its own that took 0.1 µs a series among 13,000, and 0.5 µs among a million, on 32 cores at a load of 75. The whole cluster was not measured.
+- A manifest, and so the heap, takes up to 1.4 MB for a region, where it was 0.2 MB. That is not charged to `--write-buffer`. One `--small` node took over all of 160 regions, over which 400 hosts had each sent 85,000 names.
 - An OTLP sender that changes a spelling, and keeps every label, is now renamed as a line's sender is. It cannot be told from a second sender. `status` reports it.
+- A new spelling of a known series does not count toward a limit on new series, and OTLP has any number of them. The leader would have to refuse a series whose spelling it has merely forgotten, which is worse.
+- An InfluxDB delete by measurement and field is refused only where a series is renamed. So it now takes the other spelling under other tags too, as it did in 0.6.0.
+- Within one request, two OTLP spellings are no longer reported in `partialSuccess`, since the region keeps both.
 - A purge leaves the entry of an erased series, which is a 64-bit hash of its name and all its labels.

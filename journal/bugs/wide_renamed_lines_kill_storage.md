@@ -11,4 +11,4 @@ No limit or format changed, so entries that 0.7.0 logged replay, under the names
 
 **Cost.** A schema with a renamed field is sorted by whole names, and not by suffixes.
 
-**Test.** `RenamedFieldsTest.wideLinesTakeNoMoreForBeingRenamed`.
+**Test.** `RenamedFieldsTest.wideLinesTakeNoMoreForBeingRenamed`. Without the fix its buffer took 78 MB for 5. Storage nodes that this write had killed on 0.7.0 started on the new build, and the three series that were checked had all their points.
