@@ -223,6 +223,7 @@ final class ActiveController implements ControllerNode.Duty {
         balancer.everySecond(this::placer);
         splitPolicy.everySecond();
       }
+      regionKeeper.spreadFollowers(this::placer);
       Topics topics = views.topics();
       views.publishMetrics(topics, true);
       views.announceOutage(topics);
@@ -274,7 +275,8 @@ final class ActiveController implements ControllerNode.Duty {
               long bytesPerSecond,
               boolean lowOnDisk,
               List<String> logsAside,
-              boolean saturated) -> {
+              boolean saturated,
+              boolean storeless) -> {
         process.replicas = replicas;
         node.journalBytesPerSecond = bytesPerSecond;
         if (lowOnDisk && !node.lowOnDisk) {
@@ -282,6 +284,7 @@ final class ActiveController implements ControllerNode.Duty {
         }
         node.lowOnDisk = lowOnDisk;
         node.logsAside = logsAside;
+        node.storeless = storeless;
         node.saturation.onStatus(saturated, around.ticks().now());
       }
       case NodeStatus.Gateway(boolean needsIdentity) when needsIdentity ->

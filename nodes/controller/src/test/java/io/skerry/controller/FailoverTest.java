@@ -12,6 +12,7 @@ import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest {
@@ -217,6 +218,38 @@ class FailoverTest {
       assertThat(region.followers()).hasSize(1).doesNotContain("s1", region.leader());
       assertThat(cluster.gateway.routes().followers(region.id())).hasSize(1);
     }
+  }
+
+  @Test
+  void aFollowerLeavesTheZoneThatItsLeaderMovesTo() {
+    var cluster = new ModelCluster(1, SimWorld.spec(12, 2, 3), STILL.withFollowers(1), 1);
+    cluster.addStorageInZones(6);
+    cluster.awaitServed(5_000);
+    cluster.run(2_000);
+
+    for (var region : cluster.listRegions()) {
+      int follower = Integer.parseInt(region.followers().getFirst().substring(1));
+      assertThat(cluster.call(new AdminRequest.Move(region.id(), "s" + ((follower + 2) % 6 + 1))))
+          .isInstanceOf(AdminReply.Moved.class);
+    }
+
+    cluster.await("followers in other zones", 3_000, () -> followersAreApart(cluster));
+  }
+
+  @Test
+  void followersGoToAZoneThatComesLater() {
+    var cluster = ModelCluster.running(1, 40, 2, STILL.withFollowers(1));
+    cluster.run(130_000);
+
+    cluster.start(cluster.world.addHost(Role.STORAGE, "s3", "far"));
+
+    cluster.await("followers in other zones", 7_000, () -> followersAreApart(cluster));
+  }
+
+  private static boolean followersAreApart(ModelCluster cluster) {
+    UnaryOperator<String> zoneOf = node -> cluster.world.host(node).info().zone();
+    return cluster.listRegions().stream()
+        .noneMatch(it -> zoneOf.apply(it.leader()).equals(zoneOf.apply(it.followers().getFirst())));
   }
 
   @Test

@@ -94,6 +94,17 @@ class TopicKeeperTest {
   }
 
   @Test
+  void aHandOverIsNoOutageUnlessItLasts() {
+    topics.getLast().leader = "";
+    cluster.run(1_500);
+    assertThat(cluster.call(new AdminRequest.ListProblems()).toString()).doesNotContain("blocked");
+
+    cluster.run(3_000);
+    assertThat(cluster.call(new AdminRequest.ListProblems()).toString())
+        .contains("log topic 5 are blocked");
+  }
+
+  @Test
   void withNoControllerTheGatewaySaysSo() {
     GatewayLink gateway = cluster.gateways.values().iterator().next();
     cluster.controllers.keySet().forEach(id -> cluster.world.host(id).kill());

@@ -326,6 +326,11 @@ public final class LogNode implements Node {
     }
 
     @Override
+    public boolean storeless() {
+      return directory.storeless();
+    }
+
+    @Override
     public boolean lowOnDisk() {
       return host != null && !takesWrites(host.store());
     }

@@ -54,6 +54,11 @@ public final class LogLink extends ControlLink {
       return List.of();
     }
 
+    /** Whether it has for seconds tried in vain to use the object store. */
+    default boolean storeless() {
+      return false;
+    }
+
     /** Whether entries are queueing on any of its links. */
     default boolean saturated() {
       return false;
@@ -133,7 +138,8 @@ public final class LogLink extends ControlLink {
         bytesPerSecond,
         listener.lowOnDisk(),
         listener.logsAside(),
-        listener.saturated());
+        listener.saturated(),
+        listener.storeless());
   }
 
   @Override

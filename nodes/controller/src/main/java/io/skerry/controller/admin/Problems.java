@@ -161,6 +161,15 @@ public final class Problems {
             .formatted(names(down)));
   }
 
+  static Problem ofStorelessLogNodes(List<String> nodes) {
+    return new Problem(
+        false,
+        "The object store is failing for " + named("log node", nodes) + ".",
+        "Calls have failed or hung for seconds. A log node needs the store to start, to take a"
+            + " replica, and to replace a peer.",
+        "Mend the store, or the nodes' network or credentials. Their logs have the error.");
+  }
+
   static Problem ofLogsAside(String node, List<String> logs) {
     return new Problem(
         false,
@@ -374,7 +383,11 @@ public final class Problems {
 
   private void addDownNodes(List<Problem> found) {
     List<String> replicas =
-        topics.stream().flatMap(topic -> topic.replicas().stream()).distinct().toList();
+        topics.stream()
+            .filter(this::isToldOfWhenShort)
+            .flatMap(topic -> topic.replicas().stream())
+            .distinct()
+            .toList();
     List<String> down =
         select(
             nodes.values(),
@@ -390,6 +403,11 @@ public final class Problems {
               "Start %s again. If %s is gone for good, take it off the list with POST /admin/nodes/%s/forget."
                   .formatted(names(down), one ? "it" : "one", one ? down.getFirst() : "ID")));
     }
+  }
+
+  /** No problem names a topic that only awaits its next leader. */
+  private boolean isToldOfWhenShort(TopicView topic) {
+    return topic.blocked() || !topic.leader().isEmpty() || downAmong(topic.replicas()).size() > 1;
   }
 
   /** A founder that has never joined is not listed, and counts as down. */

@@ -23,6 +23,7 @@ import io.skerry.controller.cluster.Topics;
 import io.skerry.controller.health.WaitBoard;
 import io.skerry.controller.placement.Quarantine;
 import io.skerry.controller.process.Surroundings;
+import io.skerry.controller.process.Ticks;
 import io.skerry.controller.splits.SplitPolicy;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -45,6 +46,9 @@ public final class Views {
   private static final int HOT_KEYS_TOLD = 8;
   private static final int LOST_FILES_TOLD = 8;
 
+  /** A new leader may take a second to say that it serves, and looks are a second apart. */
+  private static final int HAND_OVER_TICKS = 3 * Ticks.PER_SECOND;
+
   private final Surroundings around;
   private final Roster roster;
   private final RegionMap regions;
@@ -56,6 +60,9 @@ public final class Views {
   private final SortedMap<Integer, String> stuck = new TreeMap<>();
 
   private final BitSet blockedTopics = new BitSet();
+
+  /** By topic, the tick until which it may merely be changing its leader. */
+  private final Map<Integer, Long> excusedUntil = new HashMap<>();
 
   public Views(Surroundings around, Roster roster, RegionMap regions, WaitBoard waits) {
     this.around = around;
@@ -85,7 +92,19 @@ public final class Views {
   }
 
   public Topics topics() {
-    return new Topics(regions.layout(), roster, this::inUse, blockedTopics::get);
+    long now = around.ticks().now();
+    Topics topics =
+        new Topics(
+            regions.layout(),
+            roster,
+            this::inUse,
+            blockedTopics::get,
+            topic -> !blockedTopics.get(topic) && now < excusedUntil.getOrDefault(topic, 0L));
+    topics
+        .ids()
+        .filter(id -> topics.serves(id) || topics.ledUnheard(id))
+        .forEach(id -> excusedUntil.put(id, now + HAND_OVER_TICKS));
+    return topics;
   }
 
   private boolean inUse(int topic) {
@@ -164,6 +183,14 @@ public final class Views {
     roster.withRole(Role.LOG).stream()
         .filter(node -> !node.logsAside.isEmpty())
         .forEach(node -> problems.add(Problems.ofLogsAside(node.id(), node.logsAside)));
+    List<String> storeless =
+        roster.withRole(Role.LOG).stream()
+            .filter(node -> node.up() && node.storeless)
+            .map(Member::id)
+            .toList();
+    if (!storeless.isEmpty()) {
+      problems.add(Problems.ofStorelessLogNodes(storeless));
+    }
     regions.all().stream()
         .filter(SplitPolicy::hasHotKey)
         .limit(HOT_KEYS_TOLD)

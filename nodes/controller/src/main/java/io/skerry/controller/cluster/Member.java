@@ -102,6 +102,9 @@ public final class Member {
   public boolean lowOnDisk;
   public long lowOnDiskSince;
 
+  /** Whether a log node cannot use the object store, and so can neither join nor change a topic. */
+  public boolean storeless;
+
   /** The logs of other histories that a log node keeps. */
   public List<String> logsAside = List.of();
 
@@ -189,6 +192,10 @@ public final class Member {
     return involved.isEmpty()
         && leads.isEmpty()
         && (role() != Role.STORAGE || down() || (process != null && process.leadsNothing()));
+  }
+
+  public boolean cannotTakeReplica() {
+    return lowOnDisk || storeless;
   }
 
   public int leadsIn(int topic) {

@@ -21,6 +21,7 @@ public final class Topics {
   private final RegionLayout layout;
   private final IntPredicate inUse;
   private final IntPredicate wasBlocked;
+  private final IntPredicate servedLately;
   private final @Nullable TopicStatus[] newest;
   private final @Nullable Member[] leaders;
   private final List<List<String>> waiting = new ArrayList<>();
@@ -37,8 +38,15 @@ public final class Topics {
    *
    * @param inUse false for a topic that a split has added, until it has its first region
    * @param wasBlocked whether an earlier look found the topic blocked
+   * @param servedLately whether one found it serving, less long ago than a hand-over may take
    */
-  public Topics(RegionLayout layout, Roster roster, IntPredicate inUse, IntPredicate wasBlocked) {
+  public Topics(
+      RegionLayout layout,
+      Roster roster,
+      IntPredicate inUse,
+      IntPredicate wasBlocked,
+      IntPredicate servedLately) {
+    this.servedLately = servedLately;
     this.inUse = inUse;
     this.wasBlocked = wasBlocked;
     this.layout = layout;
@@ -100,9 +108,22 @@ public final class Topics {
       return false;
     }
     return !serves(topic)
+        && !ledUnheard(topic)
+        && (2 * votersDown(topic) >= voters(topic).size() || !servedLately.test(topic))
         && voters(topic).stream().anyMatch(joined::contains)
         && inUse.test(topic)
         && (wasBlocked.test(topic) || voters(topic).stream().noneMatch(unheard::contains));
+  }
+
+  /** Whether all other voters say that they follow a leader which counts as down here. */
+  public boolean ledUnheard(int topic) {
+    return leaders[topic] == null
+        && votersDown(topic) > 0
+        && readyFollowers(topic).size() >= Math.max(1, voters(topic).size() - 1);
+  }
+
+  private long votersDown(int topic) {
+    return voters(topic).stream().filter(down::contains).count();
   }
 
   /**
@@ -126,7 +147,7 @@ public final class Topics {
         : voters(topic).stream().filter(down::contains).sorted().toList();
   }
 
-  private boolean serves(int topic) {
+  public boolean serves(int topic) {
     TopicStatus status = newest[topic];
     return status != null && status.serving();
   }

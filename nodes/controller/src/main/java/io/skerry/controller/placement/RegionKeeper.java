@@ -12,10 +12,14 @@ import io.skerry.controller.state.Change.Placement;
 import io.skerry.controller.state.Change.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,9 @@ public final class RegionKeeper {
 
   private static final int SETTLE_TICKS = 2 * Ticks.PER_SECOND;
 
+  /** So that the first node of a zone to return is not given every follower at once. */
+  private static final int SPREAD_TO_A_NODE_PER_SECOND = 8;
+
   private final Surroundings around;
   private final Roster roster;
   private final RegionMap regions;
@@ -39,6 +46,9 @@ public final class RegionKeeper {
 
   /** Regions that lack a leader or follower for want of a node. */
   private final Set<Integer> wanting = new TreeSet<>();
+
+  /** Regions with a follower in their leader's zone. */
+  private final Set<Integer> huddled = new TreeSet<>();
 
   /**
    * Whether the storage nodes are joining a new controller, or coming back from all being down.
@@ -221,5 +231,44 @@ public final class RegionKeeper {
     if (!followers.equals(placement.followers())) {
       regions.place(region, placement.withFollowers(followers));
     }
+    if (followerBesideLeader(region).isPresent()) {
+      huddled.add(region.id);
+    }
+  }
+
+  /** Call once a second. Replaces some followers that are in their leader's zone. */
+  public void spreadFollowers(Supplier<Placer> placer) {
+    if (gathering
+        || recovery.underWay()
+        || huddled.isEmpty()
+        || placer.get().nodes().stream().map(Member::zone).distinct().count() < 2) {
+      return;
+    }
+    Map<Member, Integer> given = new HashMap<>();
+    for (int id : List.copyOf(huddled)) {
+      Region region = regions.get(id);
+      Member beside = followerBesideLeader(region).orElse(null);
+      if (beside == null) {
+        huddled.remove(id);
+      } else if (region.uncommitted == 0 && region.atRest() && Quarantine.safeToFollow(region)) {
+        List<String> followers = new ArrayList<>(region.placement.followers());
+        Member next = placer.get().followerFor(region.placement, followers, beside.zone());
+        // A new follower needs the store to open, and the old one is better than none.
+        if (next != null && !next.zone().equals(beside.zone()) && !next.storage.storeTroubled()) {
+          followers.set(followers.indexOf(beside.id()), next.id());
+          regions.place(region, region.placement.withFollowers(followers));
+          if (given.merge(next, 1, Integer::sum) == SPREAD_TO_A_NODE_PER_SECOND) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  private Optional<Member> followerBesideLeader(Region region) {
+    return region.placement.followers().stream()
+        .map(roster::get)
+        .filter(follower -> follower.zone().equals(roster.get(region.placement.leader()).zone()))
+        .findFirst();
   }
 }

@@ -298,7 +298,7 @@ public final class Splitter {
       chosen.add(
           Collections.min(
               candidates,
-              Comparator.<Member, Boolean>comparing(node -> node.lowOnDisk)
+              Comparator.comparing(Member::cannotTakeReplica)
                   .thenComparingLong(
                       node ->
                           chosen.stream().filter(other -> other.zone().equals(node.zone())).count())

@@ -17,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,9 @@ public final class TopicKeeper {
   /** How long a node must have been up before it is given replicas or leaders just to even out. */
   private static final int STABLE_TICKS = 10 * Ticks.PER_SECOND;
 
+  /** The followers of a leader that has died say so sooner. */
+  private static final int REVIEWS_UNTIL_DEPOSED = 3;
+
   private final Surroundings around;
   private final Roster roster;
   private final long activatedAt;
@@ -49,6 +54,10 @@ public final class TopicKeeper {
   private final Map<Integer, List<Member>> goals = new TreeMap<>();
 
   private final Map<Member, Integer> copying = new HashMap<>();
+
+  /** By topic, for how many reviews running it has been {@link Topics#ledUnheard}. */
+  private final Map<Integer, Integer> reviewsUnheard = new HashMap<>();
+
   private final LeaderPlan leaderPlan;
   private int transfersLeft;
 
@@ -67,6 +76,7 @@ public final class TopicKeeper {
     @Nullable Member[] planned = plan(topics);
     transfersLeft = settled() ? TRANSFERS_PER_REVIEW : 0;
     for (int topic = 0; topic < topics.count(); topic++) {
+      deposeIfUnheard(topics, topic);
       Member leader = topics.leader(topic);
       if (leader == null || leader.process == null) {
         continue;
@@ -90,16 +100,48 @@ public final class TopicKeeper {
         around
             .link()
             .send(leader.address(), new ControlMessage.Reconfigure(session, topic, voters));
-      } else {
-        Member next = betterLeader(topics, topic, leader, planned[topic]);
-        if (next != null) {
-          LOG.info("topic {}: asking {} to hand over to {}", topic, leader.id(), next.id());
-          around
-              .link()
-              .send(leader.address(), new ControlMessage.TransferLeader(session, topic, next.id()));
-        }
+      }
+      Member next = null;
+      if (leader.storeless
+          && (goal != null || topics.inSync(topic).size() < ClusterSpec.REPLICAS)) {
+        // Each change of members goes through the leader's own link to the store.
+        next = successor(topics, topic, leader).filter(node -> !node.storeless).orElse(null);
+      } else if (goal == null) {
+        next = betterLeader(topics, topic, leader, planned[topic]);
+      }
+      if (next != null) {
+        LOG.info("topic {}: asking {} to hand over to {}", topic, leader.id(), next.id());
+        around
+            .link()
+            .send(leader.address(), new ControlMessage.TransferLeader(session, topic, next.id()));
       }
     }
+  }
+
+  /** Flushes, splits and changes of members wait for a leader that this controller can reach. */
+  private void deposeIfUnheard(Topics topics, int topic) {
+    if (!topics.ledUnheard(topic)) {
+      reviewsUnheard.remove(topic);
+      return;
+    }
+    int reviews = reviewsUnheard.merge(topic, 1, Integer::sum);
+    List<Member> heirs = heirs(topics, topic);
+    if (reviews % REVIEWS_UNTIL_DEPOSED == 0 && !heirs.isEmpty()) {
+      // They take turns, since one may be unable to stand.
+      askToLead(topics, topic, heirs.get(reviews / REVIEWS_UNTIL_DEPOSED % heirs.size()));
+    }
+  }
+
+  private static List<Member> heirs(Topics topics, int topic) {
+    return topics.readyFollowers(topic).stream().filter(TopicKeeper::mayLead).toList();
+  }
+
+  private void askToLead(Topics topics, int topic, Member heir) {
+    LOG.info("topic {}: asking {} to take the lead", topic, heir.id());
+    Session session = Objects.requireNonNull(heir.process).session;
+    around
+        .link()
+        .send(heir.address(), new ControlMessage.TakeLead(session, topic, topics.term(topic)));
   }
 
   /**
@@ -137,16 +179,10 @@ public final class TopicKeeper {
       if (leader == null || !leader.pace.slow()) {
         continue;
       }
-      List<Member> heirs =
-          topics.readyFollowers(topic).stream().filter(TopicKeeper::mayLead).toList();
+      List<Member> heirs = heirs(topics, topic);
       if (heirs.size() >= ClusterSpec.REPLICAS - 1) {
         Member best = planned[topic];
-        Member heir = best != null && heirs.contains(best) ? best : heirs.getFirst();
-        LOG.info("topic {}: asking {} to take over from {}", topic, heir.id(), leader.id());
-        Session session = Objects.requireNonNull(heir.process).session;
-        around
-            .link()
-            .send(heir.address(), new ControlMessage.TakeLead(session, topic, topics.term(topic)));
+        askToLead(topics, topic, best != null && heirs.contains(best) ? best : heirs.getFirst());
       }
     }
   }
@@ -172,13 +208,16 @@ public final class TopicKeeper {
         && goal.stream().allMatch(node -> node.usable() || voters.contains(node.id()));
   }
 
-  /** Whether a node that has yet to vote has long had no room for its copy, while a spare has. */
+  /**
+   * Whether a node that has yet to vote lacks the room or the store for its copy, unlike a spare.
+   */
   private boolean stuck(Topics topics, int topic, Member node) {
-    return node.lowOnDisk
-        && overdue(node.lowOnDiskSince)
+    return (node.storeless || (node.lowOnDisk && overdue(node.lowOnDiskSince)))
         && !topics.voters(topic).contains(node.id())
         && roster.usable(Role.LOG).stream()
-            .anyMatch(spare -> !spare.lowOnDisk && !topics.replicas(topic).contains(spare.id()));
+            .anyMatch(
+                spare ->
+                    !spare.cannotTakeReplica() && !topics.replicas(topic).contains(spare.id()));
   }
 
   private void expect(Topics topics, int topic, List<Member> goal) {
@@ -259,7 +298,7 @@ public final class TopicKeeper {
     return usable.stream()
         .filter(node -> !topics.replicas(topic).contains(node.id()) && !kept.contains(node))
         .min(
-            Comparator.<Member, Boolean>comparing(node -> node.lowOnDisk)
+            Comparator.comparing(Member::cannotTakeReplica)
                 .thenComparingLong(node -> inZone(kept, node))
                 .thenComparing(node -> node.pace.slow())
                 .thenComparing(node -> !topics.learners(topic).contains(node.id()))
@@ -272,7 +311,7 @@ public final class TopicKeeper {
       Topics topics, int topic, List<Member> kept, Member outgoing, Member incoming) {
     if (topics.inSync(topic).size() < ClusterSpec.REPLICAS
         || !stable(incoming)
-        || incoming.lowOnDisk) {
+        || incoming.cannotTakeReplica()) {
       return false;
     }
     long zoneGain = inZone(kept, outgoing) - inZone(kept, incoming);
@@ -288,12 +327,7 @@ public final class TopicKeeper {
    */
   private @Nullable Member betterLeader(
       Topics topics, int topic, Member leader, @Nullable Member planned) {
-    Member next =
-        topics.inSync(topic).stream()
-            .map(roster::find)
-            .filter(node -> node != null && mayLead(node) && !node.equals(leader))
-            .min(Comparator.comparingInt(topics::ledBy))
-            .orElse(null);
+    Member next = successor(topics, topic, leader).orElse(null);
     if (next == null || leader.record.drained()) {
       return next;
     }
@@ -303,9 +337,17 @@ public final class TopicKeeper {
             && topics.count() > 1
             && planned != null
             && !planned.equals(leader)
+            && !planned.storeless
             && topics.inSync(topic).contains(planned.id())
             && transfersLeft-- > 0;
     return transfers ? planned : null;
+  }
+
+  private Optional<Member> successor(Topics topics, int topic, Member leader) {
+    return topics.inSync(topic).stream()
+        .flatMap(id -> Stream.ofNullable(roster.find(id)))
+        .filter(node -> mayLead(node) && !node.equals(leader))
+        .min(Comparator.comparing((Member node) -> node.storeless).thenComparingInt(topics::ledBy));
   }
 
   private boolean stable(Member node) {

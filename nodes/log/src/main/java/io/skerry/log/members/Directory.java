@@ -33,6 +33,9 @@ public final class Directory {
   /** Changes are fetched one by one, so they must not pile up until a failure needs a reading. */
   private static final int TICKS_UNTIL_STALE = 600;
 
+  /** For how long readings or changes must fail or hang before the node says so. */
+  private static final int TICKS_UNTIL_STORELESS = 50;
+
   private record Reading(
       RegionLayout layout,
       Map<Integer, StoredMembership> memberships,
@@ -55,6 +58,11 @@ public final class Directory {
   private boolean reading;
   private boolean failing;
   private int ticksSinceRead = TICKS_BETWEEN_READS;
+  private int ticksUnread;
+  private int ticksUnpublished;
+
+  /** A change that has failed counts as given up unless it is tried again by then. */
+  private int ticksForRetry;
 
   /** Calls back after each reading. Readings never overlap, so each began after the last ended. */
   public Directory(NodeContext context, Runnable onRead) {
@@ -72,6 +80,11 @@ public final class Directory {
   /** Whether the store has answered in the last two seconds, and not failed since. */
   public boolean fresh() {
     return freshTicks > 0 && !failing;
+  }
+
+  /** Whether it has for seconds tried in vain to read the store, or to change members there. */
+  public boolean storeless() {
+    return Math.max(ticksUnread, ticksUnpublished) >= TICKS_UNTIL_STORELESS;
   }
 
   /** Every log node that has ever started, running or not. */
@@ -160,6 +173,9 @@ public final class Directory {
   public void tick() {
     wanted |= ++ticksSinceRead >= TICKS_UNTIL_STALE;
     freshTicks = Math.max(0, freshTicks - 1);
+    ticksForRetry = Math.max(0, ticksForRetry - 1);
+    ticksUnread = wanted || reading ? ticksUnread + 1 : 0;
+    ticksUnpublished = !publishing.isEmpty() || ticksForRetry > 0 ? ticksUnpublished + 1 : 0;
     proceed();
   }
 
@@ -175,6 +191,8 @@ public final class Directory {
             () -> membership.store(context.store(), topic),
             stored -> {
               publishing.remove(topic);
+              ticksForRetry = 0;
+              ticksUnpublished = 0;
               urgent = true;
               refresh();
               if (stored && membership.mayLeaveSurplus()) {
@@ -183,6 +201,7 @@ public final class Directory {
             },
             failure -> {
               publishing.remove(topic);
+              ticksForRetry = FRESH_TICKS;
               report(failure);
             });
   }
@@ -249,6 +268,7 @@ public final class Directory {
     }
     failing = false;
     known = true;
+    ticksUnread = 0;
     freshTicks = FRESH_TICKS;
     logNodes = result.nodes;
     gateways = result.gateways;

@@ -42,6 +42,7 @@ public sealed interface NodeStatus {
    * @param lowOnDisk whether it has too little room to admit new writes
    * @param logsAside the names of the logs of other histories that its disk keeps
    * @param saturated whether entries are queueing on any of its links
+   * @param storeless whether it has for seconds tried in vain to use the object store
    */
   @Tag(3)
   record Topics(
@@ -49,7 +50,8 @@ public sealed interface NodeStatus {
       long bytesPerSecond,
       boolean lowOnDisk,
       List<String> logsAside,
-      boolean saturated)
+      boolean saturated,
+      boolean storeless)
       implements NodeStatus {}
 
   /** Whether a gateway still lacks its {@link GatewayIdentity}. */
