@@ -4,7 +4,9 @@ package io.skerry.series;
  * What a rollup keeps of consecutive points of one series. A scan gives NaN for the values that its
  * {@link Selection.Use} does not need.
  *
- * @param count at least two
+ * @param resolutionMillis zero for a raw point
+ * @param count at least two in what a scan gives, which has single points among its others
+ * @param lastKind with {@code lastBits}, the last value as {@link Points} have it
  * @param falls the sum of the values that a lower one followed: what a counter lost by its resets
  */
 public record Bucket(
@@ -13,8 +15,22 @@ public record Bucket(
     long lastNanos,
     long count,
     double first,
-    double last,
+    byte lastKind,
+    long lastBits,
     double sum,
     double min,
     double max,
-    double falls) {}
+    double falls) {
+  public static Bucket ofPoint(long resolutionMillis, long nanos, byte kind, long bits) {
+    double value = Points.number(kind, bits);
+    return new Bucket(resolutionMillis, nanos, nanos, 1, value, kind, bits, value, value, value, 0);
+  }
+
+  public double last() {
+    return Points.number(lastKind, lastBits);
+  }
+
+  public boolean isStaleMarker() {
+    return lastBits == Points.STALE_BITS && lastKind == Points.FLOAT;
+  }
+}

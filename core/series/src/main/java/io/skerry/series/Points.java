@@ -53,8 +53,10 @@ public final class Points {
 
   /** The value of a point that is not a string, as the nearest double. */
   public double number(int index) {
-    long bits = values[index];
-    byte kind = kinds[index];
+    return number(kinds[index], values[index]);
+  }
+
+  static double number(byte kind, long bits) {
     if (kind == FLOAT) {
       return Double.longBitsToDouble(bits);
     }

@@ -38,7 +38,7 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
 
   /** Each field of a {@link Bucket} is at the time of its last point, but for {@link #FIRST}. */
   public enum Column {
-    /** Points that are kept as they are, since a summary of so few would be larger. */
+    /** Points that are kept as they are, since they are too few or too large to sum up. */
     POINTS(0),
     COUNT(1),
     FIRST(2),
@@ -60,8 +60,9 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
       this.code = (byte) code;
     }
 
+    /** Whether its points stand for their bucket's, and not for later ones. */
     public boolean isOfBucket() {
-      return this != POINTS && this != HIDES;
+      return this != HIDES;
     }
   }
 

@@ -194,8 +194,9 @@ record RegionView(
     long erasedTo = listsLabels ? Long.MAX_VALUE : to;
     List<Part> parts = new ArrayList<>();
     if (from <= to) {
+      Selection range = retained(selection);
       for (FileInfo file : files) {
-        if (file.overlaps(from, to)) {
+        if (mayHave(file, range)) {
           Volumes.Place place = volumes.placeOf(file);
           Erasure erasure = erasures.of(file, erasedFrom, erasedTo);
           Erasure inVolume =
@@ -215,6 +216,18 @@ record RegionView(
     return parts;
   }
 
+  /**
+   * A bucket is stored at the times of its first and last point, which may both lie outside a range
+   * that cuts it. A look-up comes with its range widened.
+   */
+  private boolean mayHave(FileInfo file, Selection selection) {
+    long from = selection.minNanos();
+    long to = selection.maxNanos();
+    return file.overlaps(
+        selection.use() == Selection.Use.REMOVAL ? erasures.cutoffs().fromBucket(from) : from,
+        selection.need() == Selection.Need.LABELS ? to : erasures.cutoffs().throughBucket(to));
+  }
+
   @Override
   public Extent seriesBeyond(Extent earlier, long sinceNanos, Consumer<SeriesKey> found) {
     return RegionExtent.advance(earlier, this, sinceNanos, found);
@@ -228,8 +241,7 @@ record RegionView(
       Volumes.Place place = volumes.placeOf(file);
       if (place == null) {
         undescribed.add(file);
-      } else if (selections.stream()
-          .anyMatch(each -> file.overlaps(each.minNanos(), each.maxNanos()))) {
+      } else if (selections.stream().anyMatch(each -> mayHave(file, each))) {
         byVolume.computeIfAbsent(place.volume().name(), _ -> new ArrayList<>()).add(file);
       }
     }

@@ -142,7 +142,8 @@ public final class RollingUp {
   }
 
   private Making begin(RollupRange range) {
-    long marginNanos = 2 * plan.pairInterval().toNanos();
+    long marginNanos =
+        plan.pairInterval().multipliedBy(2).plusMillis(plan.coarsestMillis()).toNanos();
     long minNanos = Math.max(range.minNanos(), Long.MIN_VALUE + marginNanos) - marginNanos;
     long maxNanos = range.maxNanos() + marginNanos;
     List<FileInfo> sources =

@@ -6,15 +6,15 @@ import io.skerry.series.retention.RollupCutoffs;
 import io.skerry.series.retention.RollupRange;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * A plan to roll up the oldest of a region's points that are due.
  *
  * @param files all of the region's. They must hold every write before the cutoffs
  * @param times outside these, nothing is left to roll up
- * @param coarsestMillis no bucket in the files or under the cutoffs is longer
- * @param months no bucket crosses from one into the next
+ * @param coarsestMillis its buckets cut none in the files or under the cutoffs
+ * @param months a rewrite keeps to one, so a bucket that ends at the next one's start is stored in
+ *     two pieces
  */
 public record RollupPlan(
     List<FileInfo> files,
@@ -24,17 +24,10 @@ public record RollupPlan(
     long coarsestMillis,
     Duration pairInterval,
     Months months) {
-  /** A series' new buckets are held at once, in about 60 MB at most. */
-  private static final long BUCKETS_MAX = 1 << 18;
-
   /** What one rewrite takes, if this is the first time that is due. */
   RollupRange rangeFrom(long firstNanos) {
     Span window = months.windowOf(firstNanos);
-    long longestNanos =
-        TimeUnit.MILLISECONDS.toNanos(BUCKETS_MAX * cutoffs.levels().getFirst().resolutionMillis());
-    long lastNanos =
-        Math.min(
-            firstNanos + Math.min(longestNanos, months.longestNanos()), cutoffs.latestNanos() - 1);
+    long lastNanos = Math.min(firstNanos + months.longestNanos(), cutoffs.latestNanos() - 1);
     return new RollupRange(
         cutoffs,
         Math.max(window.minNanos(), Rollup.bucketStart(firstNanos, coarsestMillis)),

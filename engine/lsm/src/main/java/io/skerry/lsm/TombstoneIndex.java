@@ -73,7 +73,7 @@ public final class TombstoneIndex {
     InFile deleted =
         byFile.computeIfAbsent(new Place(file.name(), file.serial()), _ -> new InFile(file));
     long from = Math.max(minNanos, deleted.minNanos);
-    long to = Math.min(maxNanos, Rollup.throughAnyBucket(deleted.maxNanos));
+    long to = Math.min(maxNanos, deleted.maxNanos);
     return from <= to && file.overlaps(from, to) ? new InScan(deleted) : null;
   }
 
@@ -111,7 +111,7 @@ public final class TombstoneIndex {
     private final Map<String, ByteKeyTable> vanished = new ConcurrentHashMap<>();
     private volatile @Nullable Spared spared;
 
-    /** The bounds of all that was deleted. */
+    /** The bounds of all that was deleted, with any buckets that they cut. */
     private long minNanos = Long.MAX_VALUE;
 
     private long maxNanos = Long.MIN_VALUE;
@@ -121,8 +121,8 @@ public final class TombstoneIndex {
 
       for (Tombstone stone : tombstones.list()) {
         if (isCoveredBy(stone)) {
-          minNanos = Math.min(minNanos, stone.deletion().minNanos());
-          maxNanos = Math.max(maxNanos, stone.deletion().maxNanos());
+          minNanos = Math.min(minNanos, Rollup.fromAnyBucket(stone.deletion().minNanos()));
+          maxNanos = Math.max(maxNanos, Rollup.throughAnyBucket(stone.deletion().maxNanos()));
         }
       }
     }
@@ -130,7 +130,9 @@ public final class TombstoneIndex {
     private boolean isCoveredBy(Tombstone stone) {
       return stone.covers(file)
           && !stone.deletion().selectors().isEmpty()
-          && file.overlaps(stone.deletion().minNanos(), stone.deletion().maxNanos());
+          && file.overlaps(
+              Rollup.fromAnyBucket(stone.deletion().minNanos()),
+              Rollup.throughAnyBucket(stone.deletion().maxNanos()));
     }
   }
 
@@ -171,10 +173,7 @@ public final class TombstoneIndex {
       for (int number : part.index().matching(key)) {
         Tombstone stone = withId(part.deleteOf().get(number));
         if (inFile.isCoveredBy(stone)) {
-          more =
-              more.with(
-                  stone.deletion().minNanos(),
-                  Rollup.throughBucket(key, stone.deletion().maxNanos()));
+          more = stone.deletion().addTo(more, key);
         }
       }
       return more;
@@ -184,7 +183,8 @@ public final class TombstoneIndex {
     public Stream<Selection> selections() {
       return tombstones.list().stream()
           .filter(inFile::isCoveredBy)
-          .flatMap(stone -> stone.deletion().compile().stream());
+          .flatMap(stone -> stone.deletion().compile().stream())
+          .map(each -> each.from(Rollup.fromAnyBucket(each.minNanos())));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.skerry.series.retention;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.format.Since;
 import io.skerry.series.Condition;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
@@ -27,7 +28,16 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
    *
    * @param salt keeps one table of digests from serving for every cluster
    */
-  public record Masked(String salt, List<MaskedSelector> selectors, long minNanos, long maxNanos) {}
+  public record Masked(
+      String salt,
+      List<MaskedSelector> selectors,
+      long minNanos,
+      long maxNanos,
+      @Since(5) boolean takesWholeBuckets) {
+    public Masked(String salt, List<MaskedSelector> selectors, long minNanos, long maxNanos) {
+      this(salt, selectors, minNanos, maxNanos, false);
+    }
+  }
 
   /** Conditions that must all hold. */
   public record MaskedSelector(List<MaskedCondition> conditions) {
@@ -109,7 +119,9 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
         delete.id(),
         delete.startedAtMillis(),
         asker,
-        Optional.of(new Masked(salt, selectors, clear.minNanos(), clear.maxNanos())));
+        Optional.of(
+            new Masked(
+                salt, selectors, clear.minNanos(), clear.maxNanos(), clear.takesWholeBuckets())));
   }
 
   public static AuditLine ofPurge(long throughId, long askedAtMillis, String asker) {
@@ -128,7 +140,8 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
                     old.salt,
                     old.selectors.stream().map(each -> each.withPatternsMasked(old.salt)).toList(),
                     old.minNanos,
-                    old.maxNanos)));
+                    old.maxNanos,
+                    old.takesWholeBuckets)));
   }
 
   public boolean isPurge() {

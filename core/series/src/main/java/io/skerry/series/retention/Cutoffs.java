@@ -50,6 +50,7 @@ public final class Cutoffs {
   private final long latestNanos;
   private final long ordinaryNanos;
   private final long fingerprint;
+  private final long bucketMillis;
 
   /** Made by the first thread that needs it, since a deciding loop makes the rest. */
   private volatile @Nullable List<CompiledPolicy> compiled;
@@ -61,6 +62,12 @@ public final class Cutoffs {
 
   /** Those of a lapse, whose policies may have masked rules besides. */
   Cutoffs(List<Policy> policies, List<MaskedRule> masked, long clockMillis) {
+    this(policies, masked, clockMillis, 0);
+  }
+
+  private Cutoffs(
+      List<Policy> policies, List<MaskedRule> masked, long clockMillis, long bucketMillis) {
+    this.bucketMillis = bucketMillis;
     this.policies = List.copyOf(policies);
     this.masked = masked;
     this.clockMillis = clockMillis;
@@ -75,6 +82,21 @@ public final class Cutoffs {
                 .mapToLong(this::shortestMillis)
                 .max()
                 .orElseThrow());
+  }
+
+  /** The same, for files that may have rollups. See {@link RolledUpTimes#coarsestMillis}. */
+  public Cutoffs amongBucketsOf(long coarsestMillis) {
+    return new Cutoffs(policies, masked, clockMillis, coarsestMillis);
+  }
+
+  /** The start of any bucket that a time may lie in, or else that time. */
+  public long fromBucket(long nanos) {
+    return bucketMillis == 0 ? nanos : Rollup.bucketStart(nanos, bucketMillis);
+  }
+
+  /** Likewise its end. */
+  public long throughBucket(long nanos) {
+    return bucketMillis == 0 ? nanos : Rollup.bucketEnd(nanos, bucketMillis);
   }
 
   private long shortestMillis(int policy) {
@@ -196,9 +218,9 @@ public final class Cutoffs {
         .sum();
   }
 
-  /** Earlier points have expired, whatever their series. */
+  /** Earlier points have expired, whatever their series, and so have their buckets. */
   public long earliestNanos() {
-    return earliestNanos;
+    return fromBucket(earliestNanos);
   }
 
   /** No point at or after this time has expired. */

@@ -14,7 +14,7 @@ public interface DeletedPoints {
   /** Adds the times at which a series' points were deleted. */
   TimeRanges addTo(TimeRanges gone, SeriesKey key);
 
-  /** One for each selector of each delete. */
+  /** One for each selector of each delete. It reaches the buckets that the delete cuts. */
   Stream<Selection> selections();
 
   /**

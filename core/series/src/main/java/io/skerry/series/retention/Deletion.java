@@ -3,7 +3,9 @@ package io.skerry.series.retention;
 import io.skerry.base.Invariant;
 import io.skerry.base.format.Since;
 import io.skerry.series.Condition;
+import io.skerry.series.RollupMark;
 import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,21 +14,42 @@ import java.util.stream.Stream;
  *
  * @param lapses in place of selectors, for the delete that lets retention's cutoff move back: it
  *     takes what these hide
+ * @param takesWholeBuckets false below format level 5. Such a delete takes nothing that rollups
+ *     store before its start, and only those of their unsummed points that lie in its range
  */
 public record Deletion(
-    List<Selector> selectors, long minNanos, long maxNanos, @Since(4) List<Lapses.Lapse> lapses) {
+    List<Selector> selectors,
+    long minNanos,
+    long maxNanos,
+    @Since(4) List<Lapses.Lapse> lapses,
+    @Since(5) boolean takesWholeBuckets) {
   /** The most {@link #characters} of one request. */
   public static final int CHARACTERS_MAX = 128 << 10;
 
   public Deletion(List<Selector> selectors, long minNanos, long maxNanos) {
-    this(selectors, minNanos, maxNanos, List.of());
+    this(selectors, minNanos, maxNanos, List.of(), false);
+  }
+
+  public Deletion takingWholeBuckets(boolean whole) {
+    return new Deletion(selectors, minNanos, maxNanos, lapses, whole);
+  }
+
+  /** Adds the times that it takes under a stored key of one of its series. */
+  public TimeRanges addTo(TimeRanges gone, SeriesKey stored) {
+    long last = Rollup.throughBucket(stored, maxNanos);
+    if (takesWholeBuckets) {
+      return gone.with(Rollup.fromBucket(stored, minNanos), last);
+    }
+    RollupMark mark = RollupMark.of(stored.bytes(), stored.offset(), stored.length());
+    return gone.with(
+        minNanos, mark != null && mark.column() == RollupMark.Column.POINTS ? maxNanos : last);
   }
 
   /** Takes what some lapses hide, which must be something. */
   public static Deletion of(List<Lapses.Lapse> lapses) {
     long end = lapses.stream().mapToLong(each -> each.cutoffs().latestNanos()).max().orElseThrow();
     Invariant.check(end != Cutoffs.NEVER, "a lapse that is deleted hides something");
-    return new Deletion(List.of(), Long.MIN_VALUE, end - 1, lapses);
+    return new Deletion(List.of(), Long.MIN_VALUE, end - 1, lapses, false);
   }
 
   /** Whether it names no points, as after its purge. */

@@ -1,5 +1,6 @@
 package io.skerry.series.retention;
 
+import io.skerry.series.RollupMark;
 import io.skerry.series.SeriesKey;
 import java.util.List;
 import java.util.function.Predicate;
@@ -57,9 +58,19 @@ public record Erasure(
     if (foreign != null && foreign.test(key)) {
       return TimeRanges.NONE.with(Long.MIN_VALUE, Long.MAX_VALUE);
     }
-    TimeRanges expired = before(highest(each -> each.of(key)));
+    TimeRanges expired = expired(key);
     TimeRanges gone = taken == null ? expired : taken.addTo(expired, key);
     return deleted == null ? gone : deleted.addTo(gone, key);
+  }
+
+  /** Those of them that its cutoffs and lapses take. They spare a bucket that they cut. */
+  public TimeRanges expired(SeriesKey key) {
+    return before(Rollup.fromBucket(key, highest(each -> each.of(key))));
+  }
+
+  /** No point at or after this time has expired. */
+  public long latestCutoffNanos() {
+    return highest(Cutoffs::latestNanos);
   }
 
   /** What {@link #of} gives for a series of which neither the key nor the metric is singled out. */
@@ -75,6 +86,7 @@ public record Erasure(
   /** The series' metric makes no difference. */
   public boolean singlesOutKey(SeriesKey key) {
     return taken != null
+        || RollupMark.ends(key.bytes(), key.offset(), key.length())
         || (foreign != null && foreign.test(key))
         || any(each -> each.singlesOutKey(key.bytes(), key.offset(), key.length()))
         || (deleted != null

@@ -4,12 +4,14 @@ import io.skerry.base.NameKeptApart;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Tells, from the settings alone, where a read may meet rollups. Immutable and thread-safe. */
 public final class RolledUpTimes {
@@ -30,7 +32,7 @@ public final class RolledUpTimes {
       all.add(former.cutoffs());
       policies.addAll(former.policies());
     }
-    earliestNanos = visible.earliestNanos();
+    earliestNanos = visible.amongBucketsOf(coarsestMillis()).earliestNanos();
     latestNanos = all.stream().mapToLong(RollupCutoffs::latestNanos).max().orElseThrow();
   }
 
@@ -81,6 +83,17 @@ public final class RolledUpTimes {
   /** Every resolution that a rule has, or that files may have, ascending. */
   public long[] resolutions() {
     return Policy.resolutionsOf(policies).toArray();
+  }
+
+  /** The shortest resolution whose buckets cut none that files may have, or zero. */
+  public long coarsestMillis() {
+    return LongStream.of(resolutions())
+        .reduce(
+            (one, other) ->
+                one
+                    / BigInteger.valueOf(one).gcd(BigInteger.valueOf(other)).longValueExact()
+                    * other)
+        .orElse(0);
   }
 
   /** Whether a bucket of any resolution lies within one bucket of each coarser one. */

@@ -10,6 +10,9 @@ import java.time.Duration;
  * <p>Buckets are open on the left and count whole milliseconds, as PromQL's windows do. So a
  * reading at 01:00:00.000 is the last of the hour that ends then.
  *
+ * <p>A bucket is that whole interval, at whichever of its times its columns are stored. It goes
+ * with a delete of any time in it, and expires with the last.
+ *
  * @param resolutionMillis the length of a bucket: whole seconds, which divide a day
  */
 public record Rollup(long resolutionMillis, long afterMillis) {
@@ -31,19 +34,33 @@ public record Rollup(long resolutionMillis, long afterMillis) {
   }
 
   /**
-   * How far a removal that ends at a time must go in a stored key's points, to take whole any
-   * bucket that it cuts.
+   * Where a removal that begins at a time must begin in a stored key's points, to take whole any
+   * bucket that it cuts. An expiry that is to spare that bucket ends there.
    */
+  public static long fromBucket(SeriesKey stored, long nanos) {
+    long resolution = resolutionOf(stored);
+    return resolution == 0 ? nanos : bucketStart(nanos, resolution);
+  }
+
+  /** The same for a removal's end. */
   public static long throughBucket(SeriesKey stored, long nanos) {
-    RollupMark mark = RollupMark.of(stored.bytes(), stored.offset(), stored.length());
-    return mark != null && mark.column().isOfBucket()
-        ? bucketEnd(nanos, mark.resolutionMillis())
-        : nanos;
+    long resolution = resolutionOf(stored);
+    return resolution == 0 ? nanos : bucketEnd(nanos, resolution);
+  }
+
+  /** The least that {@link #fromBucket} gives. */
+  public static long fromAnyBucket(long nanos) {
+    return bucketStart(nanos, RESOLUTION_MILLIS_MAX);
   }
 
   /** The most that {@link #throughBucket} gives. */
   public static long throughAnyBucket(long nanos) {
     return bucketEnd(nanos, RESOLUTION_MILLIS_MAX);
+  }
+
+  private static long resolutionOf(SeriesKey stored) {
+    RollupMark mark = RollupMark.of(stored.bytes(), stored.offset(), stored.length());
+    return mark != null && mark.column().isOfBucket() ? mark.resolutionMillis() : 0;
   }
 
   private static long nanosIntoBucket(long nanos, long resolutionMillis) {

@@ -90,7 +90,8 @@ public final class Unmasker {
         line.id(),
         0,
         line.askedAtMillis(),
-        new Deletion(selectors, deleted.minNanos(), deleted.maxNanos()),
+        new Deletion(selectors, deleted.minNanos(), deleted.maxNanos())
+            .takingWholeBuckets(deleted.takesWholeBuckets()),
         Deletes.Reach.EVERYWHERE);
   }
 

@@ -46,6 +46,7 @@ record DeleteApi(
     Supplier<ClusterSettings> settings,
     ReadApi reads,
     BiConsumer<AdminRequest, HttpExchange> controller) {
+  private static final int WHOLE_BUCKETS_LEVEL = 5;
 
   /**
    * One delete.
@@ -162,7 +163,9 @@ record DeleteApi(
           400, "the selectors are over " + Deletion.CHARACTERS_MAX + " characters");
     }
     return new AdminRequest.Delete(
-        deletion, Whereabouts.reachOf(filters, context.cluster()), requestKey(deletion, exchange));
+        deletion.takingWholeBuckets(context.formats().level() >= WHOLE_BUCKETS_LEVEL),
+        Whereabouts.reachOf(filters, context.cluster()),
+        requestKey(deletion, exchange));
   }
 
   /** An id that is used again for other points names another delete. */

@@ -6,13 +6,12 @@ import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.file.StoredIndex.Table;
-import io.skerry.rows.Rows;
 import java.util.Arrays;
 
 /** Reads in place what {@link StringTableWriter} writes. Moving forward is the cheap direction. */
 final class StringCursor {
   /** A key that is half edited has the start of the next and the end of the last. */
-  private static final int EDITED_BYTES_MAX = 2 * Rows.MAX_KEY_BYTES;
+  private static final int EDITED_BYTES_MAX = 2 * StringTableWriter.BYTES_MAX;
 
   private final Table table;
   private final PageReader pages;
@@ -48,7 +47,7 @@ final class StringCursor {
     for (; number < wanted; number++) {
       applyEdits();
     }
-    if (length > Rows.MAX_KEY_BYTES) {
+    if (length > StringTableWriter.BYTES_MAX) {
       throw new MalformedException("a key is too long");
     }
   }

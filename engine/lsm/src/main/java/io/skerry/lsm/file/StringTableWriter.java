@@ -1,10 +1,13 @@
 package io.skerry.lsm.file;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.file.StoredIndex.Table;
+import io.skerry.rows.Rows;
 import io.skerry.series.LabelKeys;
+import io.skerry.series.RollupMark;
 import java.util.Arrays;
 
 /**
@@ -18,6 +21,9 @@ import java.util.Arrays;
  * </pre>
  */
 final class StringTableWriter {
+  /** The longest key that can be written, with the mark that a rollup adds. */
+  static final int BYTES_MAX = Rows.MAX_KEY_BYTES + RollupMark.BYTES;
+
   static final int END = 0xFF;
   static final int SPLICE = 0;
   static final int COUNT_BITS = 3;
@@ -47,6 +53,7 @@ final class StringTableWriter {
   }
 
   void add(byte[] bytes, int start, int end) {
+    Invariant.check(end - start <= BYTES_MAX, "a file has no key that its reader would refuse");
     if (count++ % Table.BLOCK_ENTRIES == 0) {
       blockStarts.add(blocks.size());
       blocks.writeVarInt(end - start);

@@ -13,8 +13,8 @@ final class TimeSpans {
   private TimeSpans() {}
 
   /**
-   * Has each span begin with its bucket, so that a read or a delete of a bucket's middle finds the
-   * file. One that begins in a bucket's last millisecond stays, since a window may begin there.
+   * Has each span begin with its bucket, since 0.7.0 finds a bucket's middle by nothing else. One
+   * that begins in a bucket's last millisecond stays, since a window may begin there.
    *
    * @param resolutionMillis zero for a file with no rollups
    */

@@ -1,22 +1,26 @@
 package io.skerry.lsm.rollup;
 
 import io.skerry.series.Bucket;
-import io.skerry.series.Points;
 import io.skerry.series.Sums;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sums up the points and finer buckets of one bucket, which come in order of time. */
 final class OpenBucket {
-  /** Seven columns take more bytes than so many points, and would all but give them away. */
-  private static final int POINTS_KEPT_MAX = 4;
+  /** A summary has its first and last point, so one of no more would only be larger. */
+  private static final int POINTS_KEPT_MAX = 2;
 
-  /** Its points, while they are few. */
-  private final Points few = new Points();
+  /** What it was given, while that is few points. */
+  private final List<Bucket> few = new ArrayList<>();
 
   private long count;
   private long firstNanos;
   private long lastNanos;
   private double first;
   private double last;
+  private byte lastKind;
+  private long lastBits;
   private double sum;
   private double roundedOff;
   private double min;
@@ -24,26 +28,13 @@ final class OpenBucket {
   private double falls;
 
   /** Of stale markers, only one that ends the bucket bears on the value in force at its end. */
-  private boolean endsStale;
-
-  private long staleNanos;
-
-  void add(Points points, int at) {
-    long nanos = points.timestamps()[at];
-    if (points.isStaleMarker(at)) {
-      endsStale = true;
-      staleNanos = nanos;
-    } else if (points.kinds()[at] != Points.STRING) {
-      if (count < POINTS_KEPT_MAX) {
-        few.addFrom(points, at);
-      }
-      double value = points.number(at);
-      add(new Bucket(0, nanos, nanos, 1, value, value, value, value, value, 0));
-    }
-  }
+  private @Nullable Bucket marker;
 
   void add(Bucket next) {
-    if (count == 0) {
+    marker = next.isStaleMarker() ? next : null;
+    if (marker != null) {
+      return;
+    } else if (count == 0) {
       firstNanos = next.firstNanos();
       first = next.first();
       sum = 0;
@@ -54,10 +45,14 @@ final class OpenBucket {
     } else if (next.first() < last) {
       falls += last;
     }
-    endsStale = false;
     count += next.count();
+    if (count <= POINTS_KEPT_MAX) {
+      few.add(next);
+    }
     lastNanos = next.lastNanos();
     last = next.last();
+    lastKind = next.lastKind();
+    lastBits = next.lastBits();
     roundedOff += Sums.roundingError(sum, next.sum());
     sum += next.sum();
     min = next.min() <= min || Double.isNaN(min) ? next.min() : min;
@@ -67,29 +62,29 @@ final class OpenBucket {
 
   /** Writes what it holds, if anything, and starts afresh. */
   void close(long resolutionMillis, RollupColumns into) {
-    if (few.size() == count) {
-      for (int at = 0; at < count; at++) {
-        into.addPoint(resolutionMillis, few.timestamps()[at], few.kinds()[at], few.values()[at]);
-      }
+    if (count <= POINTS_KEPT_MAX) {
+      few.forEach(piece -> into.add(resolutionMillis, piece));
     } else {
-      into.addBucket(
+      into.add(
+          resolutionMillis,
           new Bucket(
               resolutionMillis,
               firstNanos,
               lastNanos,
               count,
               first,
-              last,
+              lastKind,
+              lastBits,
               sum + roundedOff,
               min,
               max,
               falls));
     }
-    if (endsStale) {
-      into.addPoint(resolutionMillis, staleNanos, Points.FLOAT, Points.STALE_BITS);
+    if (marker != null) {
+      into.add(resolutionMillis, marker);
     }
     few.clear();
     count = 0;
-    endsStale = false;
+    marker = null;
   }
 }

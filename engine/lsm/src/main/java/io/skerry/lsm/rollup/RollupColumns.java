@@ -12,13 +12,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** One series' new rollups, in the form in which files store them. */
+/** Some of one series' new rollups, in the form in which files store them. */
 final class RollupColumns {
+  /** In arrays that grow by doubling. */
+  private static final int POINT_HEAP_BYTES = 34;
+
   private final Map<Long, Map<RollupMark.Column, Column>> byResolution = new TreeMap<>();
   private final byte[] value = new byte[2 * Values.MAX_NUMBER_BYTES];
+  private long points;
 
-  void addPoint(long resolutionMillis, long nanos, byte kind, long bits) {
-    add(columnsOf(resolutionMillis), RollupMark.Column.POINTS, nanos, kind, bits);
+  /** That of its points. */
+  long heapBytes() {
+    return POINT_HEAP_BYTES * points;
   }
 
   void addHiding(long resolutionMillis, long nanos, long hiddenNanos) {
@@ -30,12 +35,16 @@ final class RollupColumns {
         hiddenNanos - nanos);
   }
 
-  void addBucket(Bucket bucket) {
-    Map<RollupMark.Column, Column> columns = columnsOf(bucket.resolutionMillis());
+  void add(long resolutionMillis, Bucket bucket) {
+    Map<RollupMark.Column, Column> columns = columnsOf(resolutionMillis);
     long nanos = bucket.lastNanos();
+    if (bucket.count() == 1) {
+      add(columns, RollupMark.Column.POINTS, nanos, bucket.lastKind(), bucket.lastBits());
+      return;
+    }
     add(columns, RollupMark.Column.COUNT, nanos, Points.INTEGER, bucket.count());
     addFloat(columns, RollupMark.Column.FIRST, bucket.firstNanos(), bucket.first());
-    addFloat(columns, RollupMark.Column.LAST, nanos, bucket.last());
+    add(columns, RollupMark.Column.LAST, nanos, bucket.lastKind(), bucket.lastBits());
     addFloat(columns, RollupMark.Column.SUM, nanos, bucket.sum());
     addFloat(columns, RollupMark.Column.MIN, nanos, bucket.min());
     addFloat(columns, RollupMark.Column.MAX, nanos, bucket.max());
@@ -64,6 +73,7 @@ final class RollupColumns {
       default -> Values.putDouble(value, 0, Double.longBitsToDouble(bits));
     }
     Column column = columns.computeIfAbsent(name, _ -> new Column());
+    points++;
     int at = column.extend(1);
     column.times()[at] = nanos;
     column.setValue(at, value, 0, 0);

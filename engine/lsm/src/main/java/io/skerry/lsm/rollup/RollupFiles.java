@@ -11,7 +11,6 @@ import io.skerry.lsm.file.FileWriter;
 import io.skerry.lsm.scan.StoredSeries;
 import io.skerry.series.RollupMark.Readers;
 import io.skerry.series.Selection;
-import io.skerry.series.retention.Rollup;
 import io.skerry.series.retention.RollupRange;
 import java.util.BitSet;
 import java.util.Collections;
@@ -20,12 +19,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Rolls up every series that is due, into as many files as a limit of heap takes. */
 public final class RollupFiles {
-  /** In arrays that grow by doubling. */
-  private static final int POINT_HEAP_BYTES = 34;
-
   private static final int COLUMN_HEAP_BYTES = 768;
 
   private final StoredSeries series;
@@ -38,6 +35,9 @@ public final class RollupFiles {
 
   private long heldBytes;
   private boolean done;
+
+  /** The series at hand: for most readers, and then for those of counters if they may differ. */
+  private List<SeriesRollup> unfinished = List.of();
 
   public RollupFiles(StoredSeries series, RollupRange range, long pairReachNanos) {
     this.series = series;
@@ -56,44 +56,56 @@ public final class RollupFiles {
 
   /** The next file, or none if no point was left. Blocks. */
   public Optional<FileImage> next(long heapBytes) {
-    while (!done && heldBytes < heapBytes) {
-      done = !series.next();
-      if (!done && range.endNanos(series.key()) > range.minNanos()) {
-        rollUp();
+    do {
+      if (unfinished.isEmpty()) {
+        done = !series.next();
+        if (!done && range.endNanos(series.key()) > range.minNanos()) {
+          begin();
+        }
       }
-    }
+      if (!unfinished.isEmpty()) {
+        holdMore(heapBytes);
+      }
+    } while (!done && unfinished.isEmpty() && heldBytes < heapBytes);
     return held.isEmpty() ? Optional.empty() : Optional.of(write());
   }
 
-  private void rollUp() {
+  private void begin() {
     long lastNanos = range.endNanos(series.key()) - 1;
     series.noteSources(
-        range.minNanos(),
-        Math.min(range.maxNanos(), Rollup.bucketEnd(lastNanos, series.coarsestMillis())),
-        sources);
-    RollupColumns usual = SeriesRollup.of(series, range, Selection.Use.SUMS, pairReachNanos);
-    if (series.dependsOnUse()) {
-      RollupColumns ofCounter =
-          SeriesRollup.of(series, range, Selection.Use.COUNTERS, pairReachNanos);
-      if (!ofCounter.areSameAs(usual)) {
-        hold(usual, Readers.OTHERS);
-        hold(ofCounter, Readers.OF_COUNTERS);
-        return;
-      }
+        range.minNanos(), Math.min(range.maxNanos(), series.throughBucket(lastNanos)), sources);
+    unfinished =
+        Stream.of(Selection.Use.SUMS, Selection.Use.COUNTERS)
+            .limit(series.dependsOnUse() ? 2 : 1)
+            .map(use -> new SeriesRollup(series, range, use, pairReachNanos))
+            .toList();
+  }
+
+  /** Holds the rest of the series at hand, or as much as fits. */
+  private void holdMore(long heapBytes) {
+    List<RollupColumns> columns =
+        unfinished.stream().map(each -> each.next(heapBytes / unfinished.size())).toList();
+    if (columns.size() == 1 || columns.getFirst().areSameAs(columns.getLast())) {
+      hold(columns.getFirst(), Readers.ALL);
+    } else {
+      hold(columns.getFirst(), Readers.OTHERS);
+      hold(columns.getLast(), Readers.OF_COUNTERS);
     }
-    hold(usual, Readers.ALL);
+    if (unfinished.stream().allMatch(SeriesRollup::isDone)) {
+      unfinished = List.of();
+    }
   }
 
   private void hold(RollupColumns columns, Readers readers) {
     Slice metric = Slice.of(series.key().metric().getBytes(UTF_8));
+    heldBytes += columns.heapBytes();
     columns
         .markedFor(readers)
         .forEach(
             (mark, column) -> {
               Slice key = Slice.of(mark.after(series.key()));
               held.computeIfAbsent(metric, _ -> new TreeMap<>(Slice::compare)).put(key, column);
-              heldBytes +=
-                  COLUMN_HEAP_BYTES + key.length() + (long) POINT_HEAP_BYTES * column.size();
+              heldBytes += COLUMN_HEAP_BYTES + key.length();
             });
   }
 

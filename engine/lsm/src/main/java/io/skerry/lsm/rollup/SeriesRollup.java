@@ -19,10 +19,16 @@ final class SeriesRollup {
   /** A larger value could overflow a bucket's sums, so it stays a point, and parts its bucket. */
   private static final double SUMMED_MAX = 1e290;
 
+  private final StoredSeries series;
   private final RollupRange range;
   private final long[] dueNanos;
   private final long endNanos;
-  private final RollupColumns columns = new RollupColumns();
+  private final long takenThroughNanos;
+  private final Selection asked;
+  private final StoredSeries.Reading reading;
+  private RollupColumns columns = new RollupColumns();
+  private long readThroughNanos = Long.MIN_VALUE;
+  private boolean done;
   private final OpenBucket open = new OpenBucket();
   private long openMillis;
   private long openThroughNanos = Long.MIN_VALUE;
@@ -30,38 +36,44 @@ final class SeriesRollup {
   /** The times of the first points that show from the end on. */
   private final NavigableSet<Long> shownNext = new TreeSet<>();
 
-  private SeriesRollup(StoredSeries series, RollupRange range) {
+  SeriesRollup(StoredSeries series, RollupRange range, Selection.Use use, long pairReachNanos) {
+    this.series = series;
     this.range = range;
     dueNanos = range.dueNanos(series.key());
     endNanos = range.endNanos(series.key());
+    takenThroughNanos = series.throughBucket(endNanos - 1);
+    long reachNanos = series.dependsOnUse() ? pairReachNanos : 0;
+    asked =
+        Selection.of()
+            .between(range.minNanos(), Math.max(takenThroughNanos, endNanos - 1 + reachNanos))
+            .withUse(use);
+    reading = series.read(asked);
   }
 
-  static RollupColumns of(
-      StoredSeries series, RollupRange range, Selection.Use use, long pairReachNanos) {
-    return new SeriesRollup(series, range)
-        .run(series, use, series.dependsOnUse() ? pairReachNanos : 0);
+  boolean isDone() {
+    return done;
   }
 
-  private RollupColumns run(StoredSeries series, Selection.Use use, long reachNanos) {
-    long takenThrough = Rollup.bucketEnd(endNanos - 1, series.coarsestMillis());
-    Selection asked =
-        Selection.of().between(range.minNanos(), Math.max(takenThrough, endNanos - 1 + reachNanos));
-    series.read(
-        asked.withUse(use),
-        (points, buckets) -> {
-          add(points, buckets);
-          return shownNext.size() < NEIGHBOURS_MAX
-              || points.size() == 0
-              || points.timestamps()[points.size() - 1] <= takenThrough;
-        });
-    open.close(openMillis, columns);
-    if (reachNanos > 0) {
-      long knownThrough = shownNext.size() < NEIGHBOURS_MAX ? asked.maxNanos() : shownNext.last();
-      keepHidden(
-          series.firstShownAlone(
-              asked.between(endNanos, knownThrough).withUse(use), NEIGHBOURS_MAX));
+  /** The next of its rollups, which take about so much heap unless they are the last. */
+  RollupColumns next(long heapBytes) {
+    columns = new RollupColumns();
+    while (!done && columns.heapBytes() <= heapBytes) {
+      done =
+          !reading.next(this::addPart)
+              || (shownNext.size() == NEIGHBOURS_MAX && readThroughNanos > takenThroughNanos);
+      if (done) {
+        finish();
+      }
     }
     return columns;
+  }
+
+  private void finish() {
+    open.close(openMillis, columns);
+    if (series.dependsOnUse()) {
+      long knownThrough = shownNext.size() < NEIGHBOURS_MAX ? asked.maxNanos() : shownNext.last();
+      keepHidden(series.firstShownAlone(asked.between(endNanos, knownThrough), NEIGHBOURS_MAX));
+    }
   }
 
   private void keepHidden(long[] wouldShow) {
@@ -71,13 +83,13 @@ final class SeriesRollup {
     }
   }
 
-  private void add(Points points, List<Bucket> buckets) {
+  private void addPart(Points points, List<Bucket> buckets) {
     int at = 0;
     for (Bucket bucket : buckets) {
       for (; at < points.size() && points.timestamps()[at] < bucket.lastNanos(); at++) {
         addPoint(points, at);
       }
-      addBucket(bucket);
+      add(bucket);
     }
     for (; at < points.size(); at++) {
       addPoint(points, at);
@@ -85,33 +97,38 @@ final class SeriesRollup {
   }
 
   private void addPoint(Points points, int at) {
-    long nanos = points.timestamps()[at];
-    if (nanos < endNanos) {
-      moveTo(nanos, resolutionAt(nanos));
-      if (points.kinds()[at] == Points.FLOAT && Math.abs(points.number(at)) > SUMMED_MAX) {
+    add(Bucket.ofPoint(0, points.timestamps()[at], points.kinds()[at], points.values()[at]));
+  }
+
+  private void add(Bucket piece) {
+    readThroughNanos = piece.lastNanos();
+    long ownMillis = piece.resolutionMillis();
+    if (piece.lastNanos() >= endNanos) {
+      keepAsItIs(piece);
+    } else if (piece.lastKind() != Points.STRING) {
+      long dueMillis = resolutionAt(piece.lastNanos());
+      moveTo(
+          piece.lastNanos(), ownMillis == 0 || dueMillis % ownMillis == 0 ? dueMillis : ownMillis);
+      if (Math.abs(piece.last()) > SUMMED_MAX) {
         open.close(openMillis, columns);
-        columns.addPoint(openMillis, nanos, Points.FLOAT, points.values()[at]);
+        columns.add(openMillis, piece);
       } else {
-        open.add(points, at);
+        open.add(piece);
       }
-    } else if (shownNext.size() < NEIGHBOURS_MAX) {
-      shownNext.add(nanos);
     }
   }
 
-  private void addBucket(Bucket bucket) {
-    long nanos = bucket.lastNanos();
-    if (nanos < endNanos) {
-      moveTo(nanos, Math.max(bucket.resolutionMillis(), resolutionAt(nanos)));
-      open.add(bucket);
-      return;
-    }
-
-    if (nanos <= range.maxNanos()
-        && Rollup.bucketStart(nanos, bucket.resolutionMillis()) < endNanos) {
-      // Joined with earlier points, it could come to lie around a raw one that stays.
+  /** Joined with earlier points, a piece after the end could come to lie around a raw one. */
+  private void keepAsItIs(Bucket piece) {
+    long ownMillis = piece.resolutionMillis();
+    if (ownMillis > 0
+        && piece.firstNanos()
+            <= Math.min(range.maxNanos(), Rollup.bucketEnd(endNanos - 1, ownMillis))) {
       open.close(openMillis, columns);
-      columns.addBucket(bucket);
+      columns.add(ownMillis, piece);
+    }
+    if (shownNext.size() < NEIGHBOURS_MAX) {
+      shownNext.add(piece.lastNanos());
     }
   }
 

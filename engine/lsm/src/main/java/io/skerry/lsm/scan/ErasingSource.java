@@ -1,18 +1,22 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.DeletedPoints;
 import io.skerry.series.retention.Erasure;
+import io.skerry.series.retention.TimeRanges;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A source without the points that have expired under a rule, or were deleted. */
@@ -79,7 +83,12 @@ public record ErasingSource(Source source, Erasure erasure) implements Source {
     return deleted != null
         && deleted
             .selections()
-            .anyMatch(selection -> MergingCursor.open(List.of(source), selection, guard).next());
+            .anyMatch(
+                selection ->
+                    holdsAny(
+                        CopiesApart.ofAllCopies(selection),
+                        key -> deleted.addTo(TimeRanges.NONE, key),
+                        guard));
   }
 
   /** Whether the index lists a key that a delete names, with or without chunks. */
@@ -96,16 +105,27 @@ public record ErasingSource(Source source, Erasure erasure) implements Source {
 
   /** Whether any chunk begins before its series' cutoff. It reads no points. */
   public boolean holdsExpired(ScanGuard guard) {
-    return holdsBefore(erasure.cutoffs(), guard)
-        || erasure.lapsed().stream().anyMatch(each -> holdsBefore(each, guard));
+    long latest = erasure.latestCutoffNanos();
+    return latest != Cutoffs.NEVER
+        && holdsAny(ALL_SERIES.between(Long.MIN_VALUE, latest - 1), erasure::expired, guard);
   }
 
-  private boolean holdsBefore(Cutoffs cutoffs, ScanGuard guard) {
-    for (long cutoff : cutoffs.all().filter(each -> each != Cutoffs.NEVER).distinct().toArray()) {
-      var earlier = new Selection(List.of(), Long.MIN_VALUE, cutoff - 1, Selection.Need.LABELS);
-      SeriesCursor cursor = MergingCursor.open(List.of(source), earlier, guard);
-      while (cursor.next()) {
-        if (cutoffs.of(cursor.key()) >= cutoff) {
+  /** Whether a selected chunk overlaps the times that are gone under its stored key. */
+  private boolean holdsAny(
+      Selection selection, Function<SeriesKey, TimeRanges> goneOf, ScanGuard guard) {
+    List<SourceScan> scans = source.scan(selection, guard).stream().toList();
+    if (scans.isEmpty()) {
+      return false;
+    }
+    MergingCursor cursor = MergingCursor.overCopies(scans, 0, guard);
+    var stored = new SeriesKey();
+    for (Copies copies; (copies = cursor.nextCopies(_ -> true)) != null; ) {
+      for (Copies.Piece piece : copies.piecesAndRollups().toList()) {
+        Slice key = Copies.keyOf(cursor.key(), piece.mark());
+        TimeRanges gone =
+            goneOf.apply(stored.set(cursor.key().metric(), key.array(), 0, key.length()));
+        if (piece.stretches().stream()
+            .anyMatch(each -> gone.overlaps(each.minNanos(), each.maxNanos()))) {
           return true;
         }
       }

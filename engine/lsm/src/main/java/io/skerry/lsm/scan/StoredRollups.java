@@ -6,52 +6,37 @@ import io.skerry.series.RollupMark;
 import io.skerry.series.RollupMark.Column;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.Rollup;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the columns of one series' rollups, as one kind of reader sees them. */
+/**
+ * Reads the columns of one series' rollups, as one kind of reader sees them. A bucket may be stored
+ * in several <em>pieces</em>, each a summary or a single point, since a month's end or an extreme
+ * value parts it.
+ */
 final class StoredRollups {
-  /** Walks along one column, beside that of the counts. */
-  private static final class Field {
-    final Points points;
-    final boolean needed;
-    int at = -1;
-
-    Field(Points points, boolean needed) {
-      this.points = points;
-      this.needed = needed;
-    }
-
-    /** Moves to the last point of a range. False if it has none, and is needed. */
-    boolean seek(long minNanos, long maxNanos) {
-      while (at + 1 < points.size() && points.timestamps()[at + 1] <= maxNanos) {
-        at++;
-      }
-      return !needed || (at >= 0 && nanos() >= minNanos);
-    }
-
-    long nanos() {
-      return points.timestamps()[at];
-    }
-
-    double value() {
-      return needed ? points.number(at) : Double.NaN;
-    }
+  /** Gives pieces in order of time, and then null. */
+  interface Walk {
+    @Nullable Bucket next();
   }
+
+  private record Head(Bucket piece, Walk rest) {}
+
+  private static final long NAN_BITS = Double.doubleToRawLongBits(Double.NaN);
 
   private final Map<RollupMark, List<Stretch>> columns;
   private final Set<Column> needed;
   private final Function<List<Stretch>, Parts> reader;
-  private long finestMillis = Rollup.RESOLUTION_MILLIS_MAX;
-  private long coarsestMillis = Rollup.RESOLUTION_MILLIS_MIN;
 
   /** Besides the columns that it is given, it always reads the counts and the first points. */
   StoredRollups(
@@ -63,10 +48,6 @@ final class StoredRollups {
     columns.keySet().removeIf(mark -> !mark.readers().include(use));
     this.needed = needed;
     this.reader = reader;
-    for (RollupMark mark : columns.keySet()) {
-      finestMillis = Math.min(finestMillis, mark.resolutionMillis());
-      coarsestMillis = Math.max(coarsestMillis, mark.resolutionMillis());
-    }
   }
 
   static Set<Column> neededBy(Selection.Use use) {
@@ -79,110 +60,155 @@ final class StoredRollups {
     };
   }
 
-  long coarsestMillis() {
-    return coarsestMillis;
-  }
-
-  /** Where a range from a time on ends, between buckets, if it is to have about so many of them. */
-  long sliceEnd(long fromNanos, int buckets) {
-    long firstNanos = Long.MAX_VALUE;
-    if (buckets < Integer.MAX_VALUE) {
-      for (List<Stretch> column : columns.values()) {
-        for (Stretch stretch : Stretch.within(column, fromNanos, firstNanos)) {
-          firstNanos = Math.min(firstNanos, stretch.minNanos());
-        }
-      }
-    }
-    long lengthNanos = TimeUnit.MILLISECONDS.toNanos(buckets * finestMillis);
-    return Rollup.bucketEnd(Timelines.after(firstNanos, lengthNanos), coarsestMillis);
-  }
-
-  /** See {@link Column#POINTS}. */
-  Points points(Selection times) {
-    return ofEveryResolution(Column.POINTS, times);
+  /** Whether the reader tells the {@link Column#POINTS} from raw points, as a rewrite must. */
+  boolean keepsPointsApart() {
+    return needed.contains(Column.POINTS);
   }
 
   /** The ascending times of the samples that it {@link Column#HIDES}. */
   long[] hiddenNanos() {
-    Points offsets = ofEveryResolution(Column.HIDES, Selection.of());
-    long[] times = new long[offsets.size()];
-    Arrays.setAll(times, at -> offsets.timestamps()[at] + offsets.values()[at]);
-    Arrays.sort(times);
-    return times;
-  }
-
-  private Points ofEveryResolution(Column column, Selection times) {
-    Points all = new Points();
+    LongStream.Builder times = LongStream.builder();
     for (RollupMark mark : columns.keySet()) {
-      if (mark.column() == column) {
-        all = Timelines.union(all, read(mark, times));
+      if (mark.column() == Column.HIDES) {
+        for (PointWalk each = read(mark, Long.MIN_VALUE, Long.MAX_VALUE);
+            each.hasPoint();
+            each.advance()) {
+          times.add(each.nanos() + each.bits());
+        }
       }
     }
-    return all;
+    return times.build().sorted().toArray();
   }
 
-  /** Those that lie wholly within a range, in order. One whose first point has expired is gone. */
-  List<Bucket> buckets(Selection times) {
-    List<Bucket> all = new ArrayList<>();
+  /** Those of the buckets that an inclusive range meets, and perhaps some on each side. */
+  Walk pieces(long minNanos, long maxNanos) {
+    Queue<Head> heads =
+        new PriorityQueue<>(Comparator.comparingLong(head -> head.piece.lastNanos()));
     for (RollupMark mark : columns.keySet()) {
+      long from = Rollup.bucketStart(minNanos, mark.resolutionMillis());
+      long to = Rollup.bucketEnd(maxNanos, mark.resolutionMillis());
       if (mark.column() == Column.COUNT) {
-        addBuckets(mark, times, all);
+        offer(new Summaries(mark, from, to), heads);
+      } else if (mark.column() == Column.POINTS) {
+        offer(singlePoints(mark, from, to), heads);
       }
     }
-    all.sort(Comparator.comparingLong(Bucket::lastNanos));
-    return all;
+    return () -> {
+      Head head = heads.poll();
+      if (head == null) {
+        return null;
+      }
+      offer(head.rest, heads);
+      return head.piece;
+    };
   }
 
-  private void addBuckets(RollupMark ofCounts, Selection times, List<Bucket> into) {
-    Points counts = read(ofCounts, times);
-    Field first = field(ofCounts, Column.FIRST, times);
-    Field last = field(ofCounts, Column.LAST, times);
-    Field sum = field(ofCounts, Column.SUM, times);
-    Field min = field(ofCounts, Column.MIN, times);
-    Field max = field(ofCounts, Column.MAX, times);
-    Field falls = field(ofCounts, Column.FALLS, times);
-    long resolution = ofCounts.resolutionMillis();
-    for (int at = 0; at < counts.size(); at++) {
-      long nanos = counts.timestamps()[at];
-      if (first.seek(Rollup.bucketStart(nanos, resolution), nanos)
-          && last.seek(nanos, nanos)
-          && sum.seek(nanos, nanos)
-          && min.seek(nanos, nanos)
-          && max.seek(nanos, nanos)
-          && falls.seek(nanos, nanos)) {
-        into.add(
-            new Bucket(
-                resolution,
-                first.nanos(),
-                nanos,
-                counts.values()[at],
-                first.value(),
-                last.value(),
-                sum.value(),
-                min.value(),
-                max.value(),
-                falls.value()));
-      }
+  private static void offer(Walk walk, Queue<Head> heads) {
+    Bucket piece = walk.next();
+    if (piece != null) {
+      heads.add(new Head(piece, walk));
     }
   }
 
-  private Field field(RollupMark beside, Column column, Selection times) {
-    boolean isNeeded = column == Column.FIRST || needed.contains(column);
-    var mark = new RollupMark(beside.resolutionMillis(), beside.readers(), column);
-    return new Field(isNeeded ? read(mark, times) : new Points(), isNeeded);
+  private Walk singlePoints(RollupMark mark, long fromNanos, long toNanos) {
+    PointWalk points = read(mark, fromNanos, toNanos);
+    return () -> {
+      if (!points.hasPoint()) {
+        return null;
+      }
+      Bucket piece =
+          Bucket.ofPoint(mark.resolutionMillis(), points.nanos(), points.kind(), points.bits());
+      points.advance();
+      return piece;
+    };
   }
 
-  private Points read(RollupMark mark, Selection times) {
-    Parts parts =
-        reader.apply(
-            Stretch.within(
-                columns.getOrDefault(mark, List.of()), times.minNanos(), times.maxNanos()));
-    Points all = new Points();
-    if (parts.next(all)) {
-      for (Points part = new Points(); parts.next(part); ) {
-        all.addAll(part);
-      }
+  private PointWalk read(RollupMark mark, long fromNanos, long toNanos) {
+    return new PointWalk(
+        reader.apply(Stretch.within(columns.getOrDefault(mark, List.of()), fromNanos, toNanos)));
+  }
+
+  /** Walks along one resolution's columns, beside that of the counts. */
+  private final class Summaries implements Walk {
+    private final long resolutionMillis;
+
+    /** 0.7.0 joined finer buckets that did not nest, so a summary may begin so much too early. */
+    private final long slackNanos;
+
+    private final PointWalk counts;
+    private final PointWalk firsts;
+    private final @Nullable PointWalk last;
+    private final @Nullable PointWalk sum;
+    private final @Nullable PointWalk min;
+    private final @Nullable PointWalk max;
+    private final @Nullable PointWalk falls;
+
+    Summaries(RollupMark ofCounts, long fromNanos, long toNanos) {
+      resolutionMillis = ofCounts.resolutionMillis();
+      slackNanos = TimeUnit.MILLISECONDS.toNanos(resolutionMillis);
+      Function<Column, PointWalk> open =
+          column ->
+              read(
+                  new RollupMark(resolutionMillis, ofCounts.readers(), column),
+                  Timelines.before(fromNanos, slackNanos),
+                  Timelines.after(toNanos, slackNanos));
+      counts = open.apply(Column.COUNT);
+      firsts = open.apply(Column.FIRST);
+      last = ifNeeded(Column.LAST, open);
+      sum = ifNeeded(Column.SUM, open);
+      min = ifNeeded(Column.MIN, open);
+      max = ifNeeded(Column.MAX, open);
+      falls = ifNeeded(Column.FALLS, open);
     }
-    return all;
+
+    private @Nullable PointWalk ifNeeded(Column column, Function<Column, PointWalk> open) {
+      return needed.contains(column) ? open.apply(column) : null;
+    }
+
+    @Override
+    public @Nullable Bucket next() {
+      while (counts.hasPoint()) {
+        long nanos = counts.nanos();
+        long count = counts.bits();
+        counts.advance();
+        long earliest = Timelines.before(Rollup.bucketStart(nanos, resolutionMillis), slackNanos);
+        long firstNanos = nanos;
+        double first = Double.NaN;
+        // A delete below format level 5 may have left an earlier bucket's first point.
+        for (; firsts.hasPoint() && firsts.nanos() < nanos; firsts.advance()) {
+          firstNanos = firsts.nanos();
+          first = firsts.number();
+        }
+        if (earliest <= firstNanos
+            && firstNanos < nanos
+            && has(last, nanos)
+            && has(sum, nanos)
+            && has(min, nanos)
+            && has(max, nanos)
+            && has(falls, nanos)) {
+          return new Bucket(
+              resolutionMillis,
+              firstNanos,
+              nanos,
+              count,
+              first,
+              last == null ? Points.FLOAT : last.kind(),
+              last == null ? NAN_BITS : last.bits(),
+              valueOf(sum),
+              valueOf(min),
+              valueOf(max),
+              valueOf(falls));
+        }
+      }
+      return null;
+    }
+
+    private static boolean has(@Nullable PointWalk field, long nanos) {
+      return field == null || field.seek(nanos);
+    }
+
+    private static double valueOf(@Nullable PointWalk field) {
+      return field == null ? Double.NaN : field.number();
+    }
   }
 }

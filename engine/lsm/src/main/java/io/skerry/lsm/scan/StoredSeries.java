@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.BiPredicate;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Goes through every series of some sources, for one who rolls them up. It reads in parts. */
@@ -59,11 +59,11 @@ public final class StoredSeries {
     return Objects.requireNonNull(copies);
   }
 
-  /** None of its buckets is longer. */
-  public long coarsestMillis() {
+  /** The end of any of its buckets that a time may lie in, or else that time. */
+  public long throughBucket(long nanos) {
     return copies().rollups().keySet().stream()
-        .mapToLong(RollupMark::resolutionMillis)
-        .reduce(Rollup.RESOLUTION_MILLIS_MIN, Math::max);
+        .mapToLong(mark -> Rollup.bucketEnd(nanos, mark.resolutionMillis()))
+        .reduce(nanos, Math::max);
   }
 
   /** Whether a reader of counters may see other points than other readers do. */
@@ -82,7 +82,8 @@ public final class StoredSeries {
   }
 
   /**
-   * The time of its first stored point that is finer than a resolution, if that is before a time.
+   * The time of its first stored point that is finer than a resolution, if that is before a time. A
+   * bucket counts by its last point, and only if that resolution is a multiple of its own.
    */
   public OptionalLong firstFiner(long resolutionMillis, long beforeNanos) {
     List<Stretch> finer = new ArrayList<>();
@@ -90,8 +91,13 @@ public final class StoredSeries {
     copies()
         .rollups()
         .forEach(
-            (mark, stretches) ->
-                finer.addAll(mark.resolutionMillis() < resolutionMillis ? stretches : List.of()));
+            (mark, stretches) -> {
+              if (mark.column() != RollupMark.Column.FIRST
+                  && mark.resolutionMillis() < resolutionMillis
+                  && resolutionMillis % mark.resolutionMillis() == 0) {
+                finer.addAll(stretches);
+              }
+            });
     return beforeNanos > Long.MIN_VALUE
             && new Windows(
                     Stretch.within(finer, Long.MIN_VALUE, beforeNanos - 1),
@@ -114,16 +120,22 @@ public final class StoredSeries {
     return Arrays.copyOf(shown.timestamps(), Math.min(count, shown.size()));
   }
 
-  /** Gives what a read would show, part by part, for as long as the reader returns true. */
-  public void read(Selection asked, BiPredicate<Points, List<Bucket>> reader) {
+  /** Gives what a read would show, part by part. It lasts until the next series. */
+  public interface Reading {
+    /** Gives the next part's raw points and pieces of rollups, or returns false at the end. */
+    boolean next(BiConsumer<Points, List<Bucket>> reader);
+  }
+
+  public Reading read(Selection asked) {
     RolledUpParts parts =
         Objects.requireNonNull(cursor)
             .withRollups(
                 copies(), copies().bySender(), asked, EnumSet.allOf(RollupMark.Column.class));
     Points points = new Points();
-    boolean wanted = true;
-    while (wanted && parts.next(points)) {
-      wanted = reader.test(points, parts.buckets());
-    }
+    return reader -> {
+      boolean found = parts.next(points);
+      reader.accept(points, parts.buckets());
+      return found;
+    };
   }
 }

@@ -20,6 +20,7 @@ import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.services.Lineage;
 import java.io.IOException;
@@ -77,7 +78,12 @@ public final class BackupScan {
     erasures = LaterErasures.since(catalog, store);
     lineage = new Lineage(catalog.cluster());
     lineage.update(catalog.settings());
-    visible = catalog.settings().get(Retention.SETTING).visible();
+    visible =
+        catalog
+            .settings()
+            .get(Retention.SETTING)
+            .visible()
+            .amongBucketsOf(new RolledUpTimes(catalog.settings()).coarsestMillis());
     lapses = new LapseIndex(catalog.settings().get(Lapses.SETTING));
   }
 

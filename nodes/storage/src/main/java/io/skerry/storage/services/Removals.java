@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 
 /**
  * What the cluster's settings tell this node to hide and drop. Its own clock and flags have no say,
@@ -45,11 +44,11 @@ public final class Removals {
     deletes = settings.get(Deletes.SETTING);
     pairInterval = Duration.ofMillis(settings.get(ReplicaMarks.INTERVAL));
     policy = retention.policy();
-    visible = retention.visible();
-    purgeable = retention.purgeable();
+    coarsestMillis = new RolledUpTimes(settings).coarsestMillis();
+    visible = retention.visible().amongBucketsOf(coarsestMillis);
+    purgeable = retention.purgeable().amongBucketsOf(coarsestMillis);
     rollups = new RollupCutoffs(purgeable);
     rollupsFingerprint = purgeable.fingerprint() ^ deletes.lastLapse();
-    coarsestMillis = LongStream.of(new RolledUpTimes(settings).resolutions()).max().orElse(0);
     stamp = settings.get(Lapses.SETTING).last();
     followersMayAnswer = Serving.followersMayAnswer(settings);
     Lapses stored = Lapses.inForce(settings);

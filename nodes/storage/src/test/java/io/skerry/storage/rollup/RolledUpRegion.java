@@ -31,9 +31,11 @@ import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Schema;
 import io.skerry.series.Matcher;
 import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletion;
@@ -51,7 +53,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** One region's files, with no node around them. Times are in milliseconds. */
 final class RolledUpRegion {
@@ -62,6 +66,8 @@ final class RolledUpRegion {
   private FileSet set = Manifest.empty(0).fileSet();
   private BatchBuilder batch = new BatchBuilder();
   private int names;
+  private Cutoffs expiry = Cutoffs.NONE;
+  private long coarsestMillis = Duration.ofHours(1).toMillis();
 
   RolledUpRegion(long mergeHeapBytes) {
     SimWorld world = new SimWorld(1, SimWorld.spec(1, 1, 3));
@@ -86,6 +92,23 @@ final class RolledUpRegion {
     batch.row(Schema.of(metric), new Slice(marked, 0, end), millis * MILLI, value);
   }
 
+  /** Adds a point to one column of rollups, as an earlier release may have stored it. */
+  void writeColumn(String meter, RollupMark mark, long millis, Object value) {
+    Slice key = Keys.encode(Map.of("meter", meter));
+    var series = new SeriesKey().set("kwh", key.array(), key.offset(), key.length());
+    batch.row(Schema.of("kwh"), Slice.of(mark.after(series)), millis * MILLI, value);
+    coarsestMillis = Math.max(coarsestMillis, mark.resolutionMillis());
+  }
+
+  /** From now on, reads and merges leave out what has expired by these. */
+  void expireBy(Policy policy, long clockMillis) {
+    expiry = new Cutoffs(List.of(policy), clockMillis);
+  }
+
+  List<FileInfo> files() {
+    return set.files();
+  }
+
   void flush() throws IOException {
     WriteBuffer buffer = new WriteBuffer();
     buffer.append(batch.build());
@@ -98,22 +121,35 @@ final class RolledUpRegion {
   }
 
   void delete(String meter, long firstMillis, long lastMillis) {
+    delete(meter, firstMillis, lastMillis, true);
+  }
+
+  void delete(String meter, long firstMillis, long lastMillis, boolean takesWholeBuckets) {
     var selector = Selector.of(List.of(Matcher.equal("meter", meter)));
-    var deletion = new Deletion(List.of(selector), firstMillis * MILLI, lastMillis * MILLI);
+    var deletion =
+        new Deletion(List.of(selector), firstMillis * MILLI, lastMillis * MILLI)
+            .takingWholeBuckets(takesWholeBuckets);
     set = set.withDelete(set.tombstones().appliedThrough() + 1, deletion, set.serialsEnd());
+  }
+
+  void rollUp(Policy policy, long clockMillis) throws IOException {
+    for (int steps = 0; rollUpOnce(policy, clockMillis); steps++) {
+      assertThat(steps).isLessThan(3);
+    }
   }
 
   /** Returns whether anything was due. */
   boolean rollUpOnce(Policy policy, long clockMillis) throws IOException {
     var cutoffs = new Cutoffs(List.of(policy), clockMillis);
+    coarsestMillis = Policy.resolutionsOf(List.of(policy)).reduce(coarsestMillis, Math::max);
     RollingUp work =
         store.rollUp(
             new RollupPlan(
                 set.files(),
-                new Erasures(cutoffs, set.tombstones()),
+                new Erasures(cutoffs.amongBucketsOf(coarsestMillis), set.tombstones()),
                 new RollupCutoffs(cutoffs),
                 List.of(new FileInfo.Span(Long.MIN_VALUE, Long.MAX_VALUE)),
-                Duration.ofHours(1).toMillis(),
+                coarsestMillis,
                 ReplicaMarks.DEFAULT_INTERVAL,
                 Months.of(Duration.ofDays(1))));
     while (!work.isDone()) {
@@ -145,15 +181,20 @@ final class RolledUpRegion {
   }
 
   private Compaction compactionOf(List<FileInfo> files) {
-    return new Compaction(files, Long.MIN_VALUE, Compaction.Coding.QUICK).erasing(erasures());
+    return new Compaction(files, expiry().earliestNanos(), Compaction.Coding.QUICK)
+        .erasing(erasures());
   }
 
   private FileSet replaced(Compaction compaction, List<FileInfo> outputs) {
     return set.replace(List.of(compaction), List.of(outputs));
   }
 
+  private Cutoffs expiry() {
+    return expiry.amongBucketsOf(coarsestMillis);
+  }
+
   private Erasures erasures() {
-    return new Erasures(Cutoffs.NONE, set.tombstones());
+    return new Erasures(expiry(), set.tombstones());
   }
 
   private List<FileInfo> merge(Compaction compaction) throws IOException {
@@ -165,7 +206,29 @@ final class RolledUpRegion {
   }
 
   SeriesSnapshot view() {
-    return store.view(set.files(), List.of(), Long.MIN_VALUE, erasures(), () -> {});
+    return store.view(set.files(), List.of(), expiry().earliestNanos(), erasures(), () -> {});
+  }
+
+  Set<String> listedMeters() {
+    return metersIn(view());
+  }
+
+  /** Those that the files name, with or without a point that shows. */
+  Set<String> storedMeters() {
+    return metersIn(store.view(set.files(), List.of(), Long.MIN_VALUE, () -> {}));
+  }
+
+  private static Set<String> metersIn(SeriesSnapshot view) {
+    Set<String> meters = new TreeSet<>();
+    view.labelValues(
+        "meter",
+        Selection.of(),
+        ScanGuard.NONE,
+        (bytes, from, to) -> {
+          meters.add(new String(bytes, from, to - from, UTF_8));
+          return true;
+        });
+    return meters;
   }
 
   /** By meter, without any buckets that come apart from the points. */

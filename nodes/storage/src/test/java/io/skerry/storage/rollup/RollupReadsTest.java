@@ -63,12 +63,13 @@ final class RollupReadsTest {
   }
 
   @Test
-  void anExportHasEachBucketsLastPointOrAllOfAFew() {
+  void anExportHasEachBucketsLastPoint() {
     var exported = region.points(Selection.of(), ScanGuard.NONE);
     assertThat(exported.get("m"))
         .isEqualTo(
             Map.of(START + HOUR, 3600.0, START + 2 * HOUR, 7200.0, START + 3 * HOUR, 10800.0));
-    assertThat(exported.get("slow")).hasSize(12);
+    assertThat(exported.get("slow"))
+        .isEqualTo(Map.of(START + HOUR, 60.0, START + 2 * HOUR, 120.0, START + 3 * HOUR, 180.0));
   }
 
   @Test
@@ -124,7 +125,7 @@ final class RollupReadsTest {
     }
     for (int round = 0; round < 2; round++) {
       assertThat(hourly("count_over_time(kwh[1h])", "m")).containsExactly(60.0, 60.0);
-      assertThat(hourly("count_over_time(kwh[1h])", "slow")).containsExactly(3.0, 4.0, 4.0);
+      assertThat(hourly("count_over_time(kwh[1h])", "slow")).containsExactly(4.0, 4.0);
       assertThat(hourly("kwh", "m")).containsExactly(7200.0, 10800.0);
       region.purge();
     }

@@ -1,6 +1,7 @@
 package io.skerry.query.protocol;
 
 import io.skerry.series.RequiredLabels;
+import io.skerry.series.retention.Rollup;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,13 +24,16 @@ public record Sought(RequiredLabels labels, long minNanos, long maxNanos) {
   public static List<Sought> by(ReadTask task) {
     List<Sought> sought = new ArrayList<>();
     int tests = 0;
+    boolean forRemoval = task instanceof ReadTask.StreamPoints points && points.forRemoval();
     for (ReadTask.Filter filter : task.filters()) {
       RequiredLabels labels = RequiredLabels.of(filter.compile().matchers());
       tests += 1 + labels.hashCount();
       if (tests > TESTS_MAX) {
         return List.of();
       }
-      sought.add(new Sought(labels, filter.minNanos(), filter.maxNanos()));
+      // A bucket that the range cuts may be stored at any of its times.
+      long minNanos = forRemoval ? Rollup.fromAnyBucket(filter.minNanos()) : filter.minNanos();
+      sought.add(new Sought(labels, minNanos, Rollup.throughAnyBucket(filter.maxNanos())));
     }
     return sought;
   }
