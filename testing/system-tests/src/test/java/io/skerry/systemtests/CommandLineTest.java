@@ -59,9 +59,11 @@ class CommandLineTest {
   void mistakesBeforeAnyClusterRuns() throws Exception {
     failsInOneLine("up --storgae 3", "did you mean --stor");
     failsInOneLine("up --write-buffer lots", "not a size");
-    failsInOneLine(
-        "init --store s3://b/c --log-nodes l1,l2,l3 --s3-endpoint http://a_b.localhost:1",
-        "underscore");
+    for (String host : List.of("a_b.localhost:1", "localhost:99999", "[::1")) {
+      failsInOneLine(
+          "init --store s3://b/c --log-nodes l1,l2,l3 --s3-endpoint http://" + host,
+          "no valid host");
+    }
     failsInOneLine("up --log 2", "from 3 to");
     failsInOneLine("up --config absent.conf", "absent.conf does not exist");
     failsInOneLine("status --url 127.0.0.1:" + Programs.freePort(), "no answer from");

@@ -189,6 +189,26 @@ class DeploymentTest {
     assertThat(node.isAlive()).isTrue();
   }
 
+  @Test
+  void aReloadDoesNotEndALocalClusterThatIsStarting() throws Exception {
+    Path tokens = Files.writeString(dir.resolve("tokens"), "admin " + ADMIN + "\n");
+    Path log = dir.resolve("up.log");
+    String options =
+        "up --small --port=0 --storage=1 --controllers=1 --dir=%s --tokens-file=%s --token=%s"
+            .formatted(dir.resolve("up"), tokens, ADMIN);
+    running.add(
+        Programs.start(
+            log,
+            Stream.concat(Stream.of(Programs.skerry()), Stream.of(options.split(" "))).toList()));
+    Process up = running.getLast().process();
+    Await.until("it starts its nodes", () -> Files.exists(dir.resolve("up/logs/l1.log")));
+    Programs.run("sh", "-c", "kill -HUP " + up.pid());
+    Await.until(
+        "it is ready or has ended",
+        () -> !up.isAlive() || Files.readString(log).contains("ready http"));
+    assertThat(up.isAlive()).isTrue();
+  }
+
   private void assertReloadsAllOrNothing(String gateway) throws Exception {
     String second = "the-token-of-a-second-team";
     String asAdmin = "--oauth2-bearer=" + ADMIN;

@@ -4,6 +4,7 @@ import io.skerry.cli.node.Hangup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,13 +20,16 @@ public final class UpCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (LocalCluster cluster = new LocalCluster(options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(cluster)));
+      var started = new CompletableFuture<LocalCluster>();
+      if (options.common.security.hasFilesToReload()) {
+        Hangup.handle(() -> passOnHangup(started.join()));
+      }
       cluster.start();
+      started.complete(cluster);
       for (LocalNode node : cluster.nodes()) {
         var _ = node.process().onExit().thenRun(() -> reportExit(cluster, node));
       }
-      if (options.common.security.hasFilesToReload()) {
-        Hangup.handle(() -> passOnHangup(cluster));
-      }
+
       System.out.println("ready " + cluster.url());
       Thread.currentThread().join();
     }

@@ -7,6 +7,7 @@ import io.skerry.runtime.store.LocalDisk;
 import io.skerry.runtime.store.S3Store;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,7 @@ public final class S3Options {
     String url = firstSet(endpoint, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");
     if (url != null && !url.matches("https?://[\\w.:/\\[\\]-]+")) {
       throw new StartupException("the S3 endpoint " + url + " is not an http:// or https:// URL");
-    } else if (url != null && URI.create(url).getHost() == null) {
+    } else if (url != null && !hasHostAndPort(url)) {
       throw new StartupException(
           "the S3 endpoint "
               + url
@@ -91,5 +92,14 @@ public final class S3Options {
 
   private static @Nullable String firstSet(@Nullable String flag, String variable, String other) {
     return flag != null ? flag : System.getenv().getOrDefault(variable, System.getenv(other));
+  }
+
+  private static boolean hasHostAndPort(String url) {
+    try {
+      URI parsed = new URI(url);
+      return parsed.getHost() != null && parsed.getPort() <= HostPort.MAX_PORT;
+    } catch (URISyntaxException _) {
+      return false;
+    }
   }
 }

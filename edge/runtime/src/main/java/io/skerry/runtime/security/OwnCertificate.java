@@ -6,6 +6,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.skerry.base.env.Address;
 import io.skerry.runtime.StartupException;
+import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -70,11 +71,11 @@ public final class OwnCertificate {
 
   private static Instant firstExpiry(Certificate[] sent, List<X509Certificate> authorities) {
     List<X509Certificate> chain = Arrays.stream(sent).map(X509Certificate.class::cast).toList();
-    var issuers = chain.stream().map(X509Certificate::getIssuerX500Principal).toList();
+
     // A renewed authority may stand beside the old one.
     Optional<X509Certificate> authority =
         authorities.stream()
-            .filter(each -> issuers.contains(each.getSubjectX500Principal()))
+            .filter(each -> chain.stream().anyMatch(link -> hasSigned(each, link)))
             .max(Comparator.comparing(X509Certificate::getNotAfter));
     return Stream.concat(chain.stream(), authority.stream())
         .map(certificate -> certificate.getNotAfter().toInstant())
@@ -82,5 +83,14 @@ public final class OwnCertificate {
         .filter(Instant.now().minusSeconds(60)::isBefore)
         .min(Comparator.naturalOrder())
         .orElseThrow();
+  }
+
+  private static boolean hasSigned(X509Certificate authority, X509Certificate certificate) {
+    try {
+      certificate.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 }

@@ -24,7 +24,7 @@ record PemFile(String text) {
   static PemFile read(Path file) throws IOException {
     String text = Files.readString(file, ISO_8859_1);
     if (text.lastIndexOf("-----BEGIN") > text.lastIndexOf("-----END")
-        || text.matches("(?s).*-----END[^-]*-{0,4}")) {
+        || text.matches("(?s).*(-----END[^-]*-{0,4}|\n-{1,5}[A-Z]*)")) {
       throw new IOException(file + " ends in the middle of a certificate or key");
     }
     return new PemFile(text);

@@ -25,6 +25,7 @@ class OwnCertificateTest {
         """
         openssl req -x509 KEY -days 9 -subj /CN=ca -keyout ca.key -out ca.pem
         openssl req -x509 KEY -days 1 -subj /CN=other -keyout other.key -out other.pem
+        openssl req -x509 KEY -days 99 -subj /CN=ca -keyout next.key -out next.pem
         openssl req KEY -subj /CN=node -keyout node.key -out node.csr
         echo 'subjectAltName=IP:127.0.0.1,IP:::1,DNS:*.example.com' > names
         sign() { openssl x509 -req -in node.csr -CA ca.pem -CAkey ca.key -extfile names "$@"; }
@@ -85,7 +86,9 @@ class OwnCertificateTest {
 
   @Test
   void itsOwnAuthorityCountsTowardItsExpiry() throws Exception {
-    Files.writeString(dir.resolve("both.pem"), read("other.pem") + read("ca.key") + read("ca.pem"));
+    Files.writeString(
+        dir.resolve("both.pem"),
+        read("other.pem") + read("next.pem") + read("ca.key") + read("ca.pem"));
     assertThat(Duration.between(Instant.now(), check("long.pem", "node.key", "both.pem", "::1")))
         .isBetween(Duration.ofDays(8), Duration.ofDays(9));
   }
@@ -94,7 +97,7 @@ class OwnCertificateTest {
   void aFileThatEndsWithinACertificateIsRefused() throws Exception {
     String second = read("other.pem").strip();
     for (int length :
-        new int[] {10, second.length() / 2, second.length() - 9, second.length() - 1}) {
+        new int[] {1, 9, 10, second.length() / 2, second.length() - 9, second.length() - 1}) {
       Files.writeString(dir.resolve("cas"), read("ca.pem") + second.substring(0, length));
       Files.writeString(dir.resolve("chain"), read("node.pem") + second.substring(0, length));
       assertThatThrownBy(() -> check("node.pem", "node.key", "cas", "::1"))

@@ -186,6 +186,7 @@ public final class SettingsKeeper {
       ControlMessage.Call call,
       UnaryOperator<ClusterSettings> change,
       Consumer<AdminReply> onDone) {
+    long wallMillis = around.loop().wallMillis();
     store(
         stored -> {
           StoredCalls calls = new StoredCalls(stored);
@@ -194,6 +195,8 @@ public final class SettingsKeeper {
           }
           ClusterSettings changed = change.apply(stored);
           calls.add(call);
+          // One such change is the finalize, which thus starts the time of the keys from before it.
+          calls.dateNewKeys(wallMillis, around.context().formats());
           return calls.storedIn(changed);
         },
         onDone);
