@@ -1,5 +1,7 @@
 package io.skerry.ingest;
 
+import java.util.function.LongPredicate;
+
 /** Tells a parser which points are past retention or too far ahead. Times are in nanoseconds. */
 public interface Expiry {
   Expiry NONE =
@@ -18,8 +20,20 @@ public interface Expiry {
   /** No point at or after this time has expired, so only earlier ones need {@link #cutoff}. */
   long latestCutoff();
 
-  /** The series' points before this time have expired. */
+  /** The series takes all points from this time on. See {@link #closedBefore} for the others. */
   long cutoff(String metric, byte[] key, int offset, int length);
+
+  /**
+   * The times at which a series takes no points.
+   *
+   * @param rolledUp those that former rules may have rolled up
+   */
+  record Closed(long expiredBefore, LongPredicate rolledUp) {}
+
+  /** For a series with this {@link #cutoff}. */
+  default Closed closedBefore(long cutoff, String metric, byte[] key, int offset, int length) {
+    return new Closed(cutoff, _ -> false);
+  }
 
   /** A series has the {@link #ordinaryCutoff} unless this or {@link #singlesOutMetric} holds. */
   default boolean singlesOutKey(byte[] key, int offset, int length) {

@@ -158,9 +158,18 @@ final class Output {
           : "%s at %s is too far ahead, as max_future allows up to %s; check the clock and precision"
               .formatted(metric, Instant.EPOCH.plusNanos(nanos), Instant.EPOCH.plusNanos(horizon));
     }
-    long cutoff = cutoffs.of(metric, key, offset, length);
-    if (nanos >= cutoff) {
+    Expiry.Closed closed = cutoffs.closedAround(nanos, metric, key, offset, length);
+    if (closed == null) {
       return null;
+    }
+    long cutoff = closed.expiredBefore();
+    if (nanos >= cutoff && !closed.rolledUp().test(nanos)) {
+      return null;
+    } else if (nanos >= cutoff) {
+      return rejected >= CAUSES_KEPT
+          ? "may be rolled up"
+          : "%s at %s may be rolled up by a former rule of retention, and rollups take no points"
+              .formatted(metric, Instant.EPOCH.plusNanos(nanos));
     }
     // Only the first causes are shown in full, and a body may hold millions of such points.
     return rejected >= CAUSES_KEPT

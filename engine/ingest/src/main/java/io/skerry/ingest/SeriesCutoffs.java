@@ -34,14 +34,23 @@ final class SeriesCutoffs {
 
   private long cutoff;
 
+  /** That of the same series, once it was needed. */
+  private Expiry.@Nullable Closed closed;
+
   SeriesCutoffs(Expiry expiry) {
     this.expiry = expiry;
   }
 
-  /** The series' points before this time have expired. */
-  long of(String name, byte[] bytes, int offset, int length) {
+  /** Null if the time is not before the series' cutoff. */
+  Expiry.@Nullable Closed closedAround(
+      long nanos, String name, byte[] bytes, int offset, int length) {
     moveTo(bytes, offset, length);
-    return of(name);
+    if (nanos >= of(name)) {
+      return null;
+    } else if (closed == null) {
+      closed = expiry.closedBefore(cutoff, name, key, 0, keyLength);
+    }
+    return closed;
   }
 
   /** The latest cutoff among the series of one row. */
@@ -61,6 +70,7 @@ final class SeriesCutoffs {
   private long of(String name) {
     if (!name.equals(metric)) {
       metric = name;
+      closed = null;
       cutoff =
           keySingledOut || expiry.singlesOutMetric(name)
               ? expiry.cutoff(name, key, 0, keyLength)

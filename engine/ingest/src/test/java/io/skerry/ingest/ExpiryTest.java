@@ -40,6 +40,35 @@ class ExpiryTest {
   }
 
   @Test
+  void timesBeforeFormerRollupsTakePoints() {
+    parser.setExpiry(
+        new Expiry() {
+          @Override
+          public long latestCutoff() {
+            return 20 * SECOND;
+          }
+
+          @Override
+          public long cutoff(String metric, byte[] key, int offset, int length) {
+            return 20 * SECOND;
+          }
+
+          @Override
+          public Closed closedBefore(
+              long cutoff, String metric, byte[] key, int offset, int length) {
+            return new Closed(5 * SECOND, nanos -> nanos >= 10 * SECOND);
+          }
+        });
+    String lines = "m a=1 4\nm a=2 9\nm a=3 10\nm a=4 20";
+    Parsed parsed =
+        parser.lineProtocol(
+            Slice.of(lines.getBytes(UTF_8)), false, Precision.SECONDS, RequestLabels.NONE, 0);
+    assertThat(Point.all(parsed)).containsExactly(point("m_a", 9, 2), point("m_a", 20, 4));
+    assertThat(parsed.causes().toString())
+        .contains("from 1970-01-01T00:00:05Z", "may be rolled up");
+  }
+
+  @Test
   void aLineKeepsTheFieldsThatAreWithinRetention() {
     String lines = "m a=1 9\nm a=2 10\nm a=3,short=\"x\",b=4 19\nm short=5 20";
     Parsed parsed =

@@ -1,15 +1,15 @@
 package io.skerry.series.retention;
 
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.format.Since;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * What may have been rolled up under rules that have since changed. A bucket cannot tell whether it
- * holds a point already, so those times stay closed to writes, and queries of them keep their
- * warnings.
+ * holds a point already, so those times stay closed to writes. Queries of them keep their warnings,
+ * and their resolutions still count among the cluster's.
  *
  * @param list oldest first
  */
@@ -19,7 +19,8 @@ public record FormerRollups(List<Former> list) {
   public static final Setting<FormerRollups> SETTING =
       Setting.of("former-rollups", FormerRollups.class, NONE);
 
-  private static final int KEPT_MAX = 32;
+  /** A change that would need more is refused. */
+  public static final int KEPT_MAX = Policy.RULES_MAX;
 
   /** The cutoffs by which files were rolled up, until one change. */
   public record Former(List<Policy> policies, long clockMillis) {
@@ -28,7 +29,7 @@ public record FormerRollups(List<Former> list) {
     }
   }
 
-  /** The cutoffs before which writes are refused, whatever retention says now. */
+  /** The cutoffs whose rolled-up times take no writes, whatever retention says now. */
   public List<RollupCutoffs> closed() {
     return list.stream().map(Former::cutoffs).toList();
   }
@@ -39,24 +40,20 @@ public record FormerRollups(List<Former> list) {
     var inForce = new RollupCutoffs(next);
     List<Former> kept = new ArrayList<>(list);
     kept.removeIf(each -> ended.cover(each.cutoffs()));
-    if (!inForce.cover(ended)
-        && closed().stream().noneMatch(each -> each.expiry().followFrom(old))) {
+    boolean isKnown =
+        next.policies().equals(old.policies())
+            && closed().stream().anyMatch(each -> each.expiry().followFrom(old));
+    if (!isKnown && !inForce.cover(ended)) {
       kept.add(new Former(old.policies(), old.clockMillis()));
-    }
-    if (kept.size() > KEPT_MAX) {
-      kept.addFirst(forEverySeries(kept.removeFirst().cutoffs(), kept.removeFirst().cutoffs()));
     }
     return new FormerRollups(List.copyOf(kept));
   }
 
-  /** One that closes all that these do, and more. */
-  private static Former forEverySeries(RollupCutoffs first, RollupCutoffs second) {
-    long coarsest =
-        Math.max(
-            first.levels().getLast().resolutionMillis(),
-            second.levels().getLast().resolutionMillis());
-    long untilNanos = Math.max(first.latestNanos(), second.latestNanos());
-    var policy = new Policy(Policy.FOREVER, List.of(), List.of(new Rollup(coarsest, 0)));
-    return new Former(List.of(policy), Duration.ofNanos(untilNanos).toMillis());
+  /** How many some settings will have once the grace of their changes has passed. */
+  public static int countAfterGrace(ClusterSettings settings) {
+    Retention retention = settings.get(Retention.SETTING);
+    Cutoffs now = retention.purgeable();
+    var then = new Cutoffs(List.of(retention.policy()), now.clockMillis());
+    return settings.get(SETTING).after(now, then).list.size();
   }
 }

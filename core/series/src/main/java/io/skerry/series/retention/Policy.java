@@ -65,7 +65,7 @@ public record Policy(long periodMillis, List<Rule> rules, @Since(4) List<Rollup>
     return Stream.concat(rules.stream(), Stream.of(byDefault()));
   }
 
-  /** Sets the default period of raw points. The rollups that last longer stay. */
+  /** Sets the default period of raw points. Its rollups stay, and must last longer. */
   public Policy withPeriod(long rawMillis) {
     return withPeriod(rawMillis, RollupPeriods.of(byDefault()));
   }
@@ -75,7 +75,7 @@ public record Policy(long periodMillis, List<Rule> rules, @Since(4) List<Rollup>
     return new Policy(next.periodMillis, rules, next.rollups);
   }
 
-  /** Sets a rule's period of raw points. Those of its rollups that last longer stay. */
+  /** Sets a rule's period of raw points. Its rollups stay, and must last longer. */
   public Policy withRule(Selector selector, long rawMillis) {
     return withRule(
         selector, rawMillis, ruleOf(selector).map(RollupPeriods::of).orElse(RollupPeriods.NONE));
@@ -144,7 +144,7 @@ public record Policy(long periodMillis, List<Rule> rules, @Since(4) List<Rollup>
     return ruleOf(selector).stream().mapToLong(Rule::periodMillis).findFirst();
   }
 
-  private Optional<Rule> ruleOf(Selector selector) {
+  Optional<Rule> ruleOf(Selector selector) {
     return rules.stream().filter(rule -> rule.selector.equals(selector)).findFirst();
   }
 

@@ -36,6 +36,18 @@ public record RetentionChange(
         Optional.empty(), Optional.of(millis), false, Optional.empty(), false);
   }
 
+  /** Whether its period alone would end some of a rule's rollups. It cannot then be applied. */
+  public boolean outlastsRollupsOf(Retention old) {
+    Optional<Policy.Rule> rule =
+        selector.isPresent()
+            ? old.policy().ruleOf(selector.get())
+            : Optional.of(old.policy().byDefault());
+    return rollups.isEmpty()
+        && periodMillis.isPresent()
+        && rule.isPresent()
+        && !RollupPeriods.of(rule.get()).outlast(periodMillis.get());
+  }
+
   public Retention applyTo(Retention old, long wallMillis) {
     Policy policy = old.policy();
     if (selector.isPresent() && removeRule) {

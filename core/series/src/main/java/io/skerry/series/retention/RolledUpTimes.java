@@ -4,6 +4,7 @@ import io.skerry.base.NameKeptApart;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,10 +30,13 @@ public final class RolledUpTimes {
     all.add(new RollupCutoffs(visible));
     policies.addAll(settings.get(Retention.SETTING).purgeable().policies());
     for (FormerRollups.Former former : settings.get(FormerRollups.SETTING).list()) {
-      all.add(former.cutoffs());
       policies.addAll(former.policies());
     }
-    earliestNanos = visible.amongBucketsOf(coarsestMillis()).earliestNanos();
+    long coarsestMillis = coarsestMillis();
+    for (RollupCutoffs former : settings.get(FormerRollups.SETTING).closed()) {
+      all.add(new RollupCutoffs(former.expiry().amongBucketsOf(coarsestMillis)));
+    }
+    earliestNanos = visible.amongBucketsOf(coarsestMillis).earliestNanos();
     latestNanos = all.stream().mapToLong(RollupCutoffs::latestNanos).max().orElseThrow();
   }
 
@@ -50,6 +54,15 @@ public final class RolledUpTimes {
         .reduce(nanos, Math::max);
   }
 
+  /** The times at which former rules may have left a series rollups. They take no writes. */
+  public TimeRanges byFormerRules(SeriesKey key) {
+    TimeRanges times = TimeRanges.NONE;
+    for (RollupCutoffs former : all.subList(1, all.size())) {
+      times = former.addRolledUp(times, key);
+    }
+    return times;
+  }
+
   /** For a reader of stored points. */
   public String warningForPoints() {
     return "points before %s may be rolled up, and a rollup then shows as its last point"
@@ -64,9 +77,7 @@ public final class RolledUpTimes {
     }
     // A second spelling also goes by the rules of its name as sent.
     List<Matcher> known =
-        read.matchers().stream()
-            .filter(each -> !each.onMetricName() || !each.value().contains(NameKeptApart.SEPARATOR))
-            .toList();
+        read.matchers().stream().filter(each -> !mayMatchSecondSpelling(each)).toList();
     Map<Long, Long> untilByResolution = new TreeMap<>();
     for (RollupCutoffs cutoffs : all) {
       for (RollupCutoffs.Level level : cutoffs.levels()) {
@@ -78,6 +89,14 @@ public final class RolledUpTimes {
         .filter(each -> each.getValue() > fromNanos)
         .map(each -> new Reach(each.getKey(), each.getValue()))
         .toList();
+  }
+
+  private static boolean mayMatchSecondSpelling(Matcher matcher) {
+    if (!matcher.onMetricName()) {
+      return false;
+    }
+    List<String> names = matcher.requiredValues();
+    return names == null || names.stream().anyMatch(name -> name.contains(NameKeptApart.SEPARATOR));
   }
 
   /** Every resolution that a rule has, or that files may have, ascending. */

@@ -3,9 +3,11 @@ package io.skerry.series.retention;
 import io.skerry.series.Matcher;
 import io.skerry.series.SeriesKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -155,13 +157,79 @@ public final class RollupCutoffs {
     return given.equals(needed) || (values != null && values.stream().allMatch(needed::matches));
   }
 
-  /** Whether all that others let be rolled up, these do too. */
+  /** Adds the times at which a series may have rollups. */
+  TimeRanges addRolledUp(TimeRanges times, SeriesKey key) {
+    long endNanos = of(key);
+    return endNanos == Cutoffs.NEVER
+        ? times
+        : times.with(expiry.fromBucket(expiry.of(key)), endNanos - 1);
+  }
+
+  /** Whether these tell of all that others let be rolled up: its times and its resolutions. */
   boolean cover(RollupCutoffs others) {
-    return others.latestNanos <= expiry.earliestNanos()
-        || (expiry.clockMillis() >= others.expiry.clockMillis()
-            && others.levels.stream()
-                .noneMatch(
-                    level ->
-                        expiry.finerThan(level.resolutionMillis).mayKeepLongerThan(level.finer)));
+    if (others.latestNanos <= expiry.earliestNanos() || expiry.followFrom(others.expiry)) {
+      return true;
+    }
+    List<Policy.Rule> rolling =
+        others.expiry.policies().stream()
+            .flatMap(Policy::rulesAndDefault)
+            .filter(rule -> !rule.rollups().isEmpty())
+            .toList();
+    return expiry.clockMillis() >= others.expiry.clockMillis()
+        && others.levels.stream()
+            .noneMatch(
+                level ->
+                    narrowed(expiry.finerThan(level.resolutionMillis), rolling)
+                        .mayKeepLongerThan(narrowed(level.finer, rolling)))
+        && rolling.stream().allMatch(this::haveResolutionsOf);
+  }
+
+  /**
+   * Cutoffs that are the same for the series of some rules, but go by this clock, and have no rule
+   * that is only for other series.
+   */
+  private Cutoffs narrowed(Cutoffs finer, List<Policy.Rule> rules) {
+    long laterMillis = expiry.clockMillis() - finer.clockMillis();
+    LongUnaryOperator held = period -> Math.min(period, Policy.FOREVER - laterMillis) + laterMillis;
+    List<Policy> policies = new ArrayList<>();
+    for (Policy policy : finer.policies()) {
+      policies.add(
+          new Policy(
+              held.applyAsLong(policy.periodMillis()),
+              policy.rules().stream()
+                  .filter(rule -> rules.stream().anyMatch(other -> mayOverlap(rule, other)))
+                  .map(
+                      rule ->
+                          new Policy.Rule(rule.selector(), held.applyAsLong(rule.periodMillis())))
+                  .toList()));
+    }
+    return new Cutoffs(policies, expiry.clockMillis());
+  }
+
+  private boolean mayOverlap(Policy.Rule one, Policy.Rule other) {
+    return Selector.mayOverlap(matchersOf(one), matchersOf(other));
+  }
+
+  /**
+   * A former rule's buckets last until a rewrite makes them coarser, of which the settings do not
+   * hear. But if no rollups follow them, they have expired.
+   */
+  private boolean haveResolutionsOf(Policy.Rule former) {
+    List<Long> following =
+        expiry.policies().stream()
+            .flatMap(policy -> rulesAfter(former, policy))
+            .flatMap(rule -> rule.rollups().stream())
+            .map(Rollup::resolutionMillis)
+            .toList();
+    return following.isEmpty()
+        || former.rollups().stream().allMatch(each -> following.contains(each.resolutionMillis()));
+  }
+
+  /** Those of a policy that may govern a former rule's series. */
+  private Stream<Policy.Rule> rulesAfter(Policy.Rule former, Policy policy) {
+    return (policy.periodOf(former.selector()).isPresent()
+            ? policy.rules().stream()
+            : policy.rulesAndDefault())
+        .filter(rule -> mayOverlap(rule, former));
   }
 }

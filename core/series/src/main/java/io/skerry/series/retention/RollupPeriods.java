@@ -1,5 +1,6 @@
 package io.skerry.series.retention;
 
+import io.skerry.base.Invariant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -50,15 +51,19 @@ public record RollupPeriods(List<Kept> list) {
     return new RollupPeriods(List.copyOf(list));
   }
 
-  /** The rule that keeps raw points for so long, and then those of these that last longer. */
+  /** Whether all are kept longer than raw points with this period. */
+  public boolean outlast(long rawMillis) {
+    return list.stream().allMatch(each -> each.periodMillis > rawMillis);
+  }
+
+  /** The rule that keeps raw points for so long, and then these. */
   Policy.Rule ruleFor(Selector selector, long rawMillis) {
+    Invariant.check(outlast(rawMillis), "rollups outlast their raw points");
     List<Rollup> rollups = new ArrayList<>();
     long periodMillis = rawMillis;
     for (Kept each : list) {
-      if (each.periodMillis > periodMillis) {
-        rollups.add(new Rollup(each.resolutionMillis, periodMillis));
-        periodMillis = each.periodMillis;
-      }
+      rollups.add(new Rollup(each.resolutionMillis, periodMillis));
+      periodMillis = each.periodMillis;
     }
     return new Policy.Rule(selector, periodMillis, List.copyOf(rollups));
   }

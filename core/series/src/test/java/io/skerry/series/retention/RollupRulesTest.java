@@ -9,6 +9,7 @@ import io.skerry.series.SeriesKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -55,12 +56,45 @@ class RollupRulesTest {
     return new SeriesKey().set(metric, new byte[0], 0, 0);
   }
 
+  private TimeRanges closedTimes(RolledUpTimes rolledUp, String metric) {
+    Cutoffs visible = retention().visible();
+    long cutoff =
+        Math.max(visible.of(series(metric)), new RollupCutoffs(visible).of(series(metric)));
+    TimeRanges closed = rolledUp.byFormerRules(series(metric));
+    return cutoff == Cutoffs.NEVER ? closed : closed.with(Long.MIN_VALUE, cutoff - 1);
+  }
+
   private long closedBefore(String metric) {
     return Stream.concat(
             Stream.of(new RollupCutoffs(retention().visible())),
             settings.get(FormerRollups.SETTING).closed().stream())
         .mapToLong(each -> each.of(series(metric)))
         .reduce(retention().visible().of(series(metric)), Math::max);
+  }
+
+  @Test
+  void aLongerPeriodOpensTheTimesWhoseBucketsHadExpired() {
+    set(SELECTORS.getFirst(), DAY, Optional.of(HOURLY));
+    run(2 * DAY + 30 * MINUTE);
+    run(2 * DAY);
+    long expiry = retention().purgeable().of(series("a"));
+    set(SELECTORS.getFirst(), Policy.FOREVER, Optional.of(RollupPeriods.NONE));
+    long oldestBucket = Rollup.bucketStart(expiry, 60 * MINUTE);
+    TimeRanges closed = closedTimes(new RolledUpTimes(settings), "a");
+    assertThat(closed.contains(oldestBucket)).isTrue();
+    assertThat(closed.contains(oldestBucket - 1)).isFalse();
+  }
+
+  @Test
+  void aFormerRuleIsForgottenOnceTheLongerPeriodHasCaughtUp() {
+    set(SELECTORS.getFirst(), DAY, Optional.of(HOURLY));
+    run(2 * DAY);
+    set(SELECTORS.getFirst(), 10 * DAY, Optional.empty());
+    for (int day = 0; day < 12; day++) {
+      assertThat(closedBefore("a")).isGreaterThanOrEqualTo((NOW - DAY) * 1_000_000);
+      run(DAY);
+    }
+    assertThat(settings.get(FormerRollups.SETTING).list()).isEmpty();
   }
 
   @Test
@@ -71,6 +105,7 @@ class RollupRulesTest {
       var random = new Random(seed);
       settings = ClusterSettings.NONE;
       Map<Rolled, Long> until = new HashMap<>();
+      Map<Rolled, Long> since = new HashMap<>();
       for (int step = 0; step < 150; step++) {
         change(random);
         var due = new RollupCutoffs(retention().purgeable());
@@ -86,10 +121,18 @@ class RollupRulesTest {
         until
             .entrySet()
             .removeIf(each -> each.getValue() <= due.expiry().of(series(each.getKey().metric)));
+        since.keySet().retainAll(until.keySet());
+        until
+            .keySet()
+            .forEach(each -> since.merge(each, due.expiry().of(series(each.metric)), Math::max));
         var warned = new RolledUpTimes(settings);
         for (var each : until.entrySet()) {
           String metric = each.getKey().metric;
           assertThat(closedBefore(metric)).isGreaterThanOrEqualTo(each.getValue());
+          long oldest = Objects.requireNonNull(since.get(each.getKey()));
+          assertThat(List.of(oldest, oldest / 2 + each.getValue() / 2, each.getValue() - 1))
+              .as("seed %d, step %d, %s", seed, step, each)
+              .allMatch(closedTimes(warned, metric)::contains);
           if (each.getValue() > retention().visible().of(series(metric))) {
             assertThat(warned.within(Selection.of(Matcher.metric(metric))))
                 .as("seed %d, step %d, %s", seed, step, each)
@@ -112,7 +155,7 @@ class RollupRulesTest {
     }
     Optional<Selector> rule = SELECTORS.stream().skip(random.nextInt(4)).findFirst();
     boolean remove = rule.isPresent() && random.nextInt(4) == 0;
-    var kept =
+    var drawn =
         Stream.of(
                 new RollupPeriods.Kept(15 * MINUTE, random.nextInt(100, 200) * DAY),
                 new RollupPeriods.Kept(
@@ -120,6 +163,7 @@ class RollupRulesTest {
             .filter(_ -> random.nextBoolean())
             .toList();
     long raw = random.nextInt(4) == 0 ? Policy.FOREVER : random.nextInt(1, 90) * DAY;
+    var kept = drawn.stream().filter(each -> each.periodMillis() > raw).toList();
     store(
         new RetentionChange(
                 rule,
@@ -137,7 +181,7 @@ class RollupRulesTest {
     run(DAY / 2);
     assertThat(closedBefore("a")).isEqualTo((now - DAY) * 1_000_000);
     assertThat(new RollupCutoffs(retention().purgeable()).latestNanos()).isEqualTo(Cutoffs.NEVER);
-    set(SELECTORS.getFirst(), Policy.FOREVER, Optional.empty());
+    set(SELECTORS.getFirst(), Policy.FOREVER, Optional.of(RollupPeriods.NONE));
     assertThat(closedBefore("a")).isEqualTo(Cutoffs.NEVER);
   }
 
@@ -146,12 +190,27 @@ class RollupRulesTest {
     Selector rule = SELECTORS.getFirst();
     set(rule, DAY, Optional.of(HOURLY));
     run(2 * DAY);
-    set(rule, Policy.FOREVER, Optional.empty());
+    set(rule, Policy.FOREVER, Optional.of(RollupPeriods.NONE));
     assertThat(closedBefore("a")).isEqualTo((NOW - DAY) * 1_000_000);
     set(rule, DAY, Optional.of(RollupPeriods.NONE));
     run(2 * DAY);
     set(rule, Policy.FOREVER, Optional.empty());
     assertThat(closedBefore("a")).isEqualTo(Cutoffs.NEVER);
+  }
+
+  @Test
+  void aPatternThatMayMatchASecondSpellingMeetsTheRollupsOfItsNameAsSent() {
+    store(RetentionChange.period(30 * DAY).applyTo(retention(), now));
+    set(Selector.of(List.of(Matcher.metric("a_b_c"))), DAY, Optional.of(HOURLY));
+    var times = new RolledUpTimes(settings);
+    for (Matcher name :
+        List.of(
+            Matcher.metric("a_b_c::a"),
+            new Matcher(Matcher.Type.REGEX, "__name__", "a_b_c.+"),
+            new Matcher(Matcher.Type.NOT_EQUAL, "__name__", "a_b_c"))) {
+      assertThat(times.within(Selection.of(name))).as("%s", name).isNotEmpty();
+    }
+    assertThat(times.within(Selection.of(Matcher.metric("other")))).isEmpty();
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.FormerRollups;
 import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.RollupCutoffs;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,13 +28,14 @@ final class ClusterExpiry {
    * Judges a key as it will be stored.
    *
    * @param all those of retention, and of the lapses that are being deleted. The highest counts
-   * @param rolledUp likewise
+   * @param rolledUp likewise. The last is of the rules in force
    * @param selecting all that can single a series out
    * @param takenOff the label that keys lose after they are parsed, or an empty text
    */
   private record Current(
       List<Cutoffs> all,
       List<RollupCutoffs> rolledUp,
+      RolledUpTimes times,
       List<Cutoffs> selecting,
       long latestCutoff,
       long ordinaryCutoff,
@@ -70,17 +72,34 @@ final class ClusterExpiry {
 
     @Override
     public long cutoff(String metric, byte[] key, int offset, int length) {
-      Slice stored = stored(key, offset, length);
-      SeriesKey series =
-          new SeriesKey().set(metric, stored.array(), stored.offset(), stored.length());
-      long highest = Cutoffs.NEVER;
-      for (int index = 0; index < all.size(); index++) {
-        highest = Math.max(highest, all.get(index).of(series));
-      }
-      for (int index = 0; index < rolledUp.size(); index++) {
+      SeriesKey series = seriesOf(metric, key, offset, length);
+      long highest = expiredBefore(series);
+      for (int index = 0; index < rolledUp.size() - 1; index++) {
         highest = Math.max(highest, rolledUp.get(index).of(series));
       }
       return highest;
+    }
+
+    @Override
+    public Closed closedBefore(long cutoff, String metric, byte[] key, int offset, int length) {
+      if (rolledUp.size() == 1) {
+        return Expiry.super.closedBefore(cutoff, metric, key, offset, length);
+      }
+      SeriesKey series = seriesOf(metric, key, offset, length);
+      return new Closed(expiredBefore(series), times.byFormerRules(series)::contains);
+    }
+
+    private long expiredBefore(SeriesKey series) {
+      long highest = rolledUp.getLast().of(series);
+      for (int index = 0; index < all.size(); index++) {
+        highest = Math.max(highest, all.get(index).of(series));
+      }
+      return highest;
+    }
+
+    private SeriesKey seriesOf(String metric, byte[] key, int offset, int length) {
+      Slice stored = stored(key, offset, length);
+      return new SeriesKey().set(metric, stored.array(), stored.offset(), stored.length());
     }
 
     private Slice stored(byte[] key, int offset, int length) {
@@ -104,6 +123,7 @@ final class ClusterExpiry {
     return new Current(
         now.all,
         now.rolledUp,
+        now.times,
         now.selecting,
         now.latestCutoff,
         now.ordinaryCutoff,
@@ -121,6 +141,7 @@ final class ClusterExpiry {
     return new Current(
         all,
         rolledUp,
+        new RolledUpTimes(settings),
         selecting,
         LongStream.concat(
                 all.stream().mapToLong(Cutoffs::latestNanos),

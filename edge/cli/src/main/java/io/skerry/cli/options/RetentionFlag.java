@@ -7,6 +7,7 @@ import io.skerry.base.env.ObjectStore;
 import io.skerry.runtime.StartupException;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RetentionGaps;
 import java.io.IOException;
 import java.time.Duration;
@@ -84,6 +85,11 @@ public record RetentionFlag(TimeSpan period) {
 
   private static ClusterSettings withPeriod(ClusterSettings settings, long millis) {
     Retention old = settings.get(Retention.SETTING);
+    if (RetentionChange.period(millis).outlastsRollupsOf(old)) {
+      throw new StartupException(
+          "--retention would end some of the cluster's rollups, which it outlasts. Start without"
+              + " it; then run 'skerry retention' with --rollup");
+    }
     return RetentionGaps.withRetention(
         settings, old.withPolicy(old.policy().withPeriod(millis)), System.currentTimeMillis());
   }

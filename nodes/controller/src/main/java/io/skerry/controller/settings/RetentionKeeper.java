@@ -38,6 +38,11 @@ public final class RetentionKeeper {
 
   private static final int WARNING_TICKS = 600 * Ticks.PER_SECOND;
 
+  private static final String OUTLASTS_ROLLUPS =
+      "this period is as long as that of some of the rule's rollups, so the rule would lose them,"
+          + " and a shorter period would later drop their history. Say which it keeps, as in"
+          + " --rollup 1h:forever, or give --rollup none";
+
   private final Surroundings around;
   private final Roster roster;
   private final SettingsKeeper settings;
@@ -106,6 +111,10 @@ public final class RetentionKeeper {
     }
     RetentionChange change = request.change();
     Retention before = current();
+    if (change.outlastsRollupsOf(before)) {
+      onDone.accept(new AdminReply.Failed(AdminReply.Failed.Kind.CONFLICT, OUTLASTS_ROLLUPS));
+      return true;
+    }
     Retention after = change.applyTo(before, wall.getAsLong());
     if (request.dryRun() || (change.needsConfirming(before, after) && !request.confirmed())) {
       onDone.accept(state(before, after, wall.getAsLong(), false));
@@ -154,6 +163,9 @@ public final class RetentionKeeper {
   private ClusterSettings apply(
       AdminRequest.ChangeRetention request, ClusterSettings stored, long wallMillis) {
     Retention old = stored.get(Retention.SETTING);
+    if (request.change().outlastsRollupsOf(old)) {
+      throw new SettingsKeeper.Refusal(OUTLASTS_ROLLUPS);
+    }
     Retention next = request.change().applyTo(old, wallMillis);
     if (request.change().needsConfirming(old, next) && !request.confirmed()) {
       throw new SettingsKeeper.Refusal("retention was lengthened meanwhile; look at it again");
@@ -169,6 +181,14 @@ public final class RetentionKeeper {
               + LongStream.of(rolledUp.resolutions())
                   .mapToObj(millis -> millis / 1000 + "s")
                   .collect(Collectors.joining(", ")));
+    }
+    if (FormerRollups.countAfterGrace(changed)
+        > Math.max(FormerRollups.KEPT_MAX, FormerRollups.countAfterGrace(stored))) {
+      throw new SettingsKeeper.Refusal(
+          "retention remembers what was rolled up before each longer period or new resolution, and"
+              + " has its limit of "
+              + FormerRollups.KEPT_MAX
+              + " such changes");
     }
     return changed;
   }
