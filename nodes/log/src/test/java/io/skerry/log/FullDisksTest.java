@@ -75,6 +75,28 @@ class FullDisksTest {
     assertThat(cluster.host(follower).disk().usedBytes() - before).isLessThan(1_000);
   }
 
+  @Test
+  void anAppendThatNeitherRestartedFollowerHasRoomForIsGivenUp() {
+    Client.Lease lease = client.takeOver(0);
+    lease.flushesWhenAsked = false;
+    client.write(lease, 10, 500);
+    world.runFor(Duration.ofSeconds(2));
+    List<String> followers = cluster.followers(0);
+    followers.forEach(id -> cluster.host(id).pause());
+    client.run(() -> lease.append(20_000));
+    world.runFor(Duration.ofMillis(100));
+    for (String id : followers) {
+      cluster.host(id).kill();
+      leaveFree(id, 10_000);
+    }
+    followers.forEach(cluster::start);
+    other.claim(1);
+
+    followers.forEach(id -> leaveFree(id, 1L << 30));
+    client.write(lease, 1, 500);
+    assertThat(client.readAll(0, 1 << 20)).isEqualTo(lease.committed);
+  }
+
   /** These appends would use up the room above the reserve between two periodic notices. */
   @Test
   void aFastWriterHearsOfFullDisksWhileItsAppendsStillCommit() {

@@ -69,7 +69,7 @@ final class Adoption {
 
   private void pull() {
     if (!reachedEnd && !replica.host().store().backlogged()) {
-      replica.send(source, new PeerMessage.PullEntries(response.nonce(), agreed));
+      replica.send(source, new PeerMessage.PullEntries(response.nonce(), agreed, outOfRoom));
     }
   }
 

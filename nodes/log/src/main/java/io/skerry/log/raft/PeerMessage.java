@@ -125,9 +125,13 @@ public sealed interface PeerMessage {
       Optional<Position> remnant)
       implements PeerMessage {}
 
-  /** From a recovering replica to the peer with the best log: send what follows this position. */
+  /**
+   * From a recovering replica to the peer with the best log: send what follows this position.
+   *
+   * @param outOfRoom whether the last answer did not fit on its disk
+   */
   @Tag(12)
-  record PullEntries(long nonce, Position after) implements PeerMessage {}
+  record PullEntries(long nonce, Position after, boolean outOfRoom) implements PeerMessage {}
 
   /**
    * The entries that were pulled.

@@ -43,6 +43,10 @@ public final class Replica {
   private Function<Leader, Service> services;
   private @Nullable StoredMembership stored;
   private Phase phase;
+
+  /** The last term that it has led since its recovery; 0 if none. */
+  private long ledTerm;
+
   private int failedElections;
   private boolean stopping;
   private boolean termDrawn;
@@ -215,6 +219,9 @@ public final class Replica {
   }
 
   private void answerPull(String from, PeerMessage.PullEntries pull) {
+    if (pull.outOfRoom()) {
+      withdrawOwnEntries();
+    }
     Position after = pull.after();
     if (after.index() < log.base().index()) {
       sendSnapshot(from);
@@ -232,6 +239,17 @@ public final class Replica {
             log.committed(),
             log.lastIndex(),
             found ? log.entriesAfter(after.index(), host.settings().pageBytes()) : List.of()));
+  }
+
+  /**
+   * Gives up what it logged as leader and never committed, since a peer that has no room for that
+   * cannot recover, and so cannot vote. Only this process could commit in its term. A later leader
+   * cannot have counted its copies, or it would know of a later term.
+   */
+  private void withdrawOwnEntries() {
+    if (phase instanceof Candidate && log.term() == ledTerm) {
+      log.withdrawUncommittedOf(ledTerm);
+    }
   }
 
   private void sendSnapshot(String to) {
@@ -392,6 +410,7 @@ public final class Replica {
     Phase before = phase;
     checkTransition(before, next);
     phase = next;
+    ledTerm = next instanceof Leader ? log.term() : next instanceof Recovery ? 0 : ledTerm;
     before.leave();
     host.onChange().run();
     next.enter();

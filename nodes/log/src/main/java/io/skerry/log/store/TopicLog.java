@@ -235,13 +235,30 @@ public final class TopicLog {
     Invariant.check(at <= lastIndex() + 1, "the log has no gap");
     Invariant.check(entry.term() >= tail.termAt(at - 1), "terms never fall along the log");
     if (at <= lastIndex()) {
-      tail.removeFrom(at);
-      durableIndex = Math.min(durableIndex, at - 1);
-      membership = state.membership();
-      entriesAfter(committed(), Long.MAX_VALUE).forEach(this::noteMembership);
+      removeFrom(at);
     }
     tail.add(entry, segment, end, batch);
     noteMembership(entry);
+  }
+
+  /**
+   * Removes the uncommitted entries, if all are of this term and none changes the members. The
+   * journal has them until others take their place, so a start may bring them back.
+   */
+  public void withdrawUncommittedOf(long ownTerm) {
+    if (committed() < lastIndex()
+        && tail.termAt(committed() + 1) == ownTerm
+        && entriesAfter(committed(), Long.MAX_VALUE).stream()
+            .noneMatch(entry -> entry.command() instanceof Command.Configure)) {
+      removeFrom(committed() + 1);
+    }
+  }
+
+  private void removeFrom(long at) {
+    tail.removeFrom(at);
+    durableIndex = Math.min(durableIndex, at - 1);
+    membership = state.membership();
+    entriesAfter(committed(), Long.MAX_VALUE).forEach(this::noteMembership);
   }
 
   private void noteMembership(Entry entry) {
