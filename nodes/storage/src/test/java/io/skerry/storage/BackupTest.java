@@ -16,6 +16,7 @@ import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
+import io.skerry.series.retention.Deletes;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
@@ -449,6 +450,27 @@ class BackupTest {
 
     backUp(source);
     assertThat(problems(1)).isEmpty();
+  }
+
+  @Test
+  void anAuditPageThatBothStoresHaveLostIsMissedByEveryRestoreFromBeforeIt() throws IOException {
+    backUp(source);
+    AuditLog.store(source, new AuditLog.Page(List.of(AuditLine.ofPurge(7, 8, ""))));
+    SettingsStore.update(source, old -> old.with(Deletes.SETTING, Deletes.NONE.reached(7, 7)));
+    String page = source.list(AuditLog.PREFIX).getFirst();
+    backUp(source);
+    backups.delete(page);
+    source.delete(page);
+    backUp(source);
+    backUp(source);
+
+    for (int number = 1; number <= 4; number++) {
+      Restore restore =
+          new Restore(
+              new Copier(backups, restored, Workforce.SERIAL), OptionalLong.of(number), false);
+      assertThat(restore.erasures().unreadPages())
+          .isEqualTo(number == 1 ? List.of(page) : List.of());
+    }
   }
 
   @Test

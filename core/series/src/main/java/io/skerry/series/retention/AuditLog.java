@@ -155,7 +155,8 @@ public final class AuditLog {
     return all.stream().filter(line -> !line.isPurge() && line.id() <= through).toList();
   }
 
-  private static long lastIdOf(String page) {
+  /** The id of the last line of the page with this key. */
+  public static long lastIdOf(String page) {
     return Long.parseUnsignedLong(page, PREFIX.length(), page.lastIndexOf('-'), 16);
   }
 

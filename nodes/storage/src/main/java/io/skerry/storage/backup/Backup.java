@@ -130,7 +130,8 @@ public final class Backup {
       ClusterSettings noted =
           settings
               .with(Catalog.SOURCE, new Catalog.Source(deletedThrough, location, token))
-              .with(Catalog.AUDIT, new Catalog.Audit(cluster.id(), pages));
+              .with(Catalog.AUDIT, new Catalog.Audit(cluster.id(), pages))
+              .with(Catalog.LOST_AUDIT, new Catalog.Audit(cluster.id(), lostPages(latest, pages)));
       if (noted.has(AuditLog.RECENT)) {
         noted = noted.with(AuditLog.RECENT, noted.get(AuditLog.RECENT).withPatternsMasked());
       }
@@ -250,6 +251,13 @@ public final class Backup {
             });
   }
 
+  private static List<String> lostPages(Optional<Catalog> latest, List<String> present) {
+    Set<String> lost = new TreeSet<>(latest.map(Catalog::lostAuditPages).orElse(List.of()));
+    latest.map(Catalog::auditPages).ifPresent(lost::addAll);
+    present.forEach(lost::remove);
+    return List.copyOf(lost);
+  }
+
   private byte[] soundPage(String key) throws IOException {
     return copier
         .source()
@@ -260,7 +268,8 @@ public final class Backup {
                 new DataLossException(
                     key
                         + " is damaged, with no sound copy in the cluster's store or the target."
-                        + " Deleting it from both lets backups go on, and forgets its erasures"));
+                        + " Deleting it from both lets backups go on, and restores of earlier ones"
+                        + " then need --accept-unknown-erasures"));
   }
 
   private ManifestKey copy(ManifestKey key, @Nullable ManifestKey before, Hold hold)

@@ -83,6 +83,9 @@ public final class LaterErasures {
     // The newest lines are in the settings, which a store of backups has in its catalogs.
     erasures.own.addAll(latest.settings().get(AuditLog.RECENT).withPatternsMasked().lines());
     erasures.knownPages.addAll(latest.auditPages());
+    latest.lostAuditPages().stream()
+        .filter(page -> AuditLog.lastIdOf(page) > erasures.afterId)
+        .forEach(erasures.knownPages::add);
     return erasures;
   }
 
