@@ -27,7 +27,7 @@ Independent tests showed six losses on real processes, one of them a point under
 | An old disk's table | Hand it down at splits and restarts; **one copy at the recovery** | That is the moment at which disks are left out. It covers splits, new tables and any number of leaders at once |
 | The copy's key | Derive it from the first; **a field of the segment** | 0.7.0's purge would miss a key that it does not know, or its sweep delete one that it does |
 
-A kept table has the counter 0 and the ending `.table`, so 0.7.0 sweeps it away as garbage. A rollback therefore loses it, and never leaves labels behind a purge.
+A kept table has its manifest's epoch, the counter 0 and the ending `.table`, so 0.7.0 sweeps it away as garbage. A rollback therefore loses it, and never leaves labels behind a purge.
 
 ## Cost
 

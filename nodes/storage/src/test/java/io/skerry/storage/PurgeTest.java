@@ -3,6 +3,7 @@ package io.skerry.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.wire.RegionOrder;
@@ -12,13 +13,13 @@ import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.rows.BatchBuilder;
-import io.skerry.rows.Digests;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.Selector;
+import io.skerry.storage.backup.RecoveryBaseline;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.KeptTables;
@@ -27,8 +28,10 @@ import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.services.Services;
+import io.skerry.storage.services.StorageSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,7 +51,7 @@ class PurgeTest {
   private static final int MONTHS = 12;
   private static final int MONTHS_POINTS = 20_000;
 
-  private final Rig rig = new Rig(3, 1);
+  private Rig rig = new Rig(3, 1);
 
   @Test
   void aRuleRewritesEachFileOnceAfterItsGracePeriod() {
@@ -121,8 +124,7 @@ class PurgeTest {
     rig.host("s1").post(() -> rig.node("s1").regions().get(0).openLeader().flushThrough(0));
     rig.await("a flush in mid-numbering", () -> rig.manifest(0).table().isPresent());
     if (recovered) {
-      var table = rig.manifest(0).loadTable(rig.world.store(), new Digests(0), _ -> {});
-      KeptTables.keep(rig.world.store(), 0, rig.manifest(0), table);
+      RecoveryBaseline.prepare(rig.world.store(), rig.world.cluster(), 0);
       assertThat(KeptTables.of(rig.world.store(), 0)).hasSize(1);
     }
     purgePadding();
@@ -133,6 +135,21 @@ class PurgeTest {
     }
     rig.write(0, 2, 0);
     rig.lead("s2", 0);
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void anUploadThatLandsAfterThePurgeIsDeletedWithinSeconds() {
+    rig = new Rig(3, 1, StorageSettings.tiny().withDeletionDelay(Duration.ofMinutes(5)));
+    List<String> failed = new ArrayList<>();
+    rig.world.store().failPuts(key -> key.endsWith(".data") && failed.isEmpty() && failed.add(key));
+    rig.write(0, 5, 100);
+    rig.flush(0);
+    purgePadding();
+    rig.runMillis(60_000);
+
+    rig.world.store().put(failed.getFirst(), Slice.of("padding".getBytes(ISO_8859_1)));
+    rig.await("its deletion", () -> !rig.storedObjects(0).contains(failed.getFirst()));
     rig.assertWhole(0);
   }
 

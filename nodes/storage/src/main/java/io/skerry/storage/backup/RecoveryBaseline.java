@@ -91,7 +91,7 @@ public final class RecoveryBaseline {
     for (ManifestKey key : ofPoints(found, layout)) {
       Manifest manifest = Manifest.loadIfStored(store, key.region(), key.checkpoint());
       Optional<SeriesTable> table = manifest.loadTable(store, new Digests(0), _ -> {});
-      KeptTables.keep(store, found.epoch(), manifest, table);
+      KeptTables.keep(store, key.epoch(), manifest, table);
       if (table.isEmpty()) {
         manifest.table().ifPresent(stored -> lost.put(key.region(), stored.state().id()));
       }

@@ -55,6 +55,7 @@ public final class Janitor {
 
   private final Services services;
   private final Snapshots snapshots;
+  private final DoubtfulUploads doubtful;
   private final SequencedMap<String, Long> dueNanos = new LinkedHashMap<>();
   private final SequencedMap<Integer, Sweep> sweeps = new LinkedHashMap<>();
   private final Deque<UrgentSweep> urgentSweeps = new ArrayDeque<>();
@@ -75,6 +76,11 @@ public final class Janitor {
   public Janitor(Services services, Snapshots snapshots) {
     this.services = services;
     this.snapshots = snapshots;
+    doubtful = new DoubtfulUploads(services);
+  }
+
+  void onAbandoned(String key) {
+    doubtful.add(key);
   }
 
   void deleteLater(String key) {
@@ -137,6 +143,7 @@ public final class Janitor {
 
   /** Does what is due, one job at a time. After a failure it rests until called again. */
   public void work() {
+    doubtful.tick();
     if (busy) {
       return;
     }

@@ -28,14 +28,17 @@ public final class KeptTables {
     return key.endsWith(ENDING);
   }
 
-  /** Keeps a manifest's provisional numbers, and its table if that is given. */
+  /**
+   * Keeps a manifest's provisional numbers, and its table if that is given. The epoch is the
+   * manifest's own, which every later leader may sweep even if the recovery never ends.
+   */
   public static void keep(
-      ObjectStore store, long baselineEpoch, Manifest manifest, Optional<SeriesTable> table)
+      ObjectStore store, long epoch, Manifest manifest, Optional<SeriesTable> table)
       throws IOException {
     if (table.isPresent() || manifest.definitions().length() > 0) {
       manifest
           .numbersOnly(table.map(texts -> manifest.table().orElseThrow().withAllInTail(texts)))
-          .save(store, ObjectKeys.prefix(manifest.region()) + baselineEpoch + ENDING);
+          .save(store, ObjectKeys.prefix(manifest.region()) + epoch + ENDING);
     }
   }
 

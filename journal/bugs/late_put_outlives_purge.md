@@ -1,0 +1,17 @@
+# An upload that timed out outlived a purge
+
+**Found by.** An independent test, on real processes of 0.7.0.
+
+**How it showed.** The store sat on a flush's upload, which the leader gave up and repeated. A customer was purged. The store then applied the first upload, and the customer stayed there until the next sweep, about 40 minutes by default.
+
+**Cause.** The leader forgot a key once it had given it up.
+
+**Fix.** A node remembers such keys for 15 minutes, after which S3 refuses the request's signature. Once a purge has begun, it looks for them every 10 s and deletes those that have landed (`DoubtfulUploads`).
+
+**Test.** `PurgeTest.anUploadThatLandsAfterThePurgeIsDeletedWithinSeconds`.
+
+**Cost.** A listing of each such region every 10 s, only between a purge and the end of the doubt.
+
+**What is left.** The object is in the store for up to 10 s while the delete is `purged`. If its node has restarted, it waits for the sweep as before.
+
+**Not built.** A purge could wait out the doubt, but then any failed put would hold it up for 15 minutes, and so would any crash. To fence the key, every upload would have to be conditional, and a crashed node's keys would still be unknown.
