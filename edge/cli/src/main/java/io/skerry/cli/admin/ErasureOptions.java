@@ -133,10 +133,9 @@ final class ErasureOptions {
     return origin;
   }
 
-  static AdminCommand.Result result(ObjectNode summary, String text, LaterErasures erasures) {
-    List<Long> ids = erasures.ids();
+  static AdminCommand.Result result(
+      ObjectNode summary, String text, List<Long> ids, List<AuditLine> plain) {
     ids.forEach(summary.putArray("erasures")::add);
-    List<AuditLine> plain = erasures.plainDeletes();
     plain.stream().map(AuditLine::id).forEach(summary.putArray("undone_deletes")::add);
     return new AdminCommand.Result(
         summary,

@@ -14,6 +14,7 @@ import io.skerry.runtime.store.LocalDisk;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.Retention;
 import io.skerry.storage.backup.BackupScan;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
@@ -74,9 +75,15 @@ final class PointRestore implements Closeable {
   }
 
   /** Returns the number of series. */
-  static long copy(BackupScan scan, List<Selection> selections, Importer importer)
+  static long copy(
+      BackupScan scan, List<Selection> selections, ClusterSettings receiver, Importer importer)
       throws IOException {
-    long series = scan.run(selections, new CopyThreads(), () -> new Batches(importer));
+    long series =
+        scan.run(
+            selections,
+            receiver.get(Retention.SETTING).visible(),
+            new CopyThreads(),
+            () -> new Batches(importer));
     importer.finish();
     return series;
   }

@@ -2,6 +2,7 @@ package io.skerry.cli.admin;
 
 import io.skerry.api.read.PointSelection;
 import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
@@ -123,15 +124,15 @@ public final class RestoreCommand extends AdminCommand {
       }
       Importer importer = new Importer(client, gateway() + "/api/v1/import?precision=ns");
       GatewayStore receiver = GatewayStore.connect(client, admin);
+      ClusterSettings settings = SettingsStore.load(receiver);
       List<Selection> copies =
-          PointRestore.onReplicas(
-              selections, scan.backup().settings(), SettingsStore.load(receiver));
+          PointRestore.onReplicas(selections, scan.backup().settings(), settings);
       erasures.learn(scan.erasures(), client, s3, receiver);
       long series;
       try {
         series =
             withProgress(
-                () -> PointRestore.copy(scan, copies, importer),
+                () -> PointRestore.copy(scan, copies, settings, importer),
                 () -> "restored %,d points".formatted(importer.stored()));
       } catch (IOException | MalformedException failure) {
         throw new IOException(
@@ -150,7 +151,8 @@ public final class RestoreCommand extends AdminCommand {
               .put("series", series)
               .put("points", importer.stored()),
           text,
-          scan.erasures());
+          scan.erasures().ids(),
+          scan.undoneDeletes());
     }
   }
 
@@ -211,7 +213,8 @@ public final class RestoreCommand extends AdminCommand {
                     String.join(
                         ", ", founders.stream().flatMap(List::stream).distinct().sorted().toList()))
             + Reviews.describe(Reviews.since(new LevelStore(target).firstLevel())),
-        restore.erasures());
+        restore.erasures().ids(),
+        restore.erasures().plainDeletes());
   }
 
   private List<List<String>> founders(ClusterSpec original) {

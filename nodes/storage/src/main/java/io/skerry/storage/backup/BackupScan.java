@@ -16,6 +16,7 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
+import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Lapses;
@@ -34,7 +35,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Reads some of a backup's points, as a cluster that was restored from it would show them. */
+/**
+ * Reads some of a backup's points, as a cluster that was restored from it would show them, or could
+ * once its retention was lengthened.
+ */
 public final class BackupScan {
   /** Takes one region's points, on one thread. */
   public interface Sink {
@@ -55,7 +59,9 @@ public final class BackupScan {
   private final LaterErasures erasures;
   private final Lineage lineage;
   private final Cutoffs visible;
+  private final Cutoffs pastGrace;
   private final LapseIndex lapses;
+  private UndoneDeletes undone = new UndoneDeletes(List.of());
 
   /**
    * Chooses the backup.
@@ -84,6 +90,7 @@ public final class BackupScan {
             .get(Retention.SETTING)
             .visible()
             .amongBucketsOf(new RolledUpTimes(catalog.settings()).coarsestMillis());
+    pastGrace = catalog.settings().get(Retention.SETTING).purgeable();
     lapses = new LapseIndex(catalog.settings().get(Lapses.SETTING));
   }
 
@@ -96,8 +103,18 @@ public final class BackupScan {
     return erasures;
   }
 
-  /** Returns the number of series. The selections must all have one range of time. */
-  public long run(List<Selection> asked, Workforce workforce, Supplier<Sink> sinks)
+  /** After the run, the later deletes that cover some of its points. */
+  public List<AuditLine> undoneDeletes() {
+    return undone.list();
+  }
+
+  /**
+   * Returns the number of series. The selections must all have one range of time.
+   *
+   * @param receiver points that were hidden and in their grace are read if these keep them
+   */
+  public long run(
+      List<Selection> asked, Cutoffs receiver, Workforce workforce, Supplier<Sink> sinks)
       throws IOException {
     Selection copies = Selection.of(Matcher.COPIES_FOR_IMPORT);
     List<Selection> selections =
@@ -112,6 +129,7 @@ public final class BackupScan {
         RestoredDeletes.late(
             listed, erasures.deletesFor(catalog.cluster(), listed, store, manifests, workforce));
     MissedDeletes missed = new MissedDeletes(catalog.cluster(), catalog.settings());
+    undone = new UndoneDeletes(erasures.plainDeletes());
     AtomicLong series = new AtomicLong();
     workforce.map(
         List.copyOf(regions.entrySet()),
@@ -120,7 +138,7 @@ public final class BackupScan {
               missed.apply(deletes, StoredManifest.load(store, region.getValue()), rewritable);
           Erasures hidden =
               new Erasures(
-                  visible,
+                  pastGrace,
                   new TombstoneIndex(manifest.tombstones()),
                   lineage.ownership(region.getKey()),
                   lapses);
@@ -129,11 +147,11 @@ public final class BackupScan {
                   manifest.files(),
                   Volumes.NONE,
                   List.of(),
-                  visible.earliestNanos(),
+                  pastGrace.earliestNanos(),
                   pairInterval,
                   hidden,
                   () -> {})) {
-            return series.addAndGet(scan(view, selections, sinks.get()));
+            return series.addAndGet(scan(view, selections, receiver, sinks.get()));
           } catch (UncheckedIOException failure) {
             throw new IOException(failure.getMessage(), failure);
           }
@@ -141,7 +159,7 @@ public final class BackupScan {
     return series.get();
   }
 
-  private static long scan(SeriesSnapshot view, List<Selection> selections, Sink sink)
+  private long scan(SeriesSnapshot view, List<Selection> selections, Cutoffs receiver, Sink sink)
       throws IOException {
     long series = 0;
     for (int index = 0; index < selections.size(); index++) {
@@ -149,15 +167,34 @@ public final class BackupScan {
       try (SeriesCursor cursor = view.open(selections.get(index), IN_PARTS)) {
         while (cursor.next()) {
           if (earlier.stream().noneMatch(other -> other.matches(cursor.key()))) {
-            series++;
-            do {
-              sink.add(cursor.key(), cursor.points());
-            } while (cursor.nextPart());
+            series += copy(cursor, receiver, sink) ? 1 : 0;
           }
         }
       }
     }
     sink.finish();
     return series;
+  }
+
+  /** Says whether the cursor's series has any point for the sink. */
+  private boolean copy(SeriesCursor cursor, Cutoffs receiver, Sink sink) throws IOException {
+    long fromNanos = Math.min(visible.of(cursor.key()), receiver.of(cursor.key()));
+    Points kept = new Points();
+    boolean any = false;
+    do {
+      Points part = cursor.points();
+      kept.clear();
+      for (int at = 0; at < part.size(); at++) {
+        if (part.timestamps()[at] >= fromNanos) {
+          kept.addFrom(part, at);
+        }
+      }
+      if (kept.size() > 0) {
+        undone.onRestored(cursor.key(), kept);
+        sink.add(cursor.key(), kept);
+        any = true;
+      }
+    } while (cursor.nextPart());
+    return any;
   }
 }

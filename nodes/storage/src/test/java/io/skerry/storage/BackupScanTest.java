@@ -1,0 +1,94 @@
+package io.skerry.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.lsm.FileStore;
+import io.skerry.series.Matcher;
+import io.skerry.series.Points;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.AuditLine;
+import io.skerry.series.retention.AuditLog;
+import io.skerry.series.retention.Cutoffs;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.Selector;
+import io.skerry.storage.backup.Backup;
+import io.skerry.storage.backup.BackupScan;
+import io.skerry.storage.backup.Copier;
+import io.skerry.storage.backup.Workforce;
+import io.skerry.testkit.SimStore;
+import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The backup has three points of the metric {@code left}, from the first nanoseconds of 1970. */
+class BackupScanTest implements BackupScan.Sink {
+  private final Rig rig = new Rig(1, 1);
+  private final SimStore source = rig.world.store();
+  private int points;
+
+  @BeforeEach
+  void flush() throws IOException {
+    rig.world.cluster().format(source);
+    rig.write(0, 3, 0);
+    rig.flush(0);
+  }
+
+  @Test
+  void pointsInTheirGraceGoToAReceiverThatKeepsThem() throws IOException {
+    Retention hiding =
+        Retention.KEEP_ALL.withClockAt(1_000_000).withPolicy(Policy.KEEP_ALL.withPeriod(1_000));
+    SettingsStore.update(source, old -> old.with(Retention.SETTING, hiding));
+    assertThat(restore(backUp(), hiding.visible())).isZero();
+    assertThat(restore(backUp(), Cutoffs.NONE)).isEqualTo(1);
+    assertThat(points).isEqualTo(3);
+  }
+
+  @Test
+  void onlyADeleteThatCoversARestoredPointIsUndone() throws IOException {
+    BackupScan scan = backUp();
+    List<AuditLine> later =
+        List.of(
+            delete(1, Matcher.metric("right"), 0),
+            delete(2, new Matcher(Matcher.Type.EQUAL, "by", "g1"), 3),
+            delete(3, new Matcher(Matcher.Type.EQUAL, "by", "g2"), 0),
+            delete(4, Matcher.metric("left"), 4),
+            delete(5, Matcher.metric("left"), 0));
+    SettingsStore.update(source, old -> old.with(AuditLog.RECENT, new AuditLog.Page(later)));
+    scan.erasures().learnFrom(source);
+    restore(scan, Cutoffs.NONE);
+    assertThat(scan.undoneDeletes()).extracting(AuditLine::id).containsExactly(2L, 5L);
+  }
+
+  @Override
+  public void add(SeriesKey key, Points part) {
+    points += part.size();
+  }
+
+  @Override
+  public void finish() {}
+
+  private static AuditLine delete(long id, Matcher matcher, long fromNanos) {
+    var deletion = new Deletion(List.of(Selector.of(List.of(matcher))), fromNanos, Long.MAX_VALUE);
+    return AuditLine.ofDelete(
+        new Deletes.Delete(id, id, id, deletion, Deletes.Reach.EVERYWHERE), "", "salt");
+  }
+
+  private long restore(BackupScan scan, Cutoffs receiver) throws IOException {
+    return scan.run(
+        List.of(Selection.of(Matcher.metric("left"))), receiver, Workforce.SERIAL, () -> this);
+  }
+
+  private BackupScan backUp() throws IOException {
+    SimStore backups = new SimWorld(0, rig.world.cluster()).store();
+    new Backup(new Copier(source, backups, Workforce.SERIAL)).run(0);
+    return new BackupScan(backups, backups.copy(), FileStore::forOneJob, OptionalLong.empty());
+  }
+}
