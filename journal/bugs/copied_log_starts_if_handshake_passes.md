@@ -6,10 +6,13 @@
 
 **Cause.** An accepted connection counted as an answer.
 
-**Fix.** c147aff5. The last address must refuse the connection, or say something on it. If the original speaks, the check for twins stops the copy.
+**Fix.** c147aff5. The last address must refuse the connection, or a node must answer there. If the original speaks, the check for twins stops the copy.
 
 **Test.** `CopiedLogNodeTest.aCopyIsRefusedIfTheLastAddressAcceptsConnectionsAndSaysNothing`.
 
-**Cost.** A copy needs `--original-is-stopped` if something that waits for its client now has the last address, such as a node with TLS.
+**Cost.** A copy needs `--original-is-stopped` if another program now has the last address.
+
+**A wrong guess.** The first form waited for any byte. But a node with TLS waits for its client, so a second test found a copy refused whose old address another node had taken (`tls_copy_refused_at_reused_address`).
+It now uses the greeting of the check for twins, and `TcpNetworkTest.aNodeAnswersAGreetingWhateverItsCertificate` covers that.
 
 **What is left.** A firewall that rejects connections looks like a stopped process.

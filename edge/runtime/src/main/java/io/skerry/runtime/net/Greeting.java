@@ -22,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -41,50 +42,58 @@ public final class Greeting {
    * settings play no part, since they may be the mistake. Blocks, so it is called off the loop.
    */
   public static boolean answers(Incarnation process, NettyLoop loop) throws SSLException {
-    CompletableFuture<Boolean> plain = greet(process, loop, null);
-    boolean _ =
-        plain.copy().completeOnTimeout(false, HEAD_START.toMillis(), TimeUnit.MILLISECONDS).join();
+    return speakerAt(process.node().address(), loop).equals(Optional.of(process));
+  }
+
+  private static Optional<Incarnation> speakerAt(Address address, NettyLoop loop)
+      throws SSLException {
+    CompletableFuture<Optional<Incarnation>> plain = greet(address, loop, null);
+    var _ =
+        plain
+            .copy()
+            .completeOnTimeout(Optional.empty(), HEAD_START.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
     if (plain.isDone()) {
       return plain.join();
     }
-    // Nothing is sent, and the answer can only stop this start, so any certificate will do.
+    // Nothing is sent, and a refused connection proves as little, so any certificate will do.
     SslContext tls =
         SslContextBuilder.forClient()
             .trustManager(InsecureTrustManagerFactory.INSTANCE)
             .endpointIdentificationAlgorithm(null)
             .build();
-    return greet(process, loop, tls).join() || plain.join();
+    return greet(address, loop, tls).join().or(plain::join);
   }
 
   /**
-   * Whether an address neither refuses a connection nor says anything on it. A proxy or the kernel
-   * accepts connections for a process that is cut off or paused. Blocks.
+   * Whether an address neither refuses a connection nor has a node that answers. A proxy or the
+   * kernel accepts connections for a process that is cut off or paused. Blocks.
    */
-  public static boolean isSilent(Address address) {
+  public static boolean isSilent(Address address) throws SSLException {
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
       socket.connect(
           new InetSocketAddress(address.host(), address.port()), (int) PATIENCE.toMillis());
-      socket.setSoTimeout((int) PATIENCE.toMillis());
-      return socket.getInputStream().read() < 0;
     } catch (IOException failure) {
       return !(failure instanceof ConnectException);
     }
+    try (var loop = new NettyLoop(0, Throwable::printStackTrace)) {
+      return speakerAt(address, loop).isEmpty();
+    }
   }
 
-  private static CompletableFuture<Boolean> greet(
-      Incarnation process, NettyLoop loop, @Nullable SslContext tls) {
-    Address to = process.node().address();
-    CompletableFuture<Boolean> answered = new CompletableFuture<>();
+  private static CompletableFuture<Optional<Incarnation>> greet(
+      Address to, NettyLoop loop, @Nullable SslContext tls) {
+    CompletableFuture<Optional<Incarnation>> answered = new CompletableFuture<>();
     SimpleChannelInboundHandler<ByteBuf> reader =
         new SimpleChannelInboundHandler<>() {
           @Override
           protected void channelRead0(ChannelHandlerContext context, ByteBuf hello) {
-            answered.complete(Handshake.senderOf(ByteBufUtil.getBytes(hello)).equals(process));
+            answered.complete(Optional.of(Handshake.senderOf(ByteBufUtil.getBytes(hello))));
           }
 
           @Override
           public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            answered.complete(false);
+            answered.complete(Optional.empty());
           }
         };
     Channel channel =
@@ -116,9 +125,9 @@ public final class Greeting {
             .connect(new InetSocketAddress(to.host(), to.port()))
             .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
             .channel();
-    var _ = channel.closeFuture().addListener(_ -> answered.complete(false));
+    var _ = channel.closeFuture().addListener(_ -> answered.complete(Optional.empty()));
     return answered
-        .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
         .whenComplete(
             (_, _) -> {
               var _ = channel.close();

@@ -429,7 +429,7 @@ class TcpNetworkTest {
     // On a loaded machine a JVM's first handshake can outlast a greeting's patience.
     boolean answered = false;
     for (int i = 0; i < 10 && !answered; i++) {
-      answered = Greeting.answers(node.incarnation, twin.loop);
+      answered = Greeting.answers(node.incarnation, twin.loop) && !Greeting.isSilent(node.address);
     }
     assertThat(answered).isTrue();
   }
