@@ -68,6 +68,17 @@ class TableLifeTest {
     }
   }
 
+  /** Such a log does not state the numbers of provisional keys, nor name its table twice. */
+  @ParameterizedTest
+  @MethodSource("entries")
+  void aLogFromBeforeTheFinalizeGivesNoWrongPoint(long first) throws IOException {
+    for (long second = first; second <= LAST; second++) {
+      Life life = new Life(List.of(first, second), 4);
+      life.recover();
+      assertThat(life.shown()).isSubsetOf(life.needs.keySet());
+    }
+  }
+
   private static final class Life {
     private static final int METRIC = -1;
 
@@ -86,7 +97,12 @@ class TableLifeTest {
     private long heldAt;
 
     Life(List<Long> lost) {
+      this(lost, 5);
+    }
+
+    Life(List<Long> lost, int level) {
       this.lost = lost;
+      rig.restartAt(level);
       write(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
       rig.flush(0);
       rig.world.store().failPuts(key -> key.startsWith("regions/"));
@@ -120,7 +136,7 @@ class TableLifeTest {
       loadTheTable();
       write(0, 7, 16, 17);
       write(1, 17);
-      assertThat(last()).isEqualTo(LAST);
+      assertThat(last()).isEqualTo(level == 4 ? LAST - 4 : LAST);
       assertThat(shown()).isEqualTo(needs.keySet());
       rig.log.setLost(0, lost);
       rig.world
@@ -195,7 +211,9 @@ class TableLifeTest {
       new Waiver(List.of(new Waiver.Region(0, LAST))).store(rig.world.store(), 0, 100);
       rig.start(rig.owner(0));
       failOver();
-      rig.await("the replay", () -> leader().data().applied() >= (heldAt > 0 ? heldAt - 1 : LAST));
+      rig.await(
+          "the replay",
+          () -> leader().data().applied() >= (heldAt > 0 ? heldAt - 1 : Math.min(LAST, last())));
     }
 
     Set<String> export() throws IOException {

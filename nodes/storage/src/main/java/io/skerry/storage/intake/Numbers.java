@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class Numbers {
   private static final Translation[] NONE = {};
 
+  /** Below this level a node may guess numbers after a gap, and stop when it is told others. */
+  private static final int STATING_LEVEL = 5;
+
   /** So many of a leader's first entries name the table, and then each whose count is 2^n. */
   private static final int ENTRIES_NAMING_TABLE = 16;
 
@@ -138,9 +141,11 @@ final class Numbers {
       checksum = added.size() > 0 ? NumberedTexts.checksumWith(checksum, text) : checksum;
       joined.write(added.slice());
     }
-    unstated = joined.slice();
-    firstUnstated = stated;
-    continuedFor = 0;
+    if (services.context().formats().level() >= STATING_LEVEL) {
+      unstated = joined.slice();
+      firstUnstated = stated;
+      continuedFor = 0;
+    }
     for (Translation each : translations) {
       if (each != null) {
         each.renumber(number -> numbers[number]);
