@@ -44,7 +44,7 @@ class BackupScanTest implements BackupScan.Sink {
   @Test
   void pointsInTheirGraceGoToAReceiverThatKeepsThem() throws IOException {
     Retention hiding =
-        Retention.KEEP_ALL.withClockAt(1_000_000).withPolicy(Policy.KEEP_ALL.withPeriod(1_000));
+        Retention.KEEP_ALL.withPolicy(Policy.KEEP_ALL.withPeriod(1_000)).withClockAt(1_000_000);
     SettingsStore.update(source, old -> old.with(Retention.SETTING, hiding));
     assertThat(restore(backUp(), hiding.visible())).isZero();
     assertThat(restore(backUp(), Cutoffs.NONE)).isEqualTo(1);
