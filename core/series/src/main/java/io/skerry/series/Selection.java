@@ -43,6 +43,10 @@ public record Selection(
     POINTS,
     /** It counts what a delete would take: the same, and a bucket that the range's end cuts. */
     REMOVAL,
+    /**
+     * It gets {@link #POINTS}, for another engine that may ask of them what {@link #INSTANTS} does.
+     */
+    REMOTE_READ,
     /** It takes every fall of a value for a reset. */
     COUNTERS,
     /** It wants the value in force at some times, and a stale marker only ends that. */
@@ -164,6 +168,22 @@ public record Selection(
       }
     }
     return true;
+  }
+
+  /**
+   * As {@link #matches}, for a key as a scan gives it. A copy has the replica label only there, so
+   * an ordinary matcher on that label says nothing of it.
+   */
+  public boolean yields(SeriesKey key) {
+    if (!namesReplica()) {
+      return matches(key);
+    }
+    String label = matchers.stream().filter(Matcher::onReplica).findFirst().orElseThrow().name();
+    return withMatchers(
+            matchers.stream()
+                .filter(each -> each.onReplica() || !each.name().equals(label))
+                .toList())
+        .matches(key);
   }
 
   public boolean matches(SeriesKey key) {

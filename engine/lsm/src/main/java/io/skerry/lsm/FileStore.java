@@ -10,6 +10,7 @@ import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.lsm.scan.PointsBeneath;
 import io.skerry.lsm.scan.Source;
+import io.skerry.lsm.scan.Twins;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.RequiredLabels;
 import io.skerry.series.ScanGuard;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -162,21 +164,18 @@ public final class FileStore {
   }
 
   /**
-   * The rewrites that must be committed before or with a delete by replica, to take its {@link
-   * PointsBeneath}. Blocks.
+   * The rewrites that must be committed before or with a delete, to take its {@link PointsBeneath}.
+   * Blocks.
    */
   public Rewrites rewritesBeneath(
-      Deletion deletion, List<FileInfo> regionFiles, Erasures erasures) {
-    List<FileInfo> inRange =
-        regionFiles.stream()
-            .filter(file -> file.overlaps(deletion.minNanos(), deletion.maxNanos()))
-            .toList();
+      Deletion deletion, Duration pairReach, List<FileInfo> regionFiles, Erasures erasures) {
+    List<FileInfo> inRange = searchedBy(deletion, pairReach, regionFiles);
     List<Supplier<Source>> sources = new ArrayList<>();
     for (FileInfo file : inRange) {
       Erasure erasure = erasures.of(file, Long.MIN_VALUE, Long.MAX_VALUE);
       sources.add(() -> ErasingSource.of(files.source(file), erasure));
     }
-    var beneath = new PointsBeneath(deletion, sources, mergeHeapBytes);
+    var beneath = new PointsBeneath(deletion, sources, pairReach.toNanos(), mergeHeapBytes);
     Set<FileInfo> holders =
         IntStream.range(0, inRange.size())
             .filter(beneath::mayBeIn)
@@ -189,6 +188,27 @@ public final class FileStore {
             .map(rewrite -> rewrite.erasing(erasures).without(beneath))
             .toList();
     return new Rewrites(rewrites, beneath.areAll());
+  }
+
+  /**
+   * The files that {@link #rewritesBeneath} reads.
+   *
+   * @param pairReach zero in a cluster with no HA pairs
+   */
+  public static List<FileInfo> searchedBy(
+      Deletion deletion, Duration pairReach, List<FileInfo> files) {
+    Predicate<FileInfo> inRange = file -> file.overlaps(deletion.minNanos(), deletion.maxNanos());
+    boolean byReplica = deletion.isByReplica();
+    List<Twins> ends =
+        files.stream().anyMatch(inRange)
+            ? Twins.atEndsOf(deletion, pairReach.toNanos())
+            : List.of();
+    return files.stream()
+        .filter(
+            file ->
+                (byReplica && inRange.test(file))
+                    || ends.stream().anyMatch(end -> file.overlaps(end.minNanos(), end.maxNanos())))
+        .toList();
   }
 
   /** Prepares to roll points up. Nothing is read or written yet. */

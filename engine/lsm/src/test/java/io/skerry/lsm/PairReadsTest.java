@@ -435,10 +435,52 @@ final class PairReadsTest {
     assertThat(shown()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"15, 3", "15, -3", "14, 7", "15, 0", "7200, 2400", "604800, 3600", "604800, -86400"})
+  void aDeleteTakesWhatShowedInItsRangeAndUncoversNothing(int interval, int offset)
+      throws IOException {
+    withClaims = false;
+    declared = Duration.ofSeconds(Math.max(3600, interval));
+    for (int scrape = 0; scrape < 60; scrape++) {
+      if (scrape != 21 && scrape != 39) {
+        write("a", scrape * interval, scrape);
+      }
+      write("b", scrape * interval + offset, scrape);
+      if (scrape % 10 == 0) {
+        flush();
+      }
+    }
+    flush();
+    NavigableMap<Long, Double> expected = shown();
+    List<Long> times = List.copyOf(expected.keySet());
+    for (int[] range : new int[][] {{10, 10}, {16, 20}, {30, 33}, {40, 40}, {50, 51}}) {
+      dropTwins(deletionOf(times.get(range[0]), times.get(range[1])));
+      delete(times.get(range[0]), times.get(range[1]));
+      expected.subMap(times.get(range[0]), true, times.get(range[1]), true).clear();
+      assertThat(shown()).isEqualTo(expected);
+    }
+    merge(0);
+    tombstones = Tombstones.NONE;
+    assertThat(shown()).isEqualTo(expected);
+  }
+
+  private void dropTwins(Deletion deletion) throws IOException {
+    var erasures = new Erasures(Cutoffs.NONE, tombstones);
+    for (Compaction rewrite :
+        store.rewritesBeneath(deletion, declared, List.copyOf(files), erasures).list()) {
+      Merge merge = store.merge(rewrite);
+      while (!merge.isDone()) {
+        var _ = merge.writeNext("m" + written++);
+      }
+      files.addAll(files.indexOf(rewrite.inputs().getFirst()), merge.outputs());
+      files.removeAll(rewrite.inputs());
+    }
+  }
+
   /** A pair that never had the deleted samples is the model. */
   @ParameterizedTest
   @ValueSource(ints = {3, -3, -1, 7})
-  void aDeleteTakesExactlyItsRangeFromBothCopies(int offset) throws IOException {
+  void aTombstoneTakesExactlyItsRangeFromBothCopies(int offset) throws IOException {
     List<List<Integer>> ranges = List.of(List.of(30, 45), List.of(75, 210), List.of(450, 450));
     Map<String, String> model = Map.of("device", "model");
     for (int scrape = 0; scrape < 60; scrape++) {

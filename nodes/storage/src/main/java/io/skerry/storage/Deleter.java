@@ -68,9 +68,12 @@ final class Deleter {
     return new DeleteProgress(services.context().self().id(), progress, appliedByFollowers);
   }
 
-  private static void begin(Leader leader, Delete delete) {
+  private void begin(Leader leader, Delete delete) {
     long acknowledged = leader.intake().logged();
-    if (leader.checkpointer().deletes().begin(delete, acknowledged)) {
+    if (leader
+        .checkpointer()
+        .deletes()
+        .begin(delete, acknowledged, services.removals().twinsReach())) {
       leader.flushThrough(acknowledged);
       leader.checkpointer().publish();
     }

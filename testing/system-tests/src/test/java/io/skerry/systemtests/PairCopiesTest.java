@@ -61,6 +61,17 @@ class PairCopiesTest {
   }
 
   @Test
+  void aDeleteByALabelThatWasNeverNotedSparesTheReplicaThatItNames() throws Exception {
+    scrape("unnoted");
+    assertThatIOException()
+        .isThrownBy(() -> delete("unnoted_v{former!='a'}"))
+        .withMessageContaining("replica a too");
+    assertThat(export("unnoted_v{replica='a'}")).isEqualTo(Map.of("a", OF_A));
+    delete("unnoted_v{former!='c'}");
+    assertThat(export("unnoted_v")).isEmpty();
+  }
+
+  @Test
   void whatTheLastReleaseVoidedIsInNoCopy() throws IOException {
     assertThat(export("node_load{job='deleted0',replica='b'}").get("b"))
         .contains(203, 206)

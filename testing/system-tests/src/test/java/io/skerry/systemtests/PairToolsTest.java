@@ -52,7 +52,7 @@ class PairToolsTest {
       assertThat(cluster.write(String.join("\n", lines)).statusCode()).isEqualTo(204);
       second += 3600;
     }
-    plainExport = export(cluster, "m_v{replica=~'.*'}", "");
+    plainExport = export(cluster, "m_v{replica='a'}", "&match[]=m_v");
     String join = "count_over_time(m_v{replica='a'}[30m]) and count_over_time(m_v[30m] offset 1h)";
     joinedAcrossLabel =
         cluster

@@ -6,6 +6,7 @@ import io.skerry.api.read.PointSelection;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.StoredPoints;
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.codec.Codec;
 import io.skerry.base.env.ObjectStore;
@@ -46,6 +47,9 @@ record DeleteApi(
     Supplier<ClusterSettings> settings,
     ReadApi reads,
     BiConsumer<AdminRequest, HttpExchange> controller) {
+  /** A cluster that began at this format level knows every replica label that it has had. */
+  private static final int LABELS_NOTED_LEVEL = 4;
+
   private static final int WHOLE_BUCKETS_LEVEL = 5;
 
   /**
@@ -73,9 +77,32 @@ record DeleteApi(
     List<ReadTask.Filter> filters = selection(exchange);
     if (RemovalParameters.isDryRun(exchange)) {
       reads.inspect(exchange, true, points -> count(filters, points, exchange));
+    } else if (isDoubtful(filters)) {
+      reads.inspect(exchange, false, points -> checkAndDelete(filters, points, exchange));
     } else {
       controller.accept(request(filters, exchange), exchange);
     }
+  }
+
+  private boolean isDoubtful(List<ReadTask.Filter> filters) {
+    return filters.stream()
+        .anyMatch(each -> !ReplicaLabelRules.doubtful(each, settings.get()).isEmpty());
+  }
+
+  private void checkAndDelete(
+      List<ReadTask.Filter> filters, StoredPoints points, HttpExchange exchange)
+      throws IOException {
+    AdminRequest request = request(filters, exchange);
+    if (isDoubtful(filters) && new LevelStore(context.store()).firstLevel() < LABELS_NOTED_LEVEL) {
+      for (ReadTask.Filter filter : filters) {
+        Optional<String> objection =
+            ReplicaLabelRules.objectionByCopies(filter, settings.get(), points);
+        if (objection.isPresent()) {
+          throw QueryException.badRequest(objection.get());
+        }
+      }
+    }
+    controller.accept(request, exchange);
   }
 
   /** A dry run under a path of its own, which can never delete. */
@@ -97,7 +124,7 @@ record DeleteApi(
           } else if (filters.isEmpty()) {
             exchange.respond(204);
           } else {
-            controller.accept(request(filters, exchange), exchange);
+            checkAndDelete(filters, points, exchange);
           }
         });
   }

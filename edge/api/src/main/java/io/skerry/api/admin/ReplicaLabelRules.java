@@ -1,13 +1,17 @@
 package io.skerry.api.admin;
 
+import io.skerry.api.read.StoredPoints;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Setting;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.replicas.Replicas;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.Selector;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -64,6 +68,37 @@ public final class ReplicaLabelRules {
             label ->
                 "%1$s was the replica label, and what pairs sent then is stored without it, so this %2$s would take every replica's copy. Run 'skerry replica-label %1$s' to %2$s by replica, or add %1$s!=\"\" to take only series that have the label"
                     .formatted(label, action));
+  }
+
+  /**
+   * Those of a delete's matchers that would seem to spare a replica, if their label was once the
+   * replica label. Releases before 0.7.0 did not note such names.
+   */
+  static List<Matcher> doubtful(ReadTask.Filter filter, ClusterSettings settings) {
+    if (!settings.has(Replicas.LABEL) || ReplicaFilters.of(settings).isNamedBy(List.of(filter))) {
+      return List.of();
+    }
+    return filter.compile().matchers().stream()
+        .filter(each -> !each.onMetricName() && each.matchesEmpty())
+        .filter(each -> !each.value().isEmpty())
+        .toList();
+  }
+
+  /**
+   * Why a delete with such matchers is refused: one would spare a replica that it takes. Blocks.
+   */
+  static Optional<String> objectionByCopies(
+      ReadTask.Filter filter, ClusterSettings settings, StoredPoints points) throws IOException {
+    for (Matcher matcher : doubtful(filter, settings)) {
+      for (String replica : points.replicasWithout(matcher.name(), filter)) {
+        if (!matcher.matches(replica)) {
+          return Optional.of(
+              "this delete would take the copies of an HA pair's replica %2$s too, which are stored without %1$s. If that was the replica label, run 'skerry replica-label %1$s' first. Otherwise delete twice: with %1$s!=\"\" added, and with %1$s=\"\" in place of %3$s"
+                  .formatted(matcher.name(), replica, matcher));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Why there can be no rule with this selector. */

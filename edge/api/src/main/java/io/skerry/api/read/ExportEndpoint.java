@@ -94,10 +94,13 @@ final class ExportEndpoint {
       return;
     }
     var older = new ReadTask.StreamPoints(replicas.whereOrdinary(true, filters), false);
-    List<ReadTask.Filter> rest = replicas.whereOrdinary(false, filters);
+    boolean hasOlder = SeriesStoredTwice.findsAny(replicas.ofOrdinaryLabels(filters), request);
+    List<ReadTask.Filter> rest = hasOlder ? replicas.whereOrdinary(false, filters) : filters;
     var copies = new ReadTask.StreamPoints(exact ? ReplicaFilters.forImport(rest) : rest, false);
-    if (exact || !SeriesStoredTwice.mayBeIn(all, request)) {
-      stream(request, older, lines, out);
+    if (exact || !hasOlder || !SeriesStoredTwice.mayBeIn(all, request)) {
+      if (hasOlder) {
+        stream(request, older, lines, out);
+      }
       lines.explain(exact ? replicas.label() : "", true);
       stream(request, copies, lines, out);
       return;

@@ -33,8 +33,7 @@ final class SeriesStoredTwice {
         && findsAny(replicas.ofMarks(task.filters()), request);
   }
 
-  private static boolean findsAny(List<ReadTask.Filter> filters, Request request)
-      throws IOException {
+  static boolean findsAny(List<ReadTask.Filter> filters, Request request) throws IOException {
     var listing = new ReadTask.ListLabels(filters, Optional.of(Labels.METRIC_NAME), 1);
     return !Chunks.readTexts(request.fetchAsItIs(listing), request.budget()).isEmpty();
   }

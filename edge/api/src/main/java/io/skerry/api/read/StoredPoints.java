@@ -6,6 +6,9 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.SeriesStreamReader;
+import io.skerry.series.Condition;
+import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.TimeRanges;
 import java.io.IOException;
@@ -76,6 +79,23 @@ public final class StoredPoints {
     SortedSet<String> values = Chunks.readTexts(request.fetch(listing), request.budget());
     // A listing goes by each series' first and last time, so it may name one with a gap here.
     return values.isEmpty() || hasPoint(filters) ? values : new TreeSet<>();
+  }
+
+  /** The replicas that sent those of a filter's series which lack a label. */
+  public SortedSet<String> replicasWithout(String label, ReadTask.Filter filter)
+      throws IOException {
+    List<Condition> ofCopies =
+        List.of(
+            new Condition(Matcher.Type.EQUAL, label, ""),
+            new Condition(Matcher.Type.NOT_EQUAL, label, "", true));
+    var copies =
+        new ReadTask.Filter(
+            Scope.both(filter.conditions(), ofCopies),
+            filter.minNanos(),
+            filter.maxNanos(),
+            Selection.Need.LABELS);
+    var listing = new ReadTask.ListLabels(List.of(copies), Optional.of(label), 0);
+    return Chunks.readTexts(request.fetchAsItIs(listing), request.budget());
   }
 
   private boolean hasPoint(List<ReadTask.Filter> filters) throws IOException {

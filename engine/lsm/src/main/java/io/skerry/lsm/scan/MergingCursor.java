@@ -27,7 +27,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -165,17 +164,6 @@ public final class MergingCursor implements SeriesCursor {
   private static long longestBucketNanos(List<SourceScan> scans) {
     return TimeUnit.MILLISECONDS.toNanos(
         scans.stream().mapToLong(SourceScan::coarsestMillis).max().orElse(0));
-  }
-
-  /** Gives each series that has both a replica's copy and an unmarked one, without reading it. */
-  static void forEachMixed(List<SourceScan> scans, BiPredicate<SeriesKey, Copies> action) {
-    MergingCursor cursor = overCopies(scans, 0, ScanGuard.NONE);
-    Predicate<SortedSet<Slice>> mixed = marks -> marks.size() > 1 && marks.contains(Slice.EMPTY);
-    for (Copies copies; (copies = cursor.nextCopies(mixed)) != null; ) {
-      if (!action.test(cursor.key, copies)) {
-        return;
-      }
-    }
   }
 
   /** A cursor that is to be moved with {@link #nextCopies} alone. */

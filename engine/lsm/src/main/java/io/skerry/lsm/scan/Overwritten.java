@@ -16,7 +16,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
@@ -46,7 +49,7 @@ public final class Overwritten {
     }
   }
 
-  /** Takes a series that has both a replica's copy and an unmarked one. */
+  /** Takes a series that has several copies. */
   interface MixedSink {
     /** Returns whether to go on. */
     boolean accept(SeriesKey series, Copies copies, ToIntFunction<Copies.Piece> sourceOf);
@@ -76,6 +79,17 @@ public final class Overwritten {
   }
 
   static void forEachMixed(List<Supplier<Source>> sources, Selection selection, MixedSink sink) {
+    forEach(
+        sources, selection, 0, marks -> marks.size() > 1 && marks.contains(Slice.EMPTY), _ -> sink);
+  }
+
+  /** Gives each series whose marks pass a test, without reading it. */
+  static void forEach(
+      List<Supplier<Source>> sources,
+      Selection selection,
+      long reachNanos,
+      Predicate<SortedSet<Slice>> wanted,
+      Function<MergingCursor, MixedSink> sinks) {
     // One source at a time, so that without pairs their indexes are never held together.
     if (sources.stream()
         .flatMap(source -> source.get().scan(selection, ScanGuard.NONE).stream())
@@ -91,9 +105,13 @@ public final class Overwritten {
         ofScans.add(index);
       }
     }
-    MergingCursor.forEachMixed(
-        scans,
-        (series, copies) -> sink.accept(series, copies, piece -> ofScans.get(piece.source())));
+    MergingCursor cursor = MergingCursor.overCopies(scans, reachNanos, ScanGuard.NONE);
+    MixedSink sink = sinks.apply(cursor);
+    for (Copies copies; (copies = cursor.nextCopies(wanted)) != null; ) {
+      if (!sink.accept(cursor.key(), copies, piece -> ofScans.get(piece.source()))) {
+        return;
+      }
+    }
   }
 
   private void add(SeriesKey series, Copies copies, Copies.Piece piece) {

@@ -15,26 +15,33 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What the points of a delete by replica have {@linkplain Overwritten overwritten} in the copies
  * that it spares. Left in place, such a value would show again, and a void would keep its series'
- * labels stored.
+ * labels stored. Of any other delete, these are the {@link Twins}.
  */
 public final class PointsBeneath implements TakenPoints {
-  private static final int HEAP_PER_COPY = 128;
+  private static final int HEAP_PER_COPY = 200;
 
   private final List<Selection> deleted;
-  private final Map<Overwritten.Copy, long[]> runs = new HashMap<>();
+  private final Map<Overwritten.Copy, List<long[]>> runs = new HashMap<>();
   private final BitSet holders = new BitSet();
   private long heapBytesLeft;
 
-  /** Searches sources that come oldest first. It reads only series with both kinds. Blocks. */
-  public PointsBeneath(Deletion deletion, List<Supplier<Source>> sources, long heapBytes) {
+  /** Searches sources that come oldest first. Blocks. */
+  public PointsBeneath(
+      Deletion deletion, List<Supplier<Source>> sources, long reachNanos, long heapBytes) {
     heapBytesLeft = heapBytes;
     deleted = deletion.compile();
     for (Selection each : deleted) {
+      if (!each.namesReplica()) {
+        Twins.atEndsOf(deletion, reachNanos).forEach(end -> search(end, each, sources, reachNanos));
+        continue;
+      }
       var points =
           new Selection(
               each.matchers(), deletion.minNanos(), deletion.maxNanos(), Selection.Need.ALL_POINTS);
@@ -43,13 +50,44 @@ public final class PointsBeneath implements TakenPoints {
           CopiesApart.ofAllCopies(points),
           (series, copies, sourceOf) -> {
             search(series, copies);
-            copies.pieces().stream()
-                .filter(piece -> mayHoldAny(series, piece))
-                .mapToInt(sourceOf)
-                .forEach(holders::set);
-            return areAll();
+            return noteHolders(series, copies, sourceOf);
           });
     }
+  }
+
+  private void search(
+      Twins end, Selection series, List<Supplier<Source>> sources, long reachNanos) {
+    Overwritten.forEach(
+        sources,
+        new Selection(series.matchers(), end.minNanos(), end.maxNanos(), Selection.Need.ALL_POINTS),
+        reachNanos,
+        marks -> marks.size() > 1,
+        cursor ->
+            (key, copies, sourceOf) -> {
+              end.find(
+                  cursor,
+                  copies,
+                  (mark, nanos) -> add(keyOf(key, mark), new long[] {nanos, nanos}));
+              return noteHolders(key, copies, sourceOf);
+            });
+  }
+
+  private void add(SeriesKey stored, long[] bounds) {
+    Overwritten.Copy copy = Overwritten.Copy.of(stored);
+    runs.put(
+        copy,
+        Stream.concat(runs.getOrDefault(copy, List.of()).stream(), Stream.of(bounds)).toList());
+    heapBytesLeft -= HEAP_PER_COPY + stored.length();
+  }
+
+  /** Returns whether the search may go on. */
+  private boolean noteHolders(
+      SeriesKey series, Copies copies, ToIntFunction<Copies.Piece> sourceOf) {
+    copies.pieces().stream()
+        .filter(piece -> mayHoldAny(series, piece))
+        .mapToInt(sourceOf)
+        .forEach(holders::set);
+    return areAll();
   }
 
   /** False if the search ran out of its heap. Once these are gone, another finds more. */
@@ -63,8 +101,11 @@ public final class PointsBeneath implements TakenPoints {
 
   @Override
   public TimeRanges addTo(TimeRanges gone, SeriesKey stored) {
-    long[] bounds = runs.get(Overwritten.Copy.of(stored));
-    return bounds == null ? gone : gone.with(bounds);
+    TimeRanges more = gone;
+    for (long[] bounds : runs.getOrDefault(Overwritten.Copy.of(stored), List.of())) {
+      more = more.with(bounds);
+    }
+    return more;
   }
 
   private boolean mayHoldAny(SeriesKey series, Copies.Piece piece) {
@@ -100,8 +141,7 @@ public final class PointsBeneath implements TakenPoints {
     for (Walk copy : all) {
       long[] bounds = copy.finish();
       if (bounds.length > 0) {
-        runs.put(Overwritten.Copy.of(copy.key), bounds);
-        heapBytesLeft -= HEAP_PER_COPY + copy.key.length();
+        add(copy.key, bounds);
       }
     }
   }

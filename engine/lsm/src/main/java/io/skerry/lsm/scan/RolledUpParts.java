@@ -48,7 +48,10 @@ final class RolledUpParts implements Parts {
     this.asked = asked;
 
     this.guard = guard;
-    showsPoints = asked.use() == Selection.Use.POINTS || asked.use() == Selection.Use.REMOVAL;
+    showsPoints =
+        asked.use() == Selection.Use.POINTS
+            || asked.use() == Selection.Use.REMOTE_READ
+            || asked.use() == Selection.Use.REMOVAL;
     hiddenNanos = stored.hiddenNanos();
   }
 

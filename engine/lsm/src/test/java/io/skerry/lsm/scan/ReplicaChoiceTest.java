@@ -84,6 +84,14 @@ class ReplicaChoiceTest {
     assertThat(joined.isStaleMarker(joined.size() - 1)).isFalse();
   }
 
+  @Test
+  void aRemoteReadGetsAMarkerOnlyOnceTheOtherReplicaIsOverdue() {
+    Points a = ones(every(60, 0, 300));
+    a.add(300 * SECOND, Points.FLOAT, Points.STALE_BITS);
+    Points joined = join(Use.REMOTE_READ, new Points(), a, ones(every(60, 20, 300)));
+    assertThat(seconds(joined)).endsWith(240, 350);
+  }
+
   private static Points join(Use use, Points unmarked, Points a, Points b) {
     return new ReplicaChoice(3600 * SECOND, use)
         .join(MARKS, List.of(unmarked, a, b), -100_000 * SECOND, 100_000 * SECOND);

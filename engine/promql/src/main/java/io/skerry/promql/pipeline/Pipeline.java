@@ -2,6 +2,7 @@ package io.skerry.promql.pipeline;
 
 import io.skerry.base.codec.Tag;
 import io.skerry.promql.function.RangeCall;
+import io.skerry.promql.function.RangeFunction;
 import io.skerry.promql.model.Aggregator;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Grouping;
@@ -65,9 +66,16 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
     return stages.stream().anyMatch(Stage.Joined.class::isInstance);
   }
 
-  /** What it makes of the stored points. */
+  /**
+   * What it makes of the stored points. Only a remote read asks for the latest, and gives them raw.
+   */
   public Selection.Use use() {
-    return output instanceof RawPoints ? Selection.Use.POINTS : source.function().use();
+    if (output instanceof RawPoints) {
+      return source.function() == RangeFunction.LATEST
+          ? Selection.Use.REMOTE_READ
+          : Selection.Use.POINTS;
+    }
+    return source.function().use();
   }
 
   /** Adds to a selection of its series and times what it needs of their points. */

@@ -75,7 +75,7 @@ interface Collector {
   /** Whether an earlier filter has already yielded this series. */
   private static boolean seenBefore(List<Selection> selections, int filter, SeriesKey key) {
     for (int earlier = 0; earlier < filter; earlier++) {
-      if (selections.get(earlier).matches(key)) {
+      if (selections.get(earlier).yields(key)) {
         return true;
       }
     }

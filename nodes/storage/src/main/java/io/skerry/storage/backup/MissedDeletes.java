@@ -14,16 +14,18 @@ import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.services.Lineage;
+import io.skerry.storage.services.Removals;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 
 /**
- * Applies deletes to a manifest that lacks them, as the region's leader would have. For a delete by
- * replica, that rewrites the files which hold what its points had overwritten. Thread-safe.
+ * Applies deletes to a manifest that lacks them, as the region's leader would have. For an HA pair,
+ * that rewrites the files which hold what the delete would uncover. Thread-safe.
  */
 final class MissedDeletes {
   /** No leader has it, and every leader sweeps away those of its files that are not listed. */
@@ -32,10 +34,12 @@ final class MissedDeletes {
   private static final int DIGEST_DIGITS = 14;
 
   private final Lineage lineage;
+  private final Duration twinsReach;
 
   MissedDeletes(ClusterSpec cluster, ClusterSettings settings) {
     lineage = new Lineage(cluster);
     lineage.update(settings);
+    twinsReach = Removals.twinsReach(settings);
   }
 
   /**
@@ -49,7 +53,7 @@ final class MissedDeletes {
     for (Delete delete : deletes) {
       while (current.lacks(delete)) {
         current =
-            delete.deletion().isByReplica()
+            !FileStore.searchedBy(delete.deletion(), twinsReach, current.files()).isEmpty()
                 ? rewriteBeneath(delete, current, store)
                 : current.withTombstone(delete);
       }
@@ -68,7 +72,7 @@ final class MissedDeletes {
             lineage.ownership(manifest.region()));
     FileStore.Rewrites rewrites;
     try {
-      rewrites = files.rewritesBeneath(delete.deletion(), manifest.files(), erasures);
+      rewrites = files.rewritesBeneath(delete.deletion(), twinsReach, manifest.files(), erasures);
     } catch (UncheckedIOException failure) {
       throw new IOException(failure.getMessage(), failure);
     }

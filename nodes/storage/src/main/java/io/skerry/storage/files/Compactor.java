@@ -59,6 +59,11 @@ public final class Compactor {
     private boolean awaitsBackFill;
     private boolean purgeWaits;
     private boolean purgeHadLast;
+
+    /** The id of the last delete that had a turn. */
+    private long triedDelete = -1;
+
+    private boolean deleteHadLast;
   }
 
   private final Services services;
@@ -94,7 +99,7 @@ public final class Compactor {
     offer(region);
   }
 
-  /** As {@link #offerForPurge}, if a delete by replica waits for a rewrite. */
+  /** As {@link #offerForPurge}, if a delete waits for a rewrite. */
   public void offerForDelete(Checkpointer region) {
     if (region.deletes().forRewrite(region.data().manifest()).isPresent()) {
       offerForPurge(region);
@@ -139,9 +144,16 @@ public final class Compactor {
 
   private void rewrite(Checkpointer region, boolean mergesWait) {
     FileSet set = region.data().manifest().fileSet();
-    Optional<Delete> delete = region.deletes().forRewrite(region.data().manifest());
+    Turns turns = region.rewriteTurns();
+    // A delete that waits for a damaged file leaves every other turn to the merges.
+    Optional<RegionDeletes.Begun> delete =
+        region
+            .deletes()
+            .forRewrite(region.data().manifest())
+            .filter(each -> !turns.deleteHadLast || each.delete().id() != turns.triedDelete);
+    turns.deleteHadLast = delete.isPresent();
     if (delete.isPresent()) {
-      deleteByReplica(region, set, delete.get());
+      deleteFromPairs(region, set, delete.get());
       return;
     }
     Cutoffs cutoffs = services.removals().purgeable();
@@ -161,7 +173,6 @@ public final class Compactor {
       return;
     }
 
-    Turns turns = region.rewriteTurns();
     boolean purgesTurn = turns.purgeWaits && (mergesWait || !turns.purgeHadLast);
     turns.purgeHadLast = purgesTurn;
     turns.purgeWaits = false;
@@ -200,19 +211,30 @@ public final class Compactor {
             });
   }
 
-  /** Drops what its points have overwritten, and with the last of that adds its tombstone. */
-  private void deleteByReplica(Checkpointer region, FileSet set, Delete delete) {
+  /**
+   * Drops what it would uncover, and with the last of that adds its tombstone. A delete by replica
+   * waits for every file. Any other tries a damaged one once, so that erasures can still finish.
+   */
+  private void deleteFromPairs(Checkpointer region, FileSet set, RegionDeletes.Begun begun) {
     running.add(region);
-    List<FileInfo> sound =
-        region.rewriteTurns().damaged.soundRuns(set.files(), services.loop().nowNanos()).stream()
-            .flatMap(List::stream)
-            .toList();
+    Delete delete = begun.delete();
+    Turns turns = region.rewriteTurns();
+    List<FileInfo> files =
+        delete.deletion().isByReplica() || turns.triedDelete != delete.id()
+            ? set.files()
+            : turns.damaged.soundRuns(set.files(), services.loop().nowNanos()).stream()
+                .flatMap(List::stream)
+                .toList();
+    turns.triedDelete = delete.id();
     Erasures erasures = erasures(region, Cutoffs.NONE);
     services
         .loop()
         .offload(
             Loop.Pool.BACKGROUND,
-            () -> services.files().rewritesBeneath(delete.deletion(), sound, erasures),
+            () ->
+                services
+                    .files()
+                    .rewritesBeneath(delete.deletion(), begun.twinsReach(), files, erasures),
             rewrites -> {
               Outcome outcome =
                   _ ->

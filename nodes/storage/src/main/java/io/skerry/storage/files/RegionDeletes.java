@@ -1,11 +1,12 @@
 package io.skerry.storage.files;
 
+import io.skerry.lsm.FileStore;
 import io.skerry.lsm.Tombstones;
 import io.skerry.series.retention.Deletes.Delete;
-import io.skerry.series.retention.Deletion;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.Mark;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -18,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  * log entry: the checkpoint orders it among the writes, and is refused to a deposed leader.
  */
 public final class RegionDeletes {
-  private record Begun(Delete delete, long afterSequence) {}
+  record Begun(Delete delete, long afterSequence, Duration twinsReach) {
+    boolean needsRewrite(FileSet set) {
+      return !FileStore.searchedBy(delete.deletion(), twinsReach, set.files()).isEmpty();
+    }
+  }
 
   private final Deque<Begun> begun = new ArrayDeque<>();
   private long begunThrough;
@@ -68,30 +73,22 @@ public final class RegionDeletes {
   }
 
   /** Returns false if the delete was begun before. */
-  public boolean begin(Delete delete, long afterSequence) {
+  public boolean begin(Delete delete, long afterSequence, Duration twinsReach) {
     if (delete.id() <= begunThrough) {
       return false;
     }
     begunThrough = delete.id();
-    begun.add(new Begun(delete, afterSequence));
+    begun.add(new Begun(delete, afterSequence, twinsReach));
     return true;
   }
 
   /** The next delete, if it is due and the compactor is to add it. */
-  Optional<Delete> forRewrite(Manifest committed) {
+  Optional<Begun> forRewrite(Manifest committed) {
     return begun.stream()
         .filter(each -> each.delete.id() > committed.tombstones().appliedThrough())
         .findFirst()
         .filter(each -> each.afterSequence <= committed.sequence())
-        .map(Begun::delete)
-        .filter(delete -> needsRewrite(delete, committed.fileSet()));
-  }
-
-  private static boolean needsRewrite(Delete delete, FileSet set) {
-    Deletion deletion = delete.deletion();
-    return deletion.isByReplica()
-        && set.files().stream()
-            .anyMatch(file -> file.overlaps(deletion.minNanos(), deletion.maxNanos()));
+        .filter(each -> each.needsRewrite(committed.fileSet()));
   }
 
   /** Adds those that are due to a set whose files hold the entries up to a sequence. */
@@ -99,7 +96,7 @@ public final class RegionDeletes {
     begun.removeIf(each -> each.delete.id() <= flushed.tombstones().appliedThrough());
     FileSet set = flushed;
     for (Begun each : begun) {
-      if (each.afterSequence > sequence || needsRewrite(each.delete, set)) {
+      if (each.afterSequence > sequence || each.needsRewrite(set)) {
         break;
       }
       set = set.withDelete(each.delete.id(), each.delete.deletion(), set.serialsEnd());

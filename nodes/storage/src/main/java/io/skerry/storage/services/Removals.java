@@ -38,11 +38,23 @@ public final class Removals {
   private int stamp;
   private boolean followersMayAnswer = true;
   private Duration pairInterval = ReplicaMarks.DEFAULT_INTERVAL;
+  private Duration twinsReach = Duration.ZERO;
+
+  /** How far from its ends a delete looks for an HA pair's samples: not at all without pairs. */
+  public static Duration twinsReach(ClusterSettings settings) {
+    return Duration.ofMillis(
+        settings.has(ReplicaMarks.LABEL) ? settings.get(ReplicaMarks.INTERVAL) : 0);
+  }
+
+  public Duration twinsReach() {
+    return twinsReach;
+  }
 
   public void update(ClusterSettings settings) {
     Retention retention = settings.get(Retention.SETTING);
     deletes = settings.get(Deletes.SETTING);
     pairInterval = Duration.ofMillis(settings.get(ReplicaMarks.INTERVAL));
+    twinsReach = twinsReach(settings);
     policy = retention.policy();
     coarsestMillis = new RolledUpTimes(settings).coarsestMillis();
     visible = retention.visible().amongBucketsOf(coarsestMillis);

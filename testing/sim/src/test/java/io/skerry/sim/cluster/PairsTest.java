@@ -3,6 +3,7 @@ package io.skerry.sim.cluster;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -115,7 +116,7 @@ final class PairsTest {
         Selector.of(List.of(new Matcher(Matcher.Type.NOT_EQUAL, "replica", "r1").asOnReplica()));
     for (Deletion deletion :
         List.of(
-            new Deletion(List.of(all), nanos, nanos + ofSeconds(skewSeconds).toNanos()),
+            new Deletion(List.of(all), nanos, nanos),
             new Deletion(List.of(ofTheFirst), ofSeconds(15 * 6).toNanos(), Long.MAX_VALUE))) {
       new Operator(cluster)
           .await(
@@ -194,6 +195,37 @@ final class PairsTest {
     return Selector.of(List.of(new Matcher(Matcher.Type.EQUAL, "replica", replica).asOnReplica()));
   }
 
+  @Test
+  void aDeleteByReplicaSearchesAFileThatWasMissingForAWhile() {
+    start(1);
+    write("", 0, 1, 1);
+    call(new AdminRequest.FlushAll());
+    String first =
+        world.store().list("regions/").stream()
+            .filter(key -> key.endsWith(".data"))
+            .findFirst()
+            .orElseThrow();
+    write("a", 0, 2, 1);
+    call(new AdminRequest.FlushAll());
+    byte[] content = world.store().get(first).orElseThrow();
+    world.store().delete(first);
+    for (SimHost node : world.hosts(Role.STORAGE)) {
+      node.kill();
+      node.disk().wipe();
+      cluster.start(node);
+    }
+    cluster.awaitReady(PATIENCE);
+    world.runFor(ofSeconds(15));
+    for (int scrape = 100; scrape < 112; scrape++) {
+      write("a", scrape, 3, 1);
+      call(new AdminRequest.FlushAll());
+    }
+    world.runFor(ofSeconds(10));
+    world.store().put(first, Slice.of(content));
+    deleteCopy("a", 0, 200);
+    assertThat(read()).isEmpty();
+  }
+
   private void deleteCopy(String replica, int first, int last) {
     var deletion =
         new Deletion(
@@ -218,10 +250,10 @@ final class PairsTest {
     assertThat(results).containsExactly(new WriteResult.Stored());
   }
 
-  /** The first delete leaves the other replica's last sample. Later flushes bring merges. */
+  /** The other replica's last sample lies after the range. Later flushes bring merges. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 12})
-  void aPurgeLeavesNoLabelOfAPairThatHasNoPointLeft(int laterFlushes) {
+  void aPurgeLeavesNoLabelOfAPairThatWasDeletedByItsShownTimes(int laterFlushes) {
     start(laterFlushes);
     call(
         new AdminRequest.Configure(
@@ -238,11 +270,6 @@ final class PairsTest {
     call(
         new AdminRequest.Delete(
             new Deletion(List.of(all), 0, ofSeconds(30).toNanos()), Deletes.Reach.EVERYWHERE));
-    assertThat(read().values()).hasSize(DEVICES).containsOnly(List.of(2));
-    call(
-        new AdminRequest.Delete(
-            new Deletion(List.of(all), ofSeconds(33).toNanos(), ofSeconds(33).toNanos()),
-            Deletes.Reach.EVERYWHERE));
     for (int flush = 0; flush < laterFlushes; flush++) {
       send("other", 0, flush);
       world.runFor(ofSeconds(1));
