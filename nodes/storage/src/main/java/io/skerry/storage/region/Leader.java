@@ -25,7 +25,6 @@ public final class Leader implements Role {
   private final Intake intake;
   private final Checkpointer checkpointer;
   private final Lifecycle lifecycle;
-  private final Services services;
   private final Workers workers;
   private long pauseNanos;
 
@@ -50,7 +49,6 @@ public final class Leader implements Role {
     this.region = region;
     this.data = data;
     this.claim = claim;
-    this.services = services;
     this.workers = workers;
     claimed = won.state();
     writer = won.writer();
