@@ -51,7 +51,7 @@ class TenantsApartTest {
   private static HttpServer evaluator;
   private static LocalCluster cluster;
 
-  private record Asker(List<String> tokens, List<String> tenants, boolean doubtful) {}
+  record Asker(List<String> tokens, List<String> tenants, boolean doubtful) {}
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
