@@ -57,7 +57,7 @@ public sealed interface PeerMessage {
    * @param declining whether its disk lacks room for the next append, but has some for other
    *     entries
    * @param complete whether it holds every unflushed entry that its state implies
-   * @param stopping whether its process is about to end, so that it should not lead
+   * @param stopping whether it would not stand: its process is ending, or must first read the store
    * @param stalled whether its disk has finished no write for seconds
    */
   @Tag(2)
