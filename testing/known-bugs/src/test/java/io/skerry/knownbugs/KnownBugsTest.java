@@ -55,13 +55,15 @@ class KnownBugsTest {
   void stillShows(Script script, @TempDir Path dir) throws Exception {
     Run run;
     int tries = 0;
+    boolean held = false;
     do {
       run = script.run(dir.resolve("output"));
       System.out.printf("%s: %s%n", script, run.output().lines().reduce("", (_, last) -> last));
+      held |= run.verdict() == Verdict.HOLDS;
     } while (run.verdict() != Verdict.BUG && ++tries < TRIES);
 
     assumeFalse(
-        run.verdict() == Verdict.HOLDS && script.dependsOnTiming(),
+        run.verdict() != Verdict.BUG && held && script.dependsOnTiming(),
         script + " missed its moment on this machine");
     assertThat(run.verdict())
         .as("%s, whose last run printed:%n%s", script, run.output())
