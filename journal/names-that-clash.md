@@ -1,6 +1,6 @@
 # Two spellings of one name
 
-This describes 0.7.0. Since 0.8.0 [a spelling belongs to a series](spellings-by-series.md), and OTLP has spellings too.
+This describes 0.7.0. Since 0.8.0 [a spelling belongs to a series](spellings-by-series.md).
 
 **Problem.** A metric is named `measurement_field`, so `grid_power max` and `grid power_max` were one series. In two requests both got 204, and
 [one value was left](bugs/known_measurement_and_field_clash.md). OTLP had two such faults: it dropped letters outside ASCII, so `sensor.температура` and

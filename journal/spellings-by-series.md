@@ -46,13 +46,25 @@ A region of the national day has 13,000 series. Forgetting old series, in place 
 
 What is in use shows once in each buffer, and copies end their buffers at different entries. So at the last step a follower can decide otherwise than its leader. It sees that in the next manifest, and replays from there.
 
-## OTLP
+## OTLP: built and taken out
 
-0.7.0 gave OTLP no spellings, because renaming by name would have split `http.server.duration` from `http_server_duration` across services. By series that objection is gone.
-A series' spelling is a hash of its metric's name and its attributes' keys and types. The unit and the level of an attribute are left out, since [corrections that changed those](bugs/known_measurement_and_field_clash.md) were meant for the same series.
+39ae50c4 gave each OTLP series a spelling too: a hash of its metric's name, and of its attributes' keys and types. A second one was stored as `NAME::otlp_HASH`. It was taken out before its release.
 
-Every OTLP series can clash, and they come and go with processes. So they are only remembered while in use, and for good once they clash. They never fall back to the name.
-A line and an OTLP point of one series do not clash: every protocol reaches a series by its name.
+A region cannot tell two senders from one that has changed, so each difference is either an overwrite or a renaming. They were weighed by how OTLP's senders work. No survey of real traffic was made.
+
+| | Two spellings side by side | One after the other |
+| --- | --- | --- |
+| Who does it | A process with `jobs` and `jobs.total` in one scope. Two processes with all labels alike overwrite each other in any spelling | A sender whose library or collector changes a type or a dot, that drops `_total`, or that becomes an HA pair. In Prometheus the series goes on |
+| Under one name | Points are replaced or interleave. But a process exports both in one request, where the gateway tells it | Right |
+| With renaming | Both are kept, while a region has under 16,384 to 32,768 OTLP series. Beyond that [the first could lose its name](bugs/live_spelling_loses_its_name.md) | [Its alerts fall silent for good](bugs/otlp_sender_upgrade_renames_series.md), under plain 200s. One attribute of a resource renames all its metrics |
+
+So renaming hurt senders that did nothing wrong, to help faulty ones that can be told. The price is that [names](bugs/otlp_metric_names_merge.md) and [attributes](bugs/known_otlp_resources_share_series.md) still overwrite each other across requests.
+
+| Narrower design | Verdict |
+| --- | --- |
+| Only the words of the metric's name are a spelling | Built. It kept `jobs` and `jobs.total` apart, and let a sender change types and dots. But a sender that renamed `jobs_total` to `jobs`, as OpenTelemetry's conventions ask, would still leave its series |
+| Rename only where the two overlap in time | A buffer asks once for each key and schema, and copies end their buffers at different entries, so they would not agree |
+| The newer spelling has the name until the older returns | Overwrites the first point of every real clash |
 
 ## Tools
 
@@ -63,8 +75,6 @@ An import of `grid_power_max::grid` leaves an entry that says so, and that sende
 
 - Each series with a spelling costs a look-up in each buffer, where it was one for each schema. In a loop of its own that took 0.1 µs a series among 13,000, and 0.5 µs among a million, on 32 cores at a load of 75. The whole cluster was not measured.
 - A manifest, and so the heap, takes up to 1.4 MB for a region, where it was 0.2 MB. That is not charged to `--write-buffer`. One `--small` node took over all of 160 regions, over which 400 hosts had each sent 85,000 names.
-- An OTLP sender that changes a spelling, and keeps every label, is now renamed as a line's sender is. It cannot be told from a second sender. `status` reports it.
-- A new spelling of a known series does not count toward a limit on new series, and OTLP has any number of them. The leader would have to refuse a series whose spelling it has merely forgotten, which is worse.
-- An InfluxDB delete by measurement and field is refused only where a series is renamed. So it now takes the other spelling under other tags too, as it did in 0.6.0.
-- Within one request, two OTLP spellings are no longer reported in `partialSuccess`, since the region keeps both.
-- A purge leaves the entry of an erased series, which is a 64-bit hash of its name and all its labels.
+- A new spelling of a known series [does not count](bugs/line_spellings_pass_series_limit.md) toward a limit on new series.
+- An InfluxDB delete by measurement and field must [ask the regions](bugs/influx_delete_takes_other_spelling.md) how its series were spelled.
+- A purge [leaves the entry](bugs/purge_keeps_spelling_hash.md) of an erased series, which is a 64-bit hash of its name and all its labels.

@@ -1,7 +1,7 @@
 # OTLP resources that differ in spelling or type share a series
 
-**No point is lost since 0.8.0,** by the same fix and within the same bound as for [OTLP's metric names](otlp_metric_names_merge.md). A region now keeps apart the series that differ in an attribute's key or type.
-Earlier attempts had assumed that this needs a new label, which would move the row to another region. Adding to the metric's name does not. The script still fails, since it asks for both values under the plain name. That would need such a label, or a refusal before the region has seen the write. The rest describes 0.7.0 and earlier.
+**Still open.** A second fix (39ae50c4) renamed the series that differ in an attribute's key or type, and lost no point within the bound of a region's memory.
+It also [renamed a sender that had only changed its spelling](otlp_sender_upgrade_renames_series.md), and was taken out before its release.
 
 A fix was built (922bed33) and [taken out again](known_measurement_and_field_clash.md) (710e6340). Admitted in the manual, and shown on real processes by an independent test. `meter.id` and `meter_id`,
 or 1 and "1", become one label, so the later point replaced the earlier. So did `req` and `req.total`, even within one request.

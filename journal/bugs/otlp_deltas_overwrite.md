@@ -4,13 +4,17 @@ Found by an independent test of the manual's caveats. Four workers without `serv
 
 **Cause.** A delta was stored at its end, and the last write wins.
 
-**Fix.** From the finalize, a delta without an instance that ends on a whole millisecond is moved back by its length modulo 999,983 ns. Lengths that differ by whole milliseconds or seconds give different times, and a resend gives the same one.
-It stays in its millisecond, and windows and rollups are open on the left, so it stays in those too. A step of the clock, whose end is a multiple of its length, keeps its time.
+**Still open.** Such senders break OpenTelemetry's rule of one writer for a series, and an instance id cures it.
 
-**Not chosen.** A hash of the start: among 100 workers two would meet in one interval of 200. A spelling for each start would make a series for each point. Refusing deltas without an instance would stop senders that have one writer.
+**What failed.** 39ae50c4 moved such a delta back by its length modulo 999,983 ns, unless it was a step of the clock. The script held. An independent test then found three faults, and it was taken out before its release:
 
-**What remains.** Workers that all report steps of the clock still replace each other. If they report the same step, no fix exists: with equal values their requests are equal byte for byte, and the sum must be 20 if they are two workers and 10 if one is a resend.
+- A lone sender's deltas [escaped exports, deletes and corrections](moved_delta_escapes_its_time.md) at their time.
+- One that was [resent across the finalize](delta_resent_across_finalize_doubles.md) counted twice.
+- [Intervals of round lengths](deltas_of_round_lengths_overwrite.md) still replaced each other.
 
-**Cost.** Such a delta shows up to 1 ms before the time that was sent. One that is sent before the finalize and again after it counts twice.
+**Not chosen.** A spelling for each start would make a series for each point. Refusing deltas without an instance would stop senders that have one writer.
 
-**Test.** `OtlpTest.deltasThatEndTogetherGetTheirOwnTimesUnlessTheirWritersAreToldApart`.
+**For workers that report the same interval, no fix exists.** With equal values their requests are equal byte for byte, and the sum must be 20 if they are two workers and 10 if one is a resend.
+For different starts, storing each delta's start is left to try. That needs a new column in files.
+
+**Test.** The scripts `otlp_deltas_overwrite` and `otlp_deltas_of_one_step_overwrite`.

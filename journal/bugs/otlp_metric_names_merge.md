@@ -4,12 +4,8 @@ Found by an independent test of the manual's caveats. In two requests 1000 overw
 
 **Cause.** OpenTelemetry's rules for Prometheus give both one name, and nothing kept the original.
 
-**Fix.** From the finalize, a schema has a hash of how each series was sent, and the region [treats it as a line's spelling](../spellings-by-series.md#otlp). The second is stored as `jobs_total::otlp_HASH`, and `status` says so.
+**Still open.** A request that has both now [gets a warning](otlp_clash_in_request_unreported.md), whatever their times. They still share a series, and across requests nothing says so.
 
-**Not chosen.** Reporting the clash within a request. That keeps neither value apart, and sees nothing across requests.
+**What failed.** 39ae50c4 had regions rename the second, and the script held. But it [renamed lone senders](otlp_sender_upgrade_renames_series.md) too, which is plainer use, and was taken out. The [record](../spellings-by-series.md#otlp-built-and-taken-out) has three narrower designs.
 
-**What remains.** A region remembers OTLP's series while they are in use. If over 16,384 others reach it between the two spellings, they share a series.
-
-**Cost.** Four bytes for each name of a schema, and a look-up for each series in each buffer. A sender that changes only a spelling is renamed.
-
-**Test.** `OtlpTest.namesKeysAndTypesThatBecomeOneHaveTheirOwnSpellings` and `ClashingNamesTest`.
+**Test.** The script `otlp_metric_names_merge`.

@@ -1,7 +1,7 @@
-"""Two OTLP resources that differ get the same labels, and the second's point is not under the metric's name. Both get a plain 200.
+"""Two OTLP resources that differ write one series, and the second's point replaces the first's. Both get a plain 200.
 
 Promised (docs/writing.md, OTLP): "Resources and scopes that differ never share a series", and an acknowledged point is kept.
-Happens: attributes that differ in spelling (meter.id and meter_id) or in type (1 and "1") become the same label, so the second series is renamed.
+Happens: attributes that differ in spelling (meter.id and meter_id) or in type (1 and "1") become the same label.
 The script also holds if the second write is refused.
 """
 import json

@@ -3,13 +3,11 @@ package io.skerry.rows;
 import io.skerry.base.NameKeptApart;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +28,8 @@ public final class Schema {
   /** From level 5, like all that follow. */
   static final int OF_LINE = 2;
 
-  /** A hash of four bytes follows for each name. */
-  static final int OF_OTLP = 3;
-
   /** There is one name, which came with its spelling added, as in an import. */
-  static final int KEPT_APART = 4;
+  static final int KEPT_APART = 3;
 
   private final Slice bytes;
   private final int hash;
@@ -67,11 +62,9 @@ public final class Schema {
     return of(measurement + "_", fields).spelled(OF_LINE_AT_LEVEL_4);
   }
 
-  /** One name, as if it came in a {@linkplain NameKeptApart#isSpellingOf spelling} of it. */
-  public static Schema ofSpelling(String name, String spelling) {
-    return NameKeptApart.isMeasurementOf(name, spelling)
-        ? ofLine(spelling, List.of(name.substring(spelling.length() + 1)))
-        : of(name).fromOtlp(NameKeptApart.otlpHash(spelling));
+  /** One name, as if it came in a line with a measurement that can give it. */
+  public static Schema ofSpelling(String name, String measurement) {
+    return ofLine(measurement, List.of(name.substring(measurement.length() + 1)));
   }
 
   /** One {@link NameKeptApart}, under which the sender of that spelling is to go on. */
@@ -79,21 +72,10 @@ public final class Schema {
     return of(name).spelled(KEPT_APART);
   }
 
-  /**
-   * These names, which have no spelling yet, each with a hash of how OTLP gave its series, or with
-   * zero for none.
-   */
-  public Schema fromOtlp(int... hashes) {
-    return spelled(OF_OTLP, hashes);
-  }
-
-  private Schema spelled(int kind, int... hashes) {
+  private Schema spelled(int kind) {
     ByteWriter out = new ByteWriter();
     out.write(bytes);
     out.writeByte(kind);
-    for (int each : hashes) {
-      out.writeInt(each);
-    }
     return new Schema(Slice.of(out.toArray()));
   }
 
@@ -124,7 +106,6 @@ public final class Schema {
     return switch (array[(int) at++]) {
       case KEPT_APART -> last == 2 && at == text.end();
       case OF_LINE_AT_LEVEL_4, OF_LINE -> !unprefixed && at == text.end();
-      case OF_OTLP -> at + Integer.BYTES * (last - 1) == text.end();
       default -> false;
     };
   }
@@ -203,20 +184,7 @@ public final class Schema {
     }
     Schema rest = of(prefix, suffixes);
     Slice spelling = spelling();
-    if (spelling.length() == 0) {
-      return rest;
-    }
-    return rest.spelled(
-        spelling.array()[spelling.offset()],
-        IntStream.range(0, spelling.length() / Integer.BYTES)
-            .filter(field -> !places.get(field))
-            .map(field -> otlpHash(spelling, field))
-            .toArray());
-  }
-
-  /** That of a name, in a {@link #spelling} that has such. */
-  static int otlpHash(Slice spelling, int field) {
-    return Bytes.getInt(spelling.array(), spelling.offset() + 1 + Integer.BYTES * field);
+    return spelling.length() == 0 ? rest : rest.spelled(spelling.array()[spelling.offset()]);
   }
 
   @Override

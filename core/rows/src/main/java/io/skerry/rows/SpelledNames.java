@@ -13,32 +13,29 @@ import org.jspecify.annotations.Nullable;
 public final class SpelledNames {
   private static final int FIXED_BYTES = 256;
 
-  private final Slice spelling;
   private final int kind;
   private final boolean keptApart;
   private final BitSet mayClash = new BitSet();
   private final long[] hashes;
 
-  /** Of a line: the length of its measurement, and what a name gets if it is kept apart. */
+  /** The length of the line's measurement, and what a name gets if it is kept apart. */
   private final int measurementLength;
 
-  private final Slice lineSuffix;
+  private final Slice suffix;
 
   private SpelledNames(Schema schema, boolean keptApart) {
     this.keptApart = keptApart;
     Slice spelling = schema.spelling();
-    this.spelling = Slice.of(spelling.toArray());
     kind = spelling.array()[spelling.offset()];
     Slice prefix = schema.prefix();
-    String measurement =
-        isOtlp() ? "" : new String(prefix.array(), prefix.offset(), prefix.length() - 1, UTF_8);
+    String measurement = new String(prefix.array(), prefix.offset(), prefix.length() - 1, UTF_8);
     measurementLength = measurement.length();
-    lineSuffix = suffix(measurement);
+    suffix = Slice.of(NameKeptApart.of("", measurement).getBytes(UTF_8));
     boolean all = measurement.contains("_");
     hashes = new long[schema.size()];
     schema.forEachName(
         (field, name) -> {
-          if (all || (isOtlp() ? spellingOf(field) != 0 : hasUnderscore(name, prefix.length()))) {
+          if (all || hasUnderscore(name, prefix.length())) {
             mayClash.set(field);
             hashes[field] = Partitioner.hash(name.array(), 0, name.size());
           }
@@ -78,7 +75,7 @@ public final class SpelledNames {
         (field, name) -> {
           names.accept(name.slice());
           if (spelled != null && spelled.mayClash.get(field)) {
-            name.write(spelled.suffixOf(field));
+            name.write(spelled.suffix);
             names.accept(name.slice());
           }
         });
@@ -93,17 +90,13 @@ public final class SpelledNames {
     return false;
   }
 
-  private static Slice suffix(String spelling) {
-    return Slice.of(NameKeptApart.of("", spelling).getBytes(UTF_8));
-  }
-
   /** What a name gets if it is kept apart. */
-  public Slice suffixOf(int field) {
-    return isOtlp() ? suffix(NameKeptApart.otlpSpelling(spellingOf(field))) : lineSuffix;
+  public Slice suffix() {
+    return suffix;
   }
 
   public long heapBytes() {
-    return FIXED_BYTES + spelling.length() + lineSuffix.length() + 9L * hashes.length;
+    return FIXED_BYTES + suffix.length() + 9L * hashes.length;
   }
 
   /** The first field from one on whose name has other spellings, or -1. */
@@ -116,12 +109,8 @@ public final class SpelledNames {
   }
 
   /** A number in which the spellings of one name differ. */
-  int spellingOf(int field) {
-    return isOtlp() ? Schema.otlpHash(spelling, field) : measurementLength;
-  }
-
-  boolean isOtlp() {
-    return kind == Schema.OF_OTLP;
+  int spelling() {
+    return measurementLength;
   }
 
   boolean isOfLevel4() {

@@ -11,6 +11,7 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * the region decides alike. Any thread may call it.
  *
  * <p>Its memory is bounded, and it renames nothing without having seen another spelling. Once it
- * has no room for series, all further series of one db and name count as one. Further names, and
- * OTLP's series, are remembered while they are in use, and for good once they clash.
+ * has no room for series, all further series of one db and name count as one. Further names are
+ * remembered while they are in use, and for good once they clash.
  */
 public final class Spellings {
   /** From this format level a spelling belongs to a series. Before, it belonged to a name. */
@@ -41,9 +42,8 @@ public final class Spellings {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   // What an entry is of. One that says "this spelling came renamed" has the spelling here instead.
-  private static final long LINE_SERIES = 1L << Integer.SIZE;
-  private static final long OTLP_SERIES = 2L << Integer.SIZE;
-  private static final long NAME_IN_DB = 3L << Integer.SIZE;
+  private static final long SERIES = 1L << Integer.SIZE;
+  private static final long NAME_IN_DB = 2L << Integer.SIZE;
 
   /**
    * All that is remembered. Level 4 saved the first part alone. From level 5 each part follows its
@@ -100,8 +100,8 @@ public final class Spellings {
       keyHash = Partitioner.hash(key.array(), key.offset(), key.length());
     }
 
-    long ofSeries(long name, boolean otlp) {
-      return HASHER.hashLongLongLongToLong(keyHash, name, otlp ? OTLP_SERIES : LINE_SERIES);
+    long ofSeries(long name) {
+      return HASHER.hashLongLongLongToLong(keyHash, name, SERIES);
     }
 
     long ofRenamed(long name, int spelling) {
@@ -156,7 +156,7 @@ public final class Spellings {
     BitSet apart = new BitSet(0);
     Entries entries = new Entries(key);
     for (int field = names.next(0); field >= 0; field = names.next(field + 1)) {
-      if (needsSuffix(names, entries, names.hashOf(field), names.spellingOf(field))) {
+      if (needsSuffix(names, entries, names.hashOf(field), names.spelling())) {
         apart.set(field);
       }
     }
@@ -171,20 +171,20 @@ public final class Spellings {
   private boolean needsSuffix(SpelledNames names, Entries entries, long name, int spelling) {
     long renamed = entries.ofRenamed(name, spelling);
     if (names.isKeptApart()) {
-      if (parts.lasting.size() < CLASHES_END && parts.lasting.get(renamed) == null) {
+      // A spelling that has the plain name here keeps it.
+      boolean hasName = Objects.equals(measurementLength(entries, name), spelling);
+      if (!hasName && parts.lasting.size() < CLASHES_END && parts.lasting.get(renamed) == null) {
         add(parts.lasting, renamed, spelling);
       }
       return false;
     }
-    long series = entries.ofSeries(name, names.isOtlp());
+    long series = entries.ofSeries(name);
     Integer first = parts.lasting.get(series);
     if (first != null) {
       return first != spelling;
-    } else if (parts.lasting.get(renamed) != null && find(series) == null) {
+    } else if (parts.lasting.get(renamed) != null) {
       // An import has brought this spelling's history, under its new name.
       return true;
-    } else if (names.isOtlp()) {
-      return use(series, spelling, 0) != spelling;
     }
     first = parts.ofLevel4.get(name);
     if (first != null) {
@@ -245,16 +245,25 @@ public final class Spellings {
   }
 
   private String firstOf(String metric, Slice key) {
-    Entries entries = new Entries(key);
-    long name = hash(metric);
-    Integer otlp = find(entries.ofSeries(name, true));
-    if (otlp != null) {
-      return NameKeptApart.otlpSpelling(otlp);
-    }
-    Integer length = parts.lasting.get(entries.ofSeries(name, false));
-    length = length == null ? parts.ofLevel4.get(name) : length;
-    length = length == null ? find(entries.ofName(name)) : length;
+    Integer length = measurementLength(new Entries(key), hash(metric));
     return length == null ? "" : metric.substring(0, length);
+  }
+
+  /**
+   * Whether a stored series owes its name to lines of another measurement than this one, or may and
+   * that has been forgotten. The name must begin with the measurement.
+   */
+  public synchronized boolean mayBeOfAnother(String measurement, String metric, Slice key) {
+    Integer length = measurementLength(new Entries(key), hash(metric));
+    return length == null
+        ? parts.lasting.size() >= NAMES_END && parts.older.size() > 0
+        : length != measurement.length();
+  }
+
+  private @Nullable Integer measurementLength(Entries entries, long name) {
+    Integer length = parts.lasting.get(entries.ofSeries(name));
+    length = length == null ? parts.ofLevel4.get(name) : length;
+    return length == null ? find(entries.ofName(name)) : length;
   }
 
   private static long hash(String text) {

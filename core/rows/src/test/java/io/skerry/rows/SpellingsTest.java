@@ -95,19 +95,42 @@ class SpellingsTest {
   }
 
   @Test
+  void anImportDoesNotRenameASenderThatHasTheName() {
+    stored(Schema.ofLineAtLevel4("a", List.of("b_c")), HERE);
+    stored(Schema.ofKeptApart("a_b_c::a"), HERE);
+    assertThat(stored(SHORT, HERE)).isEqualTo("a_b_c");
+
+    flood("full", Spellings.SERIES_END);
+    Schema ofDb = Schema.ofLine("x", List.of("y_z"));
+    stored(ofDb, HERE);
+    stored(Schema.ofKeptApart("x_y_z::x"), HERE);
+    assertThat(stored(ofDb, HERE)).isEqualTo("x_y_z");
+  }
+
+  @Test
   void otherProtocolsReachALinesSeries() {
     stored(LONG, HERE);
     assertThat(stored(Schema.of("a_", List.of("b_c")), HERE)).isEqualTo("a_b_c");
-    assertThat(stored(Schema.of("a_b_c").fromOtlp(7), HERE)).isEqualTo("a_b_c");
-    assertThat(stored(Schema.of("a_b_c").fromOtlp(-2), HERE)).isEqualTo("a_b_c::otlp_fffffffe");
   }
 
   @Test
   void aSchemaWithoutSomeFieldsKeepsItsSpelling() {
     BitSet first = BitSet.valueOf(new long[] {1});
     assertThat(Schema.ofLine("a", List.of("x", "b_c")).without(first)).isEqualTo(SHORT);
-    assertThat(Schema.of("x", "y").fromOtlp(1, 2).without(first))
-        .isEqualTo(Schema.of("y").fromOtlp(2));
+  }
+
+  @Test
+  void aSeriesMayBeOfAnotherMeasurementIfThatMadeItOrItIsForgotten() {
+    stored(LONG, HERE);
+    stored(SHORT, THERE);
+    restart();
+    assertThat(spellings.mayBeOfAnother("a_b", "a_b_c", THERE)).isTrue();
+    assertThat(spellings.mayBeOfAnother("a_b", "a_b_c", OTHER_DB)).as("of no line").isFalse();
+    flood("before", Spellings.NAMES_END);
+    stored(SHORT, OTHER_DB);
+    flood("after", 2 * Spellings.RECENT_MAX);
+    assertThat(spellings.mayBeOfAnother("a_b", "a_b_c", OTHER_DB)).isTrue();
+    assertThat(spellings.mayBeOfAnother("a_b", "a_b_c", HERE)).isFalse();
   }
 
   @Test
@@ -143,7 +166,7 @@ class SpellingsTest {
     List<String> names = new ArrayList<>();
     schema.forEachName(
         (field, name) -> {
-          name.write(apart.get(field) ? spelled.suffixOf(field) : Slice.EMPTY);
+          name.write(apart.get(field) ? spelled.suffix() : Slice.EMPTY);
           names.add(new String(name.toArray(), UTF_8));
         });
     return String.join(" ", names);

@@ -24,6 +24,13 @@ public interface SeriesSnapshot extends AutoCloseable {
   }
 
   /**
+   * Whether lines of another measurement may have made a series whose name begins with this one.
+   */
+  default boolean mayBeOfAnother(String measurement, Labels series) {
+    return false;
+  }
+
+  /**
    * The state of the region that this shows, held until it is closed. By default, like no other.
    */
   default ChangeLog.Version version() {

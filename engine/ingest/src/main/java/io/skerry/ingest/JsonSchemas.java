@@ -51,15 +51,12 @@ final class JsonSchemas {
     String keptApart = NameKeptApart.of(sent, spelling);
     checkLength(keptApart);
     expect(
-        NameKeptApart.isSpellingOf(sent, spelling)
+        NameKeptApart.isMeasurementOf(sent, spelling)
             && (metric.equals(sent) || metric.equals(keptApart)),
         "spelling does not fit the metric name");
-    if (spellsBySeries) {
-      return Schema.ofSpelling(sent, spelling);
-    }
-    return NameKeptApart.isMeasurementOf(sent, spelling)
-        ? Schema.ofLineAtLevel4(spelling, List.of(sent.substring(spelling.length() + 1)))
-        : Schema.of(metric);
+    return spellsBySeries
+        ? Schema.ofSpelling(sent, spelling)
+        : Schema.ofLineAtLevel4(spelling, List.of(sent.substring(spelling.length() + 1)));
   }
 
   private void checkLength(String metric) throws Flaw {

@@ -16,16 +16,8 @@ import java.util.Map;
 
 /** Labels in the order of a key, for a format in which a series gets them from several levels. */
 final class LabelSet {
-  /**
-   * Neither text is empty, and both are UTF-8.
-   *
-   * @param spelling a hash of the attribute's key and type, or zero if the label says them too
-   */
-  record Label(byte[] name, Slice value, int spelling) {
-    Label(byte[] name, Slice value) {
-      this(name, value, 0);
-    }
-
+  /** Neither text is empty, and both are UTF-8. */
+  record Label(byte[] name, Slice value) {
     static Label of(String name, String value) {
       return new Label(name.getBytes(UTF_8), Slice.of(value.getBytes(UTF_8)));
     }
@@ -57,15 +49,6 @@ final class LabelSet {
 
   int size() {
     return labels.size();
-  }
-
-  /** A hash of what the attributes said and these labels do not. */
-  int spelling() {
-    int sum = 0;
-    for (Label label : labels) {
-      sum += label.spelling;
-    }
-    return sum;
   }
 
   /** The size of a key with these labels. */
@@ -107,8 +90,7 @@ final class LabelSet {
       String name =
           RequestLabels.NONE.exportedName(
               new String(label.name, UTF_8), taken -> placeOf(taken, all) >= 0);
-      all.add(
-          -1 - placeOf(name, all), new Label(name.getBytes(UTF_8), label.value, label.spelling));
+      all.add(-1 - placeOf(name, all), new Label(name.getBytes(UTF_8), label.value));
     }
     return new LabelSet(all);
   }

@@ -201,7 +201,7 @@ final class LineParser {
     if (schema == null) {
       return "a field's name ends in "
           + NameKeptApart.SEPARATOR
-          + " and the measurement, or otherwise has the form that is kept for second spellings";
+          + " and the measurement, which is kept for second spellings";
     } else if (last.replaced != null) {
       to = dropFields(last.replaced, count, out, from);
       count = schema.size();
@@ -388,7 +388,7 @@ final class LineParser {
     List<String> names = last.lastNames(count);
     for (String field : names) {
       if (field.contains(NameKeptApart.SEPARATOR)
-          && !NameKeptApart.spellingOf(measurement.name + "_" + field).isEmpty()) {
+          && NameKeptApart.mayBeMade(measurement.name + "_" + field)) {
         return null;
       }
     }

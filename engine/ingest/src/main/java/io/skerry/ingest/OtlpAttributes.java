@@ -9,7 +9,6 @@ import io.opentelemetry.proto.common.v1.KeyValue;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.LabelSet.Label;
 import io.skerry.ingest.PointWriter.Flaw;
-import io.skerry.rows.Partitioner;
 import io.skerry.rows.Rows;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -53,9 +52,6 @@ final class OtlpAttributes {
   private final Map<Slice, byte[]> names = new HashMap<>();
   private final List<Attribute> attributes = new ArrayList<>();
 
-  /** That of the value that was read last, as the number of its field. */
-  private int valueType;
-
   /** The prefix goes before the name of each label. */
   OtlpAttributes(byte[] text, String prefix, Effort effort) {
     this.effort = effort;
@@ -94,7 +90,7 @@ final class OtlpAttributes {
           && Arrays.equals(attributes.get(to).label.name(), first.name())) {
         to++;
       }
-      labels.add(to == from + 1 ? first : join(attributes.subList(from, to)));
+      labels.add(to == from + 1 ? first : new Label(first.name(), join(from, to)));
     }
     return new LabelSet(labels);
   }
@@ -123,18 +119,10 @@ final class OtlpAttributes {
     return utf8;
   }
 
-  private static Label join(List<Attribute> namesakes) {
+  private Slice join(int from, int to) {
     Set<String> values = new LinkedHashSet<>();
-    namesakes.forEach(each -> values.add(string(each.label.value())));
-    return new Label(
-        namesakes.getFirst().label.name(),
-        Slice.of(String.join(";", values).getBytes(UTF_8)),
-        namesakes.stream().mapToInt(each -> each.label.spelling()).distinct().sum());
-  }
-
-  /** Stored names depend on this, so it must never change. */
-  static int spellingOf(Slice name, int type) {
-    return (int) Partitioner.hash(name.array(), name.offset(), name.length()) * (2 * type + 1);
+    attributes.subList(from, to).forEach(each -> values.add(string(each.label.value())));
+    return Slice.of(String.join(";", values).getBytes(UTF_8));
   }
 
   private void readAttribute(int end) throws Flaw {
@@ -153,10 +141,7 @@ final class OtlpAttributes {
     } else if (value.length() > Rows.MAX_KEY_BYTES) {
       throw new Flaw(Output.KEY_TOO_LARGE);
     } else if (value.length() > 0) {
-      byte[] name = labelName(key);
-      boolean plain = valueType == AnyValue.STRING_VALUE_FIELD_NUMBER && key.equals(Slice.of(name));
-      attributes.add(
-          new Attribute(key, new Label(name, value, plain ? 0 : spellingOf(key, valueType))));
+      attributes.add(new Attribute(key, new Label(labelName(key), value)));
     }
   }
 
@@ -168,16 +153,13 @@ final class OtlpAttributes {
     } else if (start < end && in.readTag() == STRING) {
       Slice string = in.readSlice(end);
       if (in.position == end) {
-        valueType = AnyValue.STRING_VALUE_FIELD_NUMBER;
         return checked(string);
       }
     }
     in.position = end;
     try {
       spelled.setLength(0);
-      AnyValue value = AnyValue.parser().parseFrom(text, start, end - start);
-      valueType = value.getValueCase().getNumber();
-      spell(value);
+      spell(AnyValue.parser().parseFrom(text, start, end - start));
       effort.spell(spelled.length());
       return Slice.of(spelled.toString().getBytes(UTF_8));
     } catch (InvalidProtocolBufferException broken) {

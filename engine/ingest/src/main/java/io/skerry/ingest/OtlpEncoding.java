@@ -23,9 +23,10 @@ public enum OtlpEncoding {
     return contentType;
   }
 
-  /** The body of a 200, which is also how OTLP reports points that were left out. */
+  /** The body of a 200, which is also how OTLP warns, and reports points that were left out. */
   public byte[] success(int rejectedPoints, String causes) {
-    if (this == JSON && rejectedPoints > 0) {
+    boolean partial = rejectedPoints > 0 || !causes.isEmpty();
+    if (this == JSON && partial) {
       return "{\"partialSuccess\":{\"rejectedDataPoints\":\"%s\",\"errorMessage\":%s}}"
           .formatted(rejectedPoints, OtlpAttributes.quote(causes))
           .getBytes(UTF_8);
@@ -33,7 +34,7 @@ public enum OtlpEncoding {
       return "{}".getBytes(UTF_8);
     }
     var response = ExportMetricsServiceResponse.newBuilder();
-    if (rejectedPoints > 0) {
+    if (partial) {
       response
           .getPartialSuccessBuilder()
           .setRejectedDataPoints(rejectedPoints)

@@ -19,6 +19,7 @@ import io.skerry.ingest.OtlpSeries.Names;
 import io.skerry.ingest.PointWriter.Flaw;
 import io.skerry.rows.Rows;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,6 @@ final class OtlpParser {
   private static final int NAMES_KEPT = 10_000;
   private static final int NAME_SHOWN_BYTES = 100;
 
-  private final boolean keepsApart;
   private final Input input;
   private final PointWriter points;
   private final Protobuf in = new Protobuf();
@@ -74,17 +74,12 @@ final class OtlpParser {
   private final OtlpRows rows;
   private final OtlpSeries series;
   private final Map<Naming, Names> names = new HashMap<>();
+  private final OtlpNamesakes namesakes = new OtlpNamesakes();
 
   /** Why no point of the current resource and scope can be stored, if that is so. */
   private @Nullable String refusal;
 
-  /** Whether the current resource may be that of several processes. */
-  private boolean lacksInstance;
-
-  /** Below format level 5 it must not keep apart the points that get one name, labels and time. */
-  OtlpParser(
-      Input input, PointWriter points, OtlpRows rows, boolean keepsApart, long lookbackNanos) {
-    this.keepsApart = keepsApart;
+  OtlpParser(Input input, PointWriter points, OtlpRows rows, long lookbackNanos) {
     this.input = input;
     this.points = points;
     in.reset(input.array());
@@ -97,11 +92,13 @@ final class OtlpParser {
         new OtlpSeries(points, rows, attributes, LabelSet.of(input.requestLabels()), lookbackNanos);
   }
 
-  void parse() {
+  /** Returns a warning for the sender, or an empty text. */
+  String parse() {
     while (in.seek(RESOURCES, input.end())) {
       readResource(in.readEnd(input.end()));
     }
     rows.flush(points);
+    return namesakes.warning();
   }
 
   private void readResource(int end) {
@@ -125,10 +122,10 @@ final class OtlpParser {
     String name = attributes.remove(SERVICE);
     String namespace = name.isEmpty() ? "" : attributes.remove(NAMESPACE);
     String instance = attributes.remove(INSTANCE);
-    lacksInstance = instance.isEmpty();
     LabelSet service =
         LabelSet.of("job", namespace.isEmpty() ? name : namespace + "/" + name)
             .over(LabelSet.of("instance", instance));
+    namesakes.beginService(namespace, name, instance);
     series.beginResource(service, attributes.labels());
   }
 
@@ -152,6 +149,7 @@ final class OtlpParser {
     }
     Slice name = in.find(SCOPE_NAME, scope.offset(), scope.end());
     Slice version = in.find(SCOPE_VERSION, scope.offset(), scope.end());
+    namesakes.beginScope(name);
     scopeAttributes.read(scope, SCOPE_ATTRIBUTES);
     series.beginScope(
         LabelSet.of("otel_scope_name", checkedString(name))
@@ -180,11 +178,9 @@ final class OtlpParser {
   }
 
   private void readData(int type, Slice name, Slice unit, int end) {
-    Kind kind;
     Names metric;
     try {
-      kind = kindOf(type, end);
-      metric = namesOf(new Naming(name, unit, kind));
+      metric = namesOf(new Naming(name, unit, kindOf(type, end)));
     } catch (Flaw flaw) {
       while (in.seek(POINTS, end)) {
         in.position = in.readEnd(end);
@@ -192,30 +188,38 @@ final class OtlpParser {
       }
       return;
     }
+    boolean stored = false;
     while (in.seek(POINTS, end)) {
       int pointEnd = in.readEnd(end);
       try {
-        readPoint(type, kind, metric, in.position, pointEnd);
+        readPoint(type, metric, in.position, pointEnd);
+        stored = true;
       } catch (Flaw flaw) {
         reject(name, flaw.getMessage());
       }
       in.position = pointEnd;
     }
+    if (stored) {
+      namesakes.add(
+          name,
+          switch (type) {
+            case HISTOGRAM -> List.of(metric.count(), metric.sum(), metric.bucket());
+            case SUMMARY -> List.of(metric.count(), metric.sum(), metric.plain());
+            default -> List.of(metric.plain());
+          });
+    }
   }
 
-  private void readPoint(int type, Kind kind, Names metric, int start, int end) throws Flaw {
-    switch (type) {
-      case HISTOGRAM -> point.readHistogram(start, end);
-      case SUMMARY -> point.readSummary(start, end);
-      default -> point.readNumber(start, end);
-    }
-    if (keepsApart && lacksInstance && kind == Kind.DELTA) {
-      point.moveByStart();
-    }
-    switch (type) {
-      case HISTOGRAM -> series.addHistogram(metric, point);
-      case SUMMARY -> series.addSummary(metric, point);
-      default -> series.addNumber(metric, point);
+  private void readPoint(int type, Names metric, int start, int end) throws Flaw {
+    if (type == HISTOGRAM) {
+      point.readHistogram(start, end);
+      series.addHistogram(metric, point);
+    } else if (type == SUMMARY) {
+      point.readSummary(start, end);
+      series.addSummary(metric, point);
+    } else {
+      point.readNumber(start, end);
+      series.addNumber(metric, point);
     }
   }
 
@@ -245,8 +249,8 @@ final class OtlpParser {
       }
       known =
           new Names(
-              OtlpNames.metric(checkedString(naming.name), checkedString(naming.unit), naming.kind),
-              keepsApart ? OtlpAttributes.spellingOf(naming.name, 0) : 0);
+              OtlpNames.metric(
+                  checkedString(naming.name), checkedString(naming.unit), naming.kind));
       if (known.plain().isEmpty()) {
         throw new Flaw("the series has no metric name");
       } else if (PointWriter.utf8(known.bucket()).length > Limits.NAME_BYTES) {

@@ -42,13 +42,9 @@ final class OtlpPoint {
   static final int HISTOGRAM_ATTRIBUTES = HistogramDataPoint.ATTRIBUTES_FIELD_NUMBER << 3 | SIZED;
   static final int SUMMARY_ATTRIBUTES = SummaryDataPoint.ATTRIBUTES_FIELD_NUMBER << 3 | SIZED;
 
-  /**
-   * Each kind has its times in these fields, and both distributions their count and sum in these.
-   */
+  /** Each kind has its time in this field, and both distributions their count and sum in these. */
   private static final int TIME = NumberDataPoint.TIME_UNIX_NANO_FIELD_NUMBER << 3 | FIXED_64;
 
-  private static final int START =
-      NumberDataPoint.START_TIME_UNIX_NANO_FIELD_NUMBER << 3 | FIXED_64;
   private static final int COUNT = HistogramDataPoint.COUNT_FIELD_NUMBER << 3 | FIXED_64;
   private static final int SUM = HistogramDataPoint.SUM_FIELD_NUMBER << 3 | FIXED_64;
 
@@ -67,18 +63,12 @@ final class OtlpPoint {
   private static final int QUANTILE_VALUE =
       SummaryDataPoint.ValueAtQuantile.VALUE_FIELD_NUMBER << 3 | FIXED_64;
 
-  private static final long MILLISECOND = 1_000_000;
-
-  /** Lengths that differ by whole milliseconds or seconds leave different remainders by this. */
-  private static final long PRIME_UNDER_A_MILLISECOND = 999_983;
-
   private final byte[] text;
   private final Protobuf in = new Protobuf();
   private int attributesFrom;
   private int attributesTo;
 
   long nanos;
-  private long startNanos;
 
   /** Whether it says that its series has ended. */
   boolean stale;
@@ -105,18 +95,6 @@ final class OtlpPoint {
     return new Slice(text, attributesFrom, attributesTo - attributesFrom);
   }
 
-  /**
-   * Moves a delta that ends on a whole millisecond back by less than one, by an amount that its
-   * start decides. Deltas of several writers that end together then add up, and a resend still
-   * replaces. A step of the clock, such as one whole minute, keeps its time.
-   */
-  void moveByStart() {
-    long length = nanos - startNanos;
-    if (startNanos > 0 && startNanos < nanos && nanos % MILLISECOND == 0 && nanos % length != 0) {
-      nanos -= length % PRIME_UNDER_A_MILLISECOND;
-    }
-  }
-
   void readNumber(int start, int end) {
     for (begin(start); in.hasField(end); ) {
       int field = in.position;
@@ -126,7 +104,6 @@ final class OtlpPoint {
         case AS_DOUBLE, AS_INT -> readValue(tag == AS_INT);
         case NUMBER_FLAGS -> readFlags();
         case TIME -> nanos = in.readFixed64();
-        case START -> startNanos = in.readFixed64();
         default -> in.skip(tag, end);
       }
     }
@@ -166,7 +143,6 @@ final class OtlpPoint {
     attributesFrom = 0;
     attributesTo = 0;
     nanos = 0;
-    startNanos = 0;
     stale = false;
     value = 0;
     hasValue = false;
@@ -185,7 +161,6 @@ final class OtlpPoint {
   private void readDistributionField(int tag, int end) {
     switch (tag) {
       case TIME -> nanos = in.readFixed64();
-      case START -> startNanos = in.readFixed64();
       case COUNT -> count = in.readFixed64();
       case SUM -> readValue(false);
       default -> in.skip(tag, end);

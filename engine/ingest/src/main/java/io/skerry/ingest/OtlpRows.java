@@ -25,27 +25,14 @@ import org.jspecify.annotations.Nullable;
  * being parsed kept the collector busy for a third of the time.
  */
 final class OtlpRows {
-  /** See {@link Schema#fromOtlp}. */
-  record Name(String metric, int spelling) {}
-
   /** A list of metric names, which all rows with those names share. */
   private static final class Metrics {
-    final List<Name> names;
-    final Map<Name, Metrics> longer = new HashMap<>();
+    final List<String> names;
+    final Map<String, Metrics> longer = new HashMap<>();
     @Nullable Schema schema;
 
-    Metrics(List<Name> names) {
+    Metrics(List<String> names) {
       this.names = names;
-    }
-
-    Schema schema() {
-      if (schema == null) {
-        schema = SeriesWriter.schemaOf(names.stream().map(Name::metric).toList());
-        if (names.stream().anyMatch(name -> name.spelling != 0)) {
-          schema = schema.fromOtlp(names.stream().mapToInt(Name::spelling).toArray());
-        }
-      }
-      return schema;
     }
   }
 
@@ -167,7 +154,7 @@ final class OtlpRows {
   }
 
   /** Adds a number in the form of {@link Values}. */
-  void add(int group, Name metric, long nanos, byte[] value, int length) {
+  void add(int group, String metric, long nanos, byte[] value, int length) {
     int row = groups.get(group);
     Metrics metrics =
         mayGrow(row, group) && rowNanos[row] == nanos ? with(rowMetrics.get(row), metric) : null;
@@ -207,13 +194,16 @@ final class OtlpRows {
     byte[] all = values.array();
     for (int row = 0; row < rowMetrics.size(); row++) {
       Metrics metrics = rowMetrics.get(row);
+      if (metrics.schema == null) {
+        metrics.schema = SeriesWriter.schemaOf(metrics.names);
+      }
       rowValues.reset();
       for (int at = firstValues[row]; at != NONE; at = Bytes.getInt(all, at)) {
         rowValues.write(all, at + VALUE_HEAD_BYTES, all[at + VALUE_HEAD_BYTES - 1]);
         dataPoints.add(Bytes.getInt(all, at + Integer.BYTES));
       }
       points.addRow(
-          metrics.schema(),
+          metrics.schema,
           metrics.names.size(),
           key(rowGroups[row]),
           rowNanos[row],
@@ -239,7 +229,7 @@ final class OtlpRows {
         var replaced = new ReplacedPoints(points, values.array(), reported);
         for (int row = moments.get(entry); row != NONE; row = earlier[row]) {
           int at = firstValues[row];
-          for (Name metric : rowMetrics.get(row).names) {
+          for (String metric : rowMetrics.get(row).names) {
             replaced.add(
                 metric, at + VALUE_HEAD_BYTES, Bytes.getInt(values.array(), at + Integer.BYTES));
             at = Bytes.getInt(values.array(), at);
@@ -266,25 +256,24 @@ final class OtlpRows {
   }
 
   /** Null if a row with these metrics cannot take that one too. */
-  private @Nullable Metrics with(Metrics metrics, Name metric) {
+  private @Nullable Metrics with(Metrics metrics, String metric) {
     Metrics known = metrics.longer.get(metric);
     if (known != null) {
       return known;
     }
-    return metrics.names.size() == ROW_VALUES_MAX
-            || metrics.names.stream().anyMatch(name -> name.metric.equals(metric.metric))
+    return metrics.names.size() == ROW_VALUES_MAX || metrics.names.contains(metric)
         ? null
         : extend(metrics, metric);
   }
 
-  private Metrics extend(Metrics metrics, Name metric) {
+  private Metrics extend(Metrics metrics, String metric) {
     Metrics longer = metrics.longer.get(metric);
     if (longer == null) {
-      List<Name> names = new ArrayList<>(metrics.names);
+      List<String> names = new ArrayList<>(metrics.names);
       names.add(metric);
       longer = new Metrics(names);
       metrics.longer.put(metric, longer);
-      listBytes += LIST_BYTES + metric.metric.length() + Long.BYTES * (long) names.size();
+      listBytes += LIST_BYTES + metric.length() + Long.BYTES * (long) names.size();
     }
     return longer;
   }

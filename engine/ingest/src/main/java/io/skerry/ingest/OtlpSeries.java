@@ -16,14 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class OtlpSeries {
   private static final String TARGET_INFO = "target_info";
 
-  /**
-   * A metric's name, and the names of the series of a distribution.
-   *
-   * @param spelling a hash of the name as sent, or zero if its series are to have no spelling
-   */
-  record Names(String plain, String count, String sum, String bucket, int spelling) {
-    Names(String name, int spelling) {
-      this(name, name + "_count", name + "_sum", name + "_bucket", spelling);
+  /** A metric's name, and the names of the series of a distribution. */
+  record Names(String plain, String count, String sum, String bucket) {
+    Names(String name) {
+      this(name, name + "_count", name + "_sum", name + "_bucket");
     }
   }
 
@@ -41,15 +37,11 @@ final class OtlpSeries {
   private final ByteWriter sent = new ByteWriter();
   private int scopeNumber;
 
-  /** For each entry of {@link OtlpRows#sentLabels}. */
-  private int[] labelSpellings = new int[16];
-
   /** The current point's attributes, and its labels once they have been needed. */
   private Slice pointAttributes = Slice.EMPTY;
 
   private int attributeTag;
   private @Nullable LabelSet pointLabels;
-  private int pointSpelling;
 
   /** The service's {@code job} and {@code instance}. */
   private LabelSet service = LabelSet.NONE;
@@ -91,7 +83,7 @@ final class OtlpSeries {
   }
 
   void addNumber(Names names, OtlpPoint point) throws Flaw {
-    int group = begin(names, point, OtlpPoint.NUMBER_ATTRIBUTES);
+    int group = begin(point, OtlpPoint.NUMBER_ATTRIBUTES);
     if (point.isInteger) {
       add(group, names.plain, point, Values.putInteger(value, 0, point.value));
     } else if (point.hasValue || point.stale) {
@@ -107,7 +99,7 @@ final class OtlpSeries {
     if (!point.stale && point.amounts.count() != count + 1 && point.amounts.count() != count) {
       throw new Flaw("a histogram must have one bucket more than it has bounds");
     }
-    int plain = begin(names, point, OtlpPoint.HISTOGRAM_ATTRIBUTES);
+    int plain = begin(point, OtlpPoint.HISTOGRAM_ATTRIBUTES);
     beginBounds(buckets, plain, point);
     checkBound(buckets, Double.POSITIVE_INFINITY);
     addCount(plain, names.count, point, point.count);
@@ -126,7 +118,7 @@ final class OtlpSeries {
   }
 
   void addSummary(Names names, OtlpPoint point) throws Flaw {
-    int plain = begin(names, point, OtlpPoint.SUMMARY_ATTRIBUTES);
+    int plain = begin(point, OtlpPoint.SUMMARY_ATTRIBUTES);
     beginBounds(quantiles, plain, point);
     addCount(plain, names.count, point, point.count);
     addFloat(plain, names.sum, point, point.value);
@@ -163,7 +155,6 @@ final class OtlpSeries {
     flushIfFull();
     try {
       rows.beginAddedPoint();
-      pointSpelling = 0;
       store(rows.group(keyOf(resource)), TARGET_INFO, nanos, Values.putDouble(value, 0, 1));
     } catch (Flaw _) {
       // Only its own retention can refuse it. It is no point of the sender's, so none is lost.
@@ -171,7 +162,7 @@ final class OtlpSeries {
   }
 
   /** Starts a data point, and returns the group of its labels. */
-  private int begin(Names names, OtlpPoint point, int tag) throws Flaw {
+  private int begin(OtlpPoint point, int tag) throws Flaw {
     if (point.nanos <= 0 || point.nanos == Limits.TIMESTAMP) {
       throw new Flaw(point.nanos == 0 ? "a point has no timestamp" : Output.TIME_OUT_OF_RANGE);
     } else if (point.bounds.count() > Limits.BUCKETS) {
@@ -184,7 +175,7 @@ final class OtlpSeries {
     pointAttributes = point.attributes();
     attributeTag = tag;
     pointLabels = null;
-    return pointGroup(names);
+    return pointGroup();
   }
 
   private void flushIfFull() {
@@ -194,7 +185,7 @@ final class OtlpSeries {
   }
 
   /** The group of the current point. It holds until another group is asked for. */
-  private int pointGroup(Names names) throws Flaw {
+  private int pointGroup() throws Flaw {
     flushIfFull();
     sent.reset();
     sent.writeInt(scopeNumber);
@@ -205,12 +196,7 @@ final class OtlpSeries {
     int entry = known.entryOf(sent.slice());
     if (known.get(entry) == TextTable.ABSENT) {
       known.set(entry, rows.group(keyOf(pointLabels())));
-      if (entry >= labelSpellings.length) {
-        labelSpellings = Arrays.copyOf(labelSpellings, 2 * entry);
-      }
-      labelSpellings[entry] = pointLabels().spelling();
     }
-    pointSpelling = names.spelling == 0 ? 0 : names.spelling + labelSpellings[entry];
     return known.get(entry);
   }
 
@@ -277,6 +263,6 @@ final class OtlpSeries {
 
   private void store(int group, String name, long nanos, int valueLength) throws Flaw {
     points.checkIsTimely(name, rows.key(group), nanos);
-    rows.add(group, new OtlpRows.Name(name, pointSpelling), nanos, value, valueLength);
+    rows.add(group, name, nanos, value, valueLength);
   }
 }

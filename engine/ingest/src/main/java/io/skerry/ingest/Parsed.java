@@ -9,14 +9,25 @@ import java.util.List;
  * @param rejected how many lines or series were left out, in whole or in part
  * @param causes where and why, for the first few
  * @param hasUntimedLines whether a line had no timestamp, so that resending it makes a new point
+ * @param warning for an OTLP sender, or an empty text
  */
 public record Parsed(
     RoutedRows rows,
     int rejected,
     List<String> causes,
     boolean hasUntimedLines,
-    DataPoints dataPoints) {
-  Parsed with(DataPoints points) {
-    return new Parsed(rows, rejected, causes, hasUntimedLines, points);
+    DataPoints dataPoints,
+    String warning) {
+  Parsed(
+      RoutedRows rows,
+      int rejected,
+      List<String> causes,
+      boolean hasUntimedLines,
+      DataPoints points) {
+    this(rows, rejected, causes, hasUntimedLines, points, "");
+  }
+
+  Parsed with(DataPoints points, String newWarning) {
+    return new Parsed(rows, rejected, causes, hasUntimedLines, points, newWarning);
   }
 }

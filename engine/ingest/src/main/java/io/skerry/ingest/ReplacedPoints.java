@@ -8,7 +8,7 @@ import java.util.Map;
 
 /**
  * Tells an OTLP sender of each point that a later one of its request replaces with another value.
- * It may not know that the two become one series.
+ * Names that differ can become one, as {@code req} and {@code req.total} do, so it may not know.
  */
 final class ReplacedPoints {
   private static final int NAME_SHOWN = 100;
@@ -20,7 +20,7 @@ final class ReplacedPoints {
   private final ValueReader reader = new ValueReader();
 
   /** By metric, where its last value lies. */
-  private final Map<OtlpRows.Name, Integer> kept = new HashMap<>();
+  private final Map<String, Integer> kept = new HashMap<>();
 
   /**
    * For the points of one set of labels and one time, whose {@link Values} are in the array.
@@ -34,14 +34,13 @@ final class ReplacedPoints {
   }
 
   /** A metric's points must come last first. */
-  void add(OtlpRows.Name name, int offset, int point) {
-    Integer later = kept.putIfAbsent(name, offset);
+  void add(String metric, int offset, int point) {
+    Integer later = kept.putIfAbsent(metric, offset);
     if (later != null
         && !reported.get(point)
         && !isStale(offset)
         && !numberAt(offset).equals(numberAt(later))) {
       reported.set(point);
-      String metric = name.metric();
       points.reject(
           "metric " + metric.substring(0, Math.min(metric.length(), NAME_SHOWN)),
           "a later point of the request gets the same name, labels and time, and replaces it");

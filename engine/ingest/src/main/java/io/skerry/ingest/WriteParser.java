@@ -125,10 +125,9 @@ public final class WriteParser {
     }
     output.allowRows(repeatingRowsBytes);
     var parser =
-        new OtlpParser(
-            input, new PointWriter(output, labels), otlpRows, spellsBySeries, lookback.toNanos());
-    parser.parse();
-    return output.build().with(otlpRows.takeDataPoints());
+        new OtlpParser(input, new PointWriter(output, labels), otlpRows, lookback.toNanos());
+    String warning = parser.parse();
+    return output.build().with(otlpRows.takeDataPoints(), warning);
   }
 
   private void load(Slice body, boolean gzip, RequestLabels labels) {

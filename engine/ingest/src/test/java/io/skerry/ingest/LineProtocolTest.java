@@ -190,6 +190,13 @@ class LineProtocolTest {
   }
 
   @Test
+  void aFieldMayEndInItsMeasurementIfNoSeriesCanBeRenamedSo() {
+    assertThat(Point.all(parse("http hyper::http=2 1")))
+        .extracting(Point::metric)
+        .containsExactly("http_hyper::http");
+  }
+
+  @Test
   void schemasSayWhereTheMeasurementEndsAsTheFormatLevelDoes() {
     String body = "grid_power max=1 1\ngrid power_max=2 1";
     parser.setFormatLevel(4);

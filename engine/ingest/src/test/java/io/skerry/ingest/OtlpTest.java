@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -372,9 +371,7 @@ class OtlpTest {
           'timeUnixNano':1,'flags':1                  | 0
           'timeUnixNano':2,'asInt':2                  | 0
           """)
-  void aPointThatALaterOneOfAnotherNameReplacesIsReportedBeforeTheFinalize(
-      String first, int rejected) {
-    parser.setFormatLevel(4);
+  void aPointThatALaterOneOfAnotherNameReplacesIsReported(String first, int rejected) {
     String between =
         IntStream.range(0, 100)
             .mapToObj(n -> gauge("other" + n, "{'timeUnixNano':" + (1 + n / 90) + ",'asInt':7}"))
@@ -392,53 +389,45 @@ class OtlpTest {
   }
 
   @Test
-  void namesKeysAndTypesThatBecomeOneHaveTheirOwnSpellings() {
-    String dotted = attribute("meter.id", "1");
-    String plain = attribute("meter_id", "1");
+  void aSeriesGoesOnHoweverItsSenderChangesItsSpelling() {
     String number = "{'key':'meter_id','value':{'intValue':1}}";
-    String point = "{'timeUnixNano':1,'asInt':%d,'attributes':[%s]}";
-    Parsed parsed =
-        parse(
-            "",
-            String.join(
-                ",",
-                gauge("a.b", point.formatted(1, dotted)),
-                gauge("a_b", point.formatted(2, dotted)),
-                gauge("a.b", point.formatted(3, plain)),
-                gauge("a.b", point.formatted(4, number))));
+    assertThat(parse(attribute("meter.id", "1"), counter("a.b", 1)).rows().schema(0))
+        .isEqualTo(parse(number, counter("a_b_total", 2)).rows().schema(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40_000})
+  void twoMetricsThatGetOneNameAreReportedHoweverFarApart(int between) {
+    String others =
+        IntStream.range(0, between)
+            .mapToObj(n -> counter("other" + n, 1) + ",")
+            .collect(Collectors.joining());
+    Parsed parsed = parse("", counter("jobs", 1) + "," + others + counter("jobs.total", 2));
     assertThat(parsed.rejected()).isZero();
-    assertThat(parsed.rows().schemas()).hasSize(4).doesNotHaveDuplicates();
-    assertThat(parse(dotted, gauge("a.b", point.formatted(1, ""))).rows().schema(0))
-        .as("an attribute that moves to the resource")
-        .isEqualTo(parsed.rows().schema(0));
+    assertThat(parsed.warning()).contains("jobs.total", "jobs_total");
+    for (OtlpEncoding encoding : OtlpEncoding.values()) {
+      assertThat(encoding.success(0, parsed.warning())).asString(UTF_8).contains(parsed.warning());
+    }
+    assertThat(parse("", counter("jobs", 1) + "," + others + counter("jobs", 2)).warning())
+        .isEmpty();
+  }
+
+  private static String counter(String name, int nanos) {
+    return """
+    {'name':'%s','sum':{'aggregationTemporality':2,'isMonotonic':true,
+      'dataPoints':[{'timeUnixNano':%d,'asInt':1}]}}
+    """
+        .formatted(name, nanos);
   }
 
   @Test
-  void deltasThatEndTogetherGetTheirOwnTimesUnlessTheirWritersAreToldApart() {
-    long end = 1_800_000_000_000_000_000L;
-    List<Long> times =
-        LongStream.range(1, 1000)
-            .mapToObj(worker -> timeOfDelta("", end - 9_000_000_000L - worker * 1_000_000, end))
-            .filter(nanos -> nanos != end)
-            .toList();
-    assertThat(times)
-        .hasSizeGreaterThan(990)
-        .doesNotHaveDuplicates()
-        .allMatch(nanos -> nanos > end - 1_000_000 && nanos < end);
-    assertThat(timeOfDelta("", end - 9_001_000_000L, end)).isEqualTo(times.getFirst());
-    assertThat(timeOfDelta("", end - 60_000_000_000L, end)).isEqualTo(end);
-    assertThat(timeOfDelta(attribute("service.instance.id", "i"), end - 9_001_000_000L, end))
-        .isEqualTo(end);
-  }
-
-  private long timeOfDelta(String resource, long start, long end) {
+  void aDeltaKeepsItsTimeWhateverItsStart() {
     String delta =
         """
         {'name':'d','sum':{'aggregationTemporality':1,
-          'dataPoints':[{'startTimeUnixNano':'%d','timeUnixNano':'%d','asInt':1}]}}
-        """
-            .formatted(start, end);
-    return parse(resource, delta).rows().nanos(0);
+          'dataPoints':[{'startTimeUnixNano':7000000,'timeUnixNano':90000000,'asInt':1}]}}
+        """;
+    assertThat(parse("", delta).rows().nanos(0)).isEqualTo(90_000_000);
   }
 
   @Test
@@ -490,8 +479,7 @@ class OtlpTest {
   }
 
   @Test
-  void aPointThatOneOfAnotherSpellingOfItsAttributesReplacesIsReportedBeforeTheFinalize() {
-    parser.setFormatLevel(4);
+  void aPointThatOneOfAnotherSpellingOfItsAttributesReplacesIsReported() {
     String point = "{'timeUnixNano':1,'asInt':%d,'attributes':[%s]}";
     Parsed parsed =
         parse(

@@ -144,7 +144,8 @@ class ClashingNamesTest {
 
   private Series seriesOf(Sender sender) {
     Series plain = new Series(sender.db, sender.site, sender.way.metric, "");
-    String spelling = sender.way.spelling;
+    // OTLP's ways all reach the plain series.
+    String spelling = sender.way.metric.equals(LINES) ? sender.way.spelling : "";
     return spelling.isEmpty()
             || firstSpellings.computeIfAbsent(plain, _ -> spelling).equals(spelling)
         ? plain
@@ -271,17 +272,14 @@ class ClashingNamesTest {
             .put(line.path("timestamps").path(at).asLong(), line.path("values").path(at).asInt());
       }
     }
-    return all.entrySet().stream()
-        .map(series -> series.toString().replaceAll("::otlp_[0-9a-f]{8}", "::otlp"))
-        .toList();
+    return all.entrySet().stream().map(Object::toString).toList();
   }
 
   private List<String> expected() {
     List<String> all = new ArrayList<>();
     model.forEach(
         (series, points) -> {
-          String added = series.metric.equals(OTLP) ? "otlp" : series.keptApart;
-          String name = series.metric + (series.keptApart.isEmpty() ? "" : "::" + added);
+          String name = series.metric + (series.keptApart.isEmpty() ? "" : "::" + series.keptApart);
           all.add("%s %d %s=%s".formatted(series.db, series.site, name, points));
         });
     return all;

@@ -157,8 +157,14 @@ class RunbookTest {
       assertThat(Programs.run(export)).contains("[9]").doesNotContain("b_v");
       Programs.run(skerry, "import", url, held.toString());
       assertThat(Files.readString(held)).contains("\"copy\":\"a\"", "\"copy\":\"b\"", "x_y_z::x");
+      assertThat(Files.readAllLines(held))
+          .filteredOn(line -> line.contains("spelling"))
+          .satisfiesExactlyInAnyOrder(
+              line -> assertThat(line).contains("\"x_y_z\"", "\"spelling\":\"x_y\""),
+              line -> assertThat(line).contains("\"x_y_z::x\"", "\"spelling\":\"x\""));
       assertThat(Programs.run(export))
-          .contains(Files.readAllLines(held))
+          .contains(
+              Files.readString(held).replaceAll(",\"spelling\":\"\\w+\"", "").lines().toList())
           .contains("[2]", "[3]", "[4]", "{\"text\":\"7\"}", "[0.0015]");
 
       NodeProcess found = cluster.node("l1");

@@ -208,6 +208,22 @@ class TokenSightTest {
     assertThat(answer.body()).contains("a_b_c::a");
   }
 
+  @Test
+  void anInfluxDeleteNeverTakesAnotherSpellingUnderOtherTags() throws Exception {
+    post(WRITER, "apart", "/write", "x_y,at=meant z=1 1\nx,at=other y_z=2 1");
+    String delete = "/api/v2/delete?db=apart";
+    String body =
+        """
+        {"start":"1970-01-01T00:00:00Z","stop":"1971-01-01T00:00:00Z",
+         "predicate":"_measurement=x_y AND _field=z%s"}
+        """;
+    var answer = post(ROOT, null, delete, body.formatted(""));
+    assertThat(answer.statusCode()).isEqualTo(400);
+    assertThat(answer.body()).contains("at=\\\"other").doesNotContain("at=\\\"meant");
+    assertThat(post(ROOT, null, delete + "&dry_run=true", body.formatted(" AND at!=other")).body())
+        .contains("\"points\":1");
+  }
+
   private static String asWest(String target, String body) throws Exception {
     HttpResponse<String> answer = post(WEST, null, target, body);
     assertThat(answer.statusCode()).as(answer.body()).isIn(200, 204);

@@ -45,6 +45,7 @@ record InfluxDelete(
     long stopNanos) {
   private static final Set<String> MEMBERS = Set.of("start", "stop", "predicate");
   private static final int CANDIDATES_SHOWN = 100;
+  private static final int SERIES_SHOWN = 10;
 
   static InfluxDelete of(HttpExchange exchange) {
     RemovalParameters.takeOnly(
@@ -146,6 +147,15 @@ record InfluxDelete(
         "a metric is named measurement_field, so these may be of another measurement or field: %s."
             + " Give both _measurement and _field for each that you mean, or select them by name"
             + " with skerry delete --match");
+    String measurement = predicate.measurement();
+    if (measurement != null && predicate.hasOtherSpellings()) {
+      refuseIfAny(
+          points.spelledOtherwise(certain, measurement, SERIES_SHOWN + 1),
+          SERIES_SHOWN,
+          "a metric is named measurement_field, and lines of another measurement may have made"
+              + " these: %s. Leave them out by their tags, or select the series by name with"
+              + " skerry delete --match");
+    }
     return certain;
   }
 
@@ -154,10 +164,14 @@ record InfluxDelete(
       throws IOException {
     Set<String> found =
         filters.isEmpty() ? Set.of() : points.values(filters, label, CANDIDATES_SHOWN + 1);
+    refuseIfAny(found, CANDIDATES_SHOWN, cause);
+  }
+
+  private static void refuseIfAny(Set<String> found, int shown, String cause) {
     if (!found.isEmpty()) {
       String candidates =
-          String.join(", ", found.stream().limit(CANDIDATES_SHOWN).toList())
-              + (found.size() > CANDIDATES_SHOWN ? " and more" : "");
+          String.join(", ", found.stream().limit(shown).toList())
+              + (found.size() > shown ? " and more" : "");
       throw new HttpException(400, "nothing was deleted: " + cause.formatted(candidates));
     }
   }

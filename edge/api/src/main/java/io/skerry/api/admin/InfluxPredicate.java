@@ -92,12 +92,17 @@ record InfluxPredicate(List<Condition> tags, @Nullable String measurement, @Null
 
   /**
    * What the series meet that were kept apart from a name that may be meant. If there are any, that
-   * name has both spellings, and each region has given it to one of them.
+   * name has both spellings, and a series under it may be of either.
    */
   Optional<List<Condition>> keptApart() {
     return measurement == null && field == null
         ? Optional.empty()
         : Optional.of(withName(Matcher.Type.REGEX, names(".+") + NameKeptApart.SEPARATOR + ".+"));
+  }
+
+  /** Whether it gives a whole name, which another measurement and field can give too. */
+  boolean hasOtherSpellings() {
+    return measurement != null && field != null && halfHasUnderscore();
   }
 
   private boolean halfHasUnderscore() {

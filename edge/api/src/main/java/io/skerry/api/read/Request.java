@@ -129,6 +129,10 @@ final class Request implements AutoCloseable {
         replicas.label());
   }
 
+  int formatLevel() {
+    return context.formats().level();
+  }
+
   RetentionGaps gaps() {
     return gaps;
   }

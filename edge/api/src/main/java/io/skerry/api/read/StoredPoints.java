@@ -6,6 +6,7 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.SeriesStreamReader;
+import io.skerry.rows.Spellings;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
@@ -96,6 +97,20 @@ public final class StoredPoints {
             Selection.Need.LABELS);
     var listing = new ReadTask.ListLabels(List.of(copies), Optional.of(label), 0);
     return Chunks.readTexts(request.fetchAsItIs(listing), request.budget());
+  }
+
+  /**
+   * See {@link ReadTask.ListSpelledOtherwise}. It goes by each series' first and last time. It
+   * gives none before the finalize, when a node may not know the question.
+   */
+  public SortedSet<String> spelledOtherwise(
+      List<ReadTask.Filter> filters, String measurement, int limit) throws IOException {
+    if (request.formatLevel() < Spellings.BY_SERIES_LEVEL) {
+      return new TreeSet<>();
+    }
+    var listing =
+        new ReadTask.ListSpelledOtherwise(request.throughBuckets(filters), measurement, limit);
+    return Chunks.readTexts(request.fetch(listing), request.budget());
   }
 
   private boolean hasPoint(List<ReadTask.Filter> filters) throws IOException {

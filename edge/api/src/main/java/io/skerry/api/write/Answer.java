@@ -116,6 +116,8 @@ record Answer(
 
   private static String listCauses(Parsed parsed) {
     int untold = parsed.rejected() - parsed.causes().size();
-    return String.join("; ", parsed.causes()) + (untold > 0 ? "; and " + untold + " more" : "");
+    String causes =
+        String.join("; ", parsed.causes()) + (untold > 0 ? "; and " + untold + " more" : "");
+    return causes + (causes.isEmpty() || parsed.warning().isEmpty() ? "" : "; ") + parsed.warning();
   }
 }

@@ -46,7 +46,7 @@ record Schemas(byte[] bytes, int[] starts, @Nullable Renaming[] renamings, int c
     scratch.write(text(suffixAt));
     Renaming renaming = renamingOf(schema);
     if (renaming != null && renaming.fields.get(field)) {
-      scratch.write(renaming.names.suffixOf(field));
+      scratch.write(renaming.names.suffix());
     }
     return scratch.slice();
   }

@@ -146,7 +146,7 @@ public final class Problems {
         false,
         "Some points are stored as the metric %s, and not under the name before the colons."
             .formatted(name),
-        "Another measurement and field, or other names in OTLP, already give that name and the"
+        "Another measurement and field already give that name and the"
             + " same labels. The two would overwrite each other.",
         "Rename one of the two at its sender. The selector {__name__=~\".+::.+\"} finds"
             + " all such series.");

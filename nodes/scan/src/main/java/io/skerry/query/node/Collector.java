@@ -38,6 +38,8 @@ interface Collector {
               new SeriesStreamWriter(out, job.settings.pageBytes(), points.timestampsFirst()));
       case ReadTask.ListLabels list ->
           new Listing(list.label(), LabelTexts.of(list.limit(), job.budget, out));
+      case ReadTask.ListSpelledOtherwise list ->
+          new SpellingCollector(list.measurement(), LabelTexts.of(list.limit(), job.budget, out));
       case ReadTask.CountSeries _ ->
           new Counting(job.decoded().selections(), new Cardinality(job.budget), out);
     };

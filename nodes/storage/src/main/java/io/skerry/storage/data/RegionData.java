@@ -294,6 +294,10 @@ public final class RegionData {
     return lostAt > applied;
   }
 
+  Spellings spellings() {
+    return spellings;
+  }
+
   public long applied() {
     return applied;
   }

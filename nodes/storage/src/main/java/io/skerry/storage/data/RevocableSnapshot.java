@@ -1,10 +1,13 @@
 package io.skerry.storage.data;
 
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Spellings;
 import io.skerry.series.Bucket;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.Floats;
 import io.skerry.series.Grouper;
 import io.skerry.series.LabelSink;
+import io.skerry.series.Labels;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -24,10 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class RevocableSnapshot implements SeriesSnapshot {
   private final List<Cursor> cursors = new ArrayList<>();
   private final ChangeLog.Version version;
+  private final Spellings spellings;
   private final Runnable onClose;
   private volatile @Nullable SeriesSnapshot snapshot;
 
-  RevocableSnapshot(SeriesSnapshot snapshot, ChangeLog.Version version, Runnable onClose) {
+  RevocableSnapshot(
+      SeriesSnapshot snapshot, ChangeLog.Version version, Spellings spellings, Runnable onClose) {
+    this.spellings = spellings;
     this.version = version;
     this.snapshot = snapshot;
     this.onClose = onClose;
@@ -51,6 +57,11 @@ final class RevocableSnapshot implements SeriesSnapshot {
   @Override
   public void labelValues(String name, Selection selection, ScanGuard guard, LabelSink values) {
     valid(snapshot).labelValues(name, selection, guard, values);
+  }
+
+  @Override
+  public boolean mayBeOfAnother(String measurement, Labels series) {
+    return spellings.mayBeOfAnother(measurement, series.metric(), Slice.of(series.key()));
   }
 
   @Override

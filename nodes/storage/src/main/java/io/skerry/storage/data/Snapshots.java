@@ -54,7 +54,7 @@ public final class Snapshots {
                 () -> {});
     long id = nextId++;
     RevocableSnapshot snapshot =
-        new RevocableSnapshot(view, data.changes().now(), () -> release(id));
+        new RevocableSnapshot(view, data.changes().now(), data.spellings(), () -> release(id));
     buffers.forEach(Buffer::pin);
     readers.put(id, new Reader(snapshot, buffers, data.manifest()));
     onTaken.run();

@@ -2,6 +2,7 @@ package io.skerry.query.protocol;
 
 import io.skerry.base.codec.Codec;
 import io.skerry.base.codec.Tag;
+import io.skerry.base.format.Since;
 import io.skerry.promql.function.RangeCall;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.pipeline.Fragment;
@@ -124,6 +125,24 @@ public sealed interface ReadTask {
    */
   @Tag(5)
   record CountSeries(List<Filter> filters) implements ReadTask {}
+
+  /**
+   * Returns as texts the series that lines of another measurement may have made. The filters select
+   * one metric, whose name begins with this measurement.
+   *
+   * @param limit only this many of the lowest are needed
+   */
+  @Tag(6)
+  @Since(5)
+  record ListSpelledOtherwise(List<Filter> filters, String measurement, int limit)
+      implements ReadTask {
+    @Override
+    public List<Selection> selections() {
+      return filters.stream()
+          .map(filter -> filter.compile().withNeed(Selection.Need.LABELS))
+          .toList();
+    }
+  }
 
   /** A {@link Selection} whose regular expressions are not compiled. */
   record Filter(List<Condition> conditions, long minNanos, long maxNanos, Selection.Need need) {

@@ -55,6 +55,8 @@ public record ReplicaFilters(String label) {
       case ReadTask.Evaluate(var filters, var pipelines) ->
           isNamedBy(filters) ? new ReadTask.Evaluate(each(filters), pipelines) : task;
       case ReadTask.ListSeries(var filters) -> new ReadTask.ListSeries(together(filters));
+      case ReadTask.ListSpelledOtherwise(var filters, String measurement, int limit) ->
+          new ReadTask.ListSpelledOtherwise(together(filters), measurement, limit);
       case ReadTask.CountSeries(var filters) -> new ReadTask.CountSeries(together(filters));
       case ReadTask.StreamPoints(var filters, boolean timestampsFirst, boolean forRemoval) ->
           new ReadTask.StreamPoints(together(filters), timestampsFirst, forRemoval);
