@@ -8,6 +8,6 @@
 
 **Fix.** b5f0dcf1. The recovery keeps a copy of each table, which only a purge deletes (`KeptTables`). See [the design](../tables-are-data.md).
 
-**Test.** `TableTest.anOldLogWithProvisionalEntriesIsExported`, with a new table, and `PurgeTest.noManifestKeepsTheKeysOfABufferThatFilledUp`. The simulator's check that a split region leaves nothing behind now expects these objects.
+**Test.** `TableTest.anOldLogWithProvisionalEntriesIsExported`, with a new table, and `PurgeTest.noManifestKeepsTheKeysOfABufferThatFilledUp`. The simulator's check that a split region leaves nothing behind now expects these objects, until a later delete is purged.
 
 **Cost.** One object for each region and recovery.

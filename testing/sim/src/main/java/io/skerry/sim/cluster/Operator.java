@@ -2,12 +2,14 @@ package io.skerry.sim.cluster;
 
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.cluster.Splits;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
+import io.skerry.series.retention.Deletes;
 import io.skerry.storage.manifest.KeptTables;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
@@ -177,7 +179,7 @@ public final class Operator {
           folders.stream()
               .flatMap(folder -> world.store().list(folder).stream())
               .filter(Predicate.not(settledFiles()::contains))
-              .filter(Predicate.not(KeptTables::isKept))
+              .filter(Predicate.not(this::isKeptAndUnpurged))
               .toList();
       left.forEach(key -> dueNanos.putIfAbsent(key, world.nowNanos() + limit.toNanos()));
       if (left.isEmpty()) {
@@ -186,6 +188,29 @@ public final class Operator {
           .anyMatch(due -> world.nowNanos() > due.getValue() && left.contains(due.getKey()))) {
         throw world.failure("NoProgress: split regions still store " + left);
       }
+    }
+  }
+
+  /** A delete that is later than a recovery, and has reached the region, must take its table. */
+  private boolean isKeptAndUnpurged(String key) {
+    if (!KeptTables.isKept(key) || !cluster.lastDeleteByKeptTable().containsKey(key)) {
+      return false;
+    }
+    try {
+      long purged = SettingsStore.load(world.store()).get(Deletes.SETTING).purgedThrough();
+      for (int leaf : layout().leavesUnder(Integer.parseInt(key.split("/", -1)[1])).toArray()) {
+        for (ManifestKey newest :
+            StoredRegion.of(world.cluster(), leaf).newest(world.store()).stream().toList()) {
+          long applied = StoredManifest.load(world.store(), newest).tombstones().appliedThrough();
+          if (applied > cluster.lastDeleteByKeptTable().getOrDefault(key, 0L)
+              && applied <= purged) {
+            return false;
+          }
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -335,7 +335,7 @@ public final class Remover {
       int topics = RegionLayout.load(world.cluster(), world.store()).topics();
       for (int topic = 0; topic < topics; topic++) {
         Baseline found = StoredRegion.baseline(world.store(), world.cluster(), topic);
-        Baseline prepared = RecoveryBaseline.prepare(world.store(), world.cluster(), topic);
+        Baseline prepared = RecoveryBaseline.prepare(world.store().copy(), world.cluster(), topic);
         if (!found.manifests().containsAll(prepared.manifests())) {
           throw world.failure("ManifestsShowDeletes: " + found + " would become " + prepared);
         }

@@ -38,6 +38,7 @@ public final class SimCluster {
   private final SimWorld world;
   private final Shape shape;
   private final History history;
+  private final Map<String, Long> lastDeleteByKeptTable = new HashMap<>();
   private final LogSettings logSettings;
   private ControllerSettings controllerSettings;
   private final GatewaySettings gatewaySettings;
@@ -123,6 +124,11 @@ public final class SimCluster {
 
   public Shape shape() {
     return shape;
+  }
+
+  /** For each table that a forced recovery has kept, the id of the latest delete before it. */
+  public Map<String, Long> lastDeleteByKeptTable() {
+    return lastDeleteByKeptTable;
   }
 
   public History history() {

@@ -18,6 +18,7 @@ import io.skerry.storage.backup.RecoveryBaseline;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.storage.manifest.Holds;
+import io.skerry.storage.manifest.KeptTables;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
@@ -219,6 +220,10 @@ public final class Disasters {
           world.chance(0.7) ? voters : List.of(world.pick(voters)),
           () -> RecoveryBaseline.prepare(world.store(), world.cluster(), topic.getKey()));
     }
+    long lastDelete = SettingsStore.load(world.store()).get(Deletes.SETTING).lastId();
+    world.store().list("regions/").stream()
+        .filter(KeptTables::isKept)
+        .forEach(key -> cluster.lastDeleteByKeptTable().putIfAbsent(key, lastDelete));
     world.hosts().forEach(cluster::start);
     answerQuestions(discardChance, PATIENCE.toSeconds());
   }
