@@ -6,7 +6,7 @@
 
 **Cause.** The leader only logged why its replay waited. So it did for an entry that every replica lacks, and for a lost data file.
 
-**Fix.** b5f0dcf1. A leader's report has the cause. The region is then `blocked`, and a problem names the objects or the entry. A node also reports a data file that a read or merge has found lost, for ten minutes.
+**Fix.** b5f0dcf1. A leader's report has the cause. The region is then `blocked`, and a problem names the objects or the entry. A node also reports a data file that a read or merge has found lost, until that read succeeds or ten minutes pass.
 
 **Test.** `LostObjectsTest`.
 

@@ -251,6 +251,11 @@ public final class FileStore {
     return files.takeLost();
   }
 
+  /** Whether the last read that found such a file has since been repeated with success. */
+  public boolean isLossMended() {
+    return files.isLossMended();
+  }
+
   /** Drops the cached copies of a file. Blocks. */
   public void forget(String name) {
     files.forget(name);

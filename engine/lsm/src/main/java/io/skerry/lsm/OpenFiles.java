@@ -64,6 +64,9 @@ final class OpenFiles {
 
   private final AtomicReference<String> lost = new AtomicReference<>("");
 
+  /** The latest read that found damage, until the same one succeeds. */
+  private volatile @Nullable Place failed;
+
   OpenFiles(CachedObjects objects, MemoryCache memory) {
     this(objects, memory, _ -> false);
   }
@@ -225,6 +228,7 @@ final class OpenFiles {
       } catch (MalformedException e) {
         objects.forget(file.name());
         if (again) {
+          noteLoss(file, file.bytes() - file.indexBytes());
           throw damaged(file, String.valueOf(e.getMessage()));
         }
       }
@@ -277,14 +281,20 @@ final class OpenFiles {
   private <T> T read(
       FileInfo file, int offset, int length, CachedObjects.Miss miss, Function<Slice, T> check) {
     try {
-      return comesWhole(file)
-          ? objects.readFromWhole(file.name(), (int) file.bytes(), offset, length, miss, check)
-          : objects.read(file.name(), (int) file.bytes(), offset, length, miss, check);
+      T result =
+          comesWhole(file)
+              ? objects.readFromWhole(file.name(), (int) file.bytes(), offset, length, miss, check)
+              : objects.read(file.name(), (int) file.bytes(), offset, length, miss, check);
+      if (failed != null && new Place(file.name(), offset).equals(failed)) {
+        failed = null;
+      }
+      return result;
     } catch (MalformedException e) {
+      noteLoss(file, offset);
       throw damaged(file, String.valueOf(e.getMessage()));
     } catch (UncheckedIOException failure) {
       if (FileCheck.isDamage(failure)) {
-        lost.set(file.name());
+        noteLoss(file, offset);
       }
       throw failure;
     }
@@ -294,10 +304,20 @@ final class OpenFiles {
     return lost.getAndSet("");
   }
 
-  private MalformedException damaged(FileInfo file, String how) {
+  boolean isLossMended() {
+    return failed == null;
+  }
+
+  private void noteLoss(FileInfo file, long offset) {
+    failed = new Place(file.name(), offset);
     lost.set(file.name());
+  }
+
+  private static MalformedException damaged(FileInfo file, String how) {
     return new MalformedException("file " + file.name() + " is damaged: " + how);
   }
+
+  private record Place(String file, long offset) {}
 
   private record TableNumbers(Object table, int[] numbers) {}
 

@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /** Tells which of the node's files a read or merge has lately found damaged or missing. */
 final class LostFiles {
-  /** Nothing shows that a file has been put back, but that it fails no more. */
+  /** A file may have been put back, and not read since. */
   private static final Duration TOLD_FOR = Duration.ofMinutes(10);
 
   private final Services services;
@@ -23,7 +23,9 @@ final class LostFiles {
   String latest() {
     long now = services.loop().nowNanos();
     String found = services.files().takeLost();
-    if (isListed(found)) {
+    if (services.files().isLossMended()) {
+      name = "";
+    } else if (isListed(found)) {
       name = found;
       foundNanos = now;
     } else if (now - foundNanos > TOLD_FOR.toNanos() || !isListed(name)) {

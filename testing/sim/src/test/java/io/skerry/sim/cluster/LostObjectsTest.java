@@ -49,8 +49,13 @@ final class LostObjectsTest {
   void allReadsOrStatusNamesWhatIsMissing(String kind) throws IOException {
     fill();
     List<String> keys = keysOf(kind);
+    SimStore saved = store.copy();
     keys.forEach(store::delete);
     failOverAndCheck(kind, keys);
+
+    keys.forEach(key -> store.put(key, Slice.of(saved.get(key).orElseThrow())));
+    clients.readEveryRegion(PATIENCE);
+    assertThat(problems()).doesNotContain(keys);
   }
 
   @ParameterizedTest
@@ -78,12 +83,16 @@ final class LostObjectsTest {
     assertThat(answered)
         .containsExactly(!List.of("manifest", "data", "list", "table").contains(kind));
     if (!answered.getFirst()) {
-      world.runFor(Duration.ofSeconds(5));
-      List<AdminReply> replies = new ArrayList<>();
-      operator.call(new AdminRequest.ListProblems(), replies::add);
-      world.await("the problems", PATIENCE, () -> !replies.isEmpty());
-      assertThat(replies.toString()).containsAnyOf(keys.toArray(String[]::new));
+      assertThat(problems()).containsAnyOf(keys.toArray(String[]::new));
     }
+  }
+
+  private String problems() {
+    world.runFor(Duration.ofSeconds(5));
+    List<AdminReply> replies = new ArrayList<>();
+    operator.call(new AdminRequest.ListProblems(), replies::add);
+    world.await("the problems", PATIENCE, () -> !replies.isEmpty());
+    return replies.toString();
   }
 
   /** Back-fills months until the region has a list of files and a volume. */
