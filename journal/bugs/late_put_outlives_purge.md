@@ -2,16 +2,18 @@
 
 **Found by.** An independent test, on real processes of 0.7.0.
 
-**How it showed.** The store sat on a flush's upload, which the leader gave up and repeated. A customer was purged. The store then applied the first upload, and the customer stayed there until the next sweep, about 40 minutes by default.
+**How it showed.** The store sat on a flush's upload, which was then repeated. A customer was purged. The store then applied the first upload, and the customer stayed there until the next sweep, about 40 minutes by default.
 
-**Cause.** The leader forgot a key once it had given it up.
+**Cause.** Nobody remembered that an attempt was in doubt.
 
-**Fix.** A node remembers such keys for 15 minutes, after which S3 refuses the request's signature. Once a purge has begun, it looks for them every 10 s and deletes those that have landed (`DoubtfulUploads`).
+**Fix.** A node remembers the keys that it gives up, and those that it deletes after its S3 client had to repeat their put. It does so for 15 minutes, after which S3 refuses the request's signature. Once a purge has begun, it looks for them every 10 s and deletes those that have landed (`DoubtfulUploads`).
 
 **Test.** `PurgeTest.anUploadThatLandsAfterThePurgeIsDeletedWithinSeconds`.
 
 **Cost.** A listing of each such region every 10 s, only between a purge and the end of the doubt.
 
-**What is left.** The object is in the store for up to 10 s while the delete is `purged`. If its node has restarted, it waits for the sweep as before.
+**What is left.** The object is in the store for up to 10 s while the delete is `purged`. If its node has restarted, or the region has moved with the file, it waits for the sweep as before.
+
+**A wrong guess.** We first took the leader to have given the key up, and the unit test passed. The script still failed: the S3 client had repeated the put under the same key, and the leader saw only a success.
 
 **Not built.** A purge could wait out the doubt, but then any failed put would hold it up for 15 minutes, and so would any crash. To fence the key, every upload would have to be conditional, and a crashed node's keys would still be unknown.

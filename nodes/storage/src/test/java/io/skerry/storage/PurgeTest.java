@@ -138,11 +138,17 @@ class PurgeTest {
     rig.assertWhole(0);
   }
 
-  @Test
-  void anUploadThatLandsAfterThePurgeIsDeletedWithinSeconds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUploadThatLandsAfterThePurgeIsDeletedWithinSeconds(boolean repeatedByClient) {
     rig = new Rig(3, 1, StorageSettings.tiny().withDeletionDelay(Duration.ofMinutes(5)));
     List<String> failed = new ArrayList<>();
-    rig.world.store().failPuts(key -> key.endsWith(".data") && failed.isEmpty() && failed.add(key));
+    rig.world
+        .store()
+        .failPuts(
+            key ->
+                key.endsWith(".data") && failed.isEmpty() && failed.add(key) && !repeatedByClient);
+    rig.world.store().setRepeatedPuts(key -> repeatedByClient && failed.contains(key));
     rig.write(0, 5, 100);
     rig.flush(0);
     purgePadding();

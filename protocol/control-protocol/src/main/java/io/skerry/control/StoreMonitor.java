@@ -179,6 +179,11 @@ public final class StoreMonitor {
     }
 
     @Override
+    public boolean hasPutInDoubt(String key) {
+      return store.hasPutInDoubt(key);
+    }
+
+    @Override
     public void clearUploads() throws IOException {
       store.clearUploads();
     }

@@ -31,6 +31,7 @@ public final class SimStore implements ObjectStore {
   private long callNanos;
   private Predicate<String> slowPuts = _ -> false;
   private Duration putDelay = Duration.ZERO;
+  private Predicate<String> repeatedPuts = _ -> false;
   private Predicate<String> failingPuts = _ -> false;
   private Predicate<String> failingGets = _ -> false;
   private ToLongFunction<String> getNanos = _ -> 0;
@@ -148,6 +149,11 @@ public final class SimStore implements ObjectStore {
     return copy;
   }
 
+  /** Has clients say that they needed a second attempt to put these keys. */
+  public void setRepeatedPuts(Predicate<String> keys) {
+    repeatedPuts = keys;
+  }
+
   ObjectStore openFor(SimProcess process) {
     return new Client(process);
   }
@@ -164,6 +170,11 @@ public final class SimStore implements ObjectStore {
     @Override
     public Optional<OldVersions> oldVersions(List<String> prefixes) {
       return oldVersions;
+    }
+
+    @Override
+    public boolean hasPutInDoubt(String key) {
+      return repeatedPuts.test(key);
     }
 
     private void beforeRead() throws IOException {

@@ -81,6 +81,14 @@ public interface ObjectStore {
    */
   default void clearUploads() throws IOException {}
 
+  /**
+   * Whether one of this process's attempts to put the key has failed, even in a call that then
+   * succeeded. The store may yet apply it. This does not block.
+   */
+  default boolean hasPutInDoubt(String key) {
+    return false;
+  }
+
   /** Deletes an object if it exists. */
   void delete(String key) throws IOException;
 

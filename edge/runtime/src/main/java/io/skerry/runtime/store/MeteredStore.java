@@ -147,6 +147,11 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
+  public boolean hasPutInDoubt(String key) {
+    return store.hasPutInDoubt(key);
+  }
+
+  @Override
   public void clearUploads() throws IOException {
     store.clearUploads();
   }

@@ -7,7 +7,9 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -87,10 +89,15 @@ final class S3Calls {
   private static final BackoffStrategy THROTTLED =
       BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(50), Duration.ofSeconds(1));
 
+  private static final int FAILED_PUTS_KEPT = 10_000;
+
   private final S3Bucket bucket;
   private final SdkHttpClient forFirstAttempts;
   private final SdkHttpClient forRetries;
   private final Optional<URI> proxy;
+
+  /** The paths of the latest puts of which an attempt has failed. */
+  private final SequencedSet<String> failedPuts = new LinkedHashSet<>();
 
   S3Calls(S3Bucket bucket) {
     this.bucket = bucket;
@@ -148,6 +155,7 @@ final class S3Calls {
       try {
         return attempt(token == null ? forFirstAttempts : forRetries, request, body, deadlineNanos);
       } catch (IOException | SdkException failure) {
+        noteFailure(request);
         long leftNanos = deadlineNanos - System.nanoTime();
         if (leftNanos <= 0) {
           throw interrupted("not done within " + limit.toMillis() + " ms", failure);
@@ -163,6 +171,19 @@ final class S3Calls {
         if (token == null) {
           throw failure;
         }
+      }
+    }
+  }
+
+  synchronized boolean hasFailed(SdkHttpRequest put) {
+    return failedPuts.contains(put.encodedPath());
+  }
+
+  private synchronized void noteFailure(SdkHttpRequest request) {
+    if (request.method() == SdkHttpMethod.PUT) {
+      failedPuts.addLast(request.encodedPath());
+      if (failedPuts.size() > FAILED_PUTS_KEPT) {
+        failedPuts.removeFirst();
       }
     }
   }

@@ -130,6 +130,11 @@ public final class S3Store implements ObjectStore {
   }
 
   @Override
+  public boolean hasPutInDoubt(String key) {
+    return calls.hasFailed(putRequest(key).build());
+  }
+
+  @Override
   public boolean putIfAbsent(String key, Slice content) throws IOException {
     String attempt = UUID.randomUUID().toString();
     SdkHttpRequest.Builder put =

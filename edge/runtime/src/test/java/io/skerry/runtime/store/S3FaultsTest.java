@@ -71,7 +71,9 @@ class S3FaultsTest {
         new MockAws(_ -> seen.getAndIncrement() % 2 == 0 ? Reply.error(status, code) : Reply.OK)) {
       ObjectStore store = open(s3);
       assertThat(store.putIfAbsent("a/key", ABC)).isTrue();
+      assertThat(store.hasPutInDoubt("a/other")).isFalse();
       store.put("a/other", ABC);
+      assertThat(store.hasPutInDoubt("a/other")).isTrue();
       assertThat(s3.requests)
           .hasSize(4)
           .allMatch(put -> put.body().equals("abc"))

@@ -16,8 +16,9 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * The uploads that this node has given up, and that the store may yet apply. Once a purge has begun
- * it keeps looking for them, since one may bring back what the purge removes.
+ * The objects that this node has given up or deleted, and of which the store may yet apply an
+ * upload. Once a purge has begun it keeps looking for them, since one may bring back what the purge
+ * removes.
  */
 final class DoubtfulUploads {
   /** S3 refuses a request whose signature is older than this. */

@@ -226,6 +226,9 @@ public final class Janitor {
               outcome.holds.forEach(
                   hold -> holdSeenNanos.putIfAbsent(hold, services.loop().nowNanos()));
               putBack(keys, outcome.spared);
+              keys.stream()
+                  .filter(key -> store.hasPutInDoubt(key) && !outcome.spared.contains(key))
+                  .forEach(doubtful::add);
               services.metrics().objectsDeleted.add(keys.size() - outcome.spared.size());
               busy = false;
               work();
