@@ -51,7 +51,9 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
      * How many nanoseconds later an HA pair has a sample that must not show. A read could tell that
      * only from the samples before it, which are rolled up.
      */
-    HIDES(8);
+    HIDES(8),
+    /** Likewise, from format level 5, how much later a stale marker ends the pair's series. */
+    ENDS(9);
 
     private static final Column[] BY_CODE = values();
     private final byte code;
@@ -62,7 +64,7 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
 
     /** Whether its points stand for their bucket's, and not for later ones. */
     public boolean isOfBucket() {
-      return this != HIDES;
+      return this != HIDES && this != ENDS;
     }
   }
 

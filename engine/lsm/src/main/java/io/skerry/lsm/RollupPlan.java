@@ -23,7 +23,8 @@ public record RollupPlan(
     List<Span> times,
     long coarsestMillis,
     Duration pairInterval,
-    Months months) {
+    Months months,
+    int formatLevel) {
   /** What one rewrite takes, if this is the first time that is due. */
   RollupRange rangeFrom(long firstNanos) {
     Span window = months.windowOf(firstNanos);

@@ -96,6 +96,5 @@ class RollupChangesTest {
                 .within(Selection.of(Matcher.metric("other"))))
         .isEmpty();
     assertRefused(rule("m0", 90, Optional.empty()), "its limit of 64 such changes");
-    assertRefused(rule("m0", 90, Optional.empty()), "its limit of 64 such changes");
   }
 }

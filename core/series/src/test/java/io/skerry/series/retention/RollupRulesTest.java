@@ -214,6 +214,34 @@ class RollupRulesTest {
   }
 
   @Test
+  void aPurgeForgetsAFormerRuleOnlyIfAllOfItsSeriesAreErased() {
+    Selector jane = Selector.of(List.of(Matcher.equal("customer", "jane")));
+    Selector some = Selector.of(List.of(Matcher.equal("customer", "jane"), Matcher.metric("a")));
+    set(jane, DAY, Optional.of(HOURLY));
+    run(2 * DAY);
+    run(2 * DAY);
+    store(retention().withPolicy(retention().policy().withoutRule(jane)));
+    var all = new Deletion(List.of(jane), Long.MIN_VALUE, Long.MAX_VALUE);
+    assertThat(formerAfterPurge(now, all)).isEmpty();
+    assertThat(formerAfterPurge(NOW, all)).hasSize(1);
+    assertThat(formerAfterPurge(now, new Deletion(List.of(some), Long.MIN_VALUE, Long.MAX_VALUE)))
+        .hasSize(1);
+    long lastWeek = (NOW - 7 * DAY) * 1_000_000;
+    assertThat(formerAfterPurge(now, new Deletion(List.of(jane), lastWeek, Long.MAX_VALUE)))
+        .hasSize(1);
+    assertThat(formerAfterPurge(now, new Deletion(List.of(jane), Long.MIN_VALUE, lastWeek)))
+        .hasSize(1);
+  }
+
+  private List<FormerRollups.Former> formerAfterPurge(long askedAt, Deletion deletion) {
+    Deletes deletes =
+        Deletes.NONE.with(1, askedAt, deletion, Deletes.Reach.EVERYWHERE).reached(askedAt, 0);
+    return RetentionGaps.withoutRemovedRules(settings.with(Deletes.SETTING, deletes), now)
+        .get(FormerRollups.SETTING)
+        .list();
+  }
+
+  @Test
   void aNewPeriodKeepsTheRollupsAndTheFinestOfTwoRulesCounts() {
     set(SELECTORS.get(0), DAY, Optional.of(HOURLY));
     set(SELECTORS.get(0), 30 * DAY, Optional.empty());

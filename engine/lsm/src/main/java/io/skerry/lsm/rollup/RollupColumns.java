@@ -26,13 +26,12 @@ final class RollupColumns {
     return POINT_HEAP_BYTES * points;
   }
 
-  void addHiding(long resolutionMillis, long nanos, long hiddenNanos) {
-    add(
-        columnsOf(resolutionMillis),
-        RollupMark.Column.HIDES,
-        nanos,
-        Points.INTEGER,
-        hiddenNanos - nanos);
+  /** Adds some ascending times from an end on, as their distances from times just before it. */
+  void addLater(long resolutionMillis, RollupMark.Column name, long endNanos, long[] laterNanos) {
+    for (int at = 0; at < laterNanos.length; at++) {
+      long nanos = endNanos - laterNanos.length + at;
+      add(columnsOf(resolutionMillis), name, nanos, Points.INTEGER, laterNanos[at] - nanos);
+    }
   }
 
   void add(long resolutionMillis, Bucket bucket) {

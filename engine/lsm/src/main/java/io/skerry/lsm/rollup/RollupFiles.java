@@ -25,9 +25,13 @@ import java.util.stream.Stream;
 public final class RollupFiles {
   private static final int COLUMN_HEAP_BYTES = 768;
 
+  /** That of {@link io.skerry.series.RollupMark.Column#ENDS}. */
+  private static final int ENDS_LEVEL = 5;
+
   private final StoredSeries series;
   private final RollupRange range;
   private final long pairReachNanos;
+  private final boolean storesEnds;
   private final BitSet sources = new BitSet();
 
   /** By metric, and then by key. */
@@ -39,7 +43,8 @@ public final class RollupFiles {
   /** The series at hand: for most readers, and then for those of counters if they may differ. */
   private List<SeriesRollup> unfinished = List.of();
 
-  public RollupFiles(StoredSeries series, RollupRange range, long pairReachNanos) {
+  public RollupFiles(StoredSeries series, RollupRange range, long pairReachNanos, int formatLevel) {
+    storesEnds = formatLevel >= ENDS_LEVEL;
     this.series = series;
     this.range = range;
     this.pairReachNanos = pairReachNanos;
@@ -75,9 +80,9 @@ public final class RollupFiles {
     series.noteSources(
         range.minNanos(), Math.min(range.maxNanos(), series.throughBucket(lastNanos)), sources);
     unfinished =
-        Stream.of(Selection.Use.SUMS, Selection.Use.COUNTERS)
+        Stream.of(Selection.Use.INSTANTS, Selection.Use.COUNTERS)
             .limit(series.dependsOnUse() ? 2 : 1)
-            .map(use -> new SeriesRollup(series, range, use, pairReachNanos))
+            .map(use -> new SeriesRollup(series, range, use, pairReachNanos, storesEnds))
             .toList();
   }
 

@@ -3,9 +3,11 @@ package io.skerry.lsm.rollup;
 import io.skerry.lsm.scan.StoredSeries;
 import io.skerry.series.Bucket;
 import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.Rollup;
 import io.skerry.series.retention.RollupRange;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -36,7 +38,18 @@ final class SeriesRollup {
   /** The times of the first points that show from the end on. */
   private final NavigableSet<Long> shownNext = new TreeSet<>();
 
-  SeriesRollup(StoredSeries series, RollupRange range, Selection.Use use, long pairReachNanos) {
+  /** Those of them that are stale markers, and not rolled up. */
+  private final LongStream.Builder markersNext = LongStream.builder();
+
+  private final boolean storesEnds;
+
+  SeriesRollup(
+      StoredSeries series,
+      RollupRange range,
+      Selection.Use use,
+      long pairReachNanos,
+      boolean storesEnds) {
+    this.storesEnds = storesEnds;
     this.series = series;
     this.range = range;
     dueNanos = range.dueNanos(series.key());
@@ -72,14 +85,20 @@ final class SeriesRollup {
     open.close(openMillis, columns);
     if (series.dependsOnUse()) {
       long knownThrough = shownNext.size() < NEIGHBOURS_MAX ? asked.maxNanos() : shownNext.last();
-      keepHidden(series.firstShownAlone(asked.between(endNanos, knownThrough), NEIGHBOURS_MAX));
+      keepDifferences(
+          series.firstShownAlone(asked.between(endNanos, knownThrough), NEIGHBOURS_MAX));
     }
   }
 
-  private void keepHidden(long[] wouldShow) {
+  /** Stores how the points after the end show otherwise for those before it. */
+  private void keepDifferences(long[] wouldShow) {
+    long resolution = resolutionAt(endNanos - 1);
     long[] hidden = LongStream.of(wouldShow).filter(nanos -> !shownNext.contains(nanos)).toArray();
-    for (int at = 0; at < hidden.length; at++) {
-      columns.addHiding(resolutionAt(endNanos - 1), endNanos - hidden.length + at, hidden[at]);
+    columns.addLater(resolution, RollupMark.Column.HIDES, endNanos, hidden);
+    if (storesEnds) {
+      long[] ends =
+          markersNext.build().filter(nanos -> Arrays.binarySearch(wouldShow, nanos) < 0).toArray();
+      columns.addLater(resolution, RollupMark.Column.ENDS, endNanos, ends);
     }
   }
 
@@ -129,6 +148,9 @@ final class SeriesRollup {
     }
     if (shownNext.size() < NEIGHBOURS_MAX) {
       shownNext.add(piece.lastNanos());
+      if (ownMillis == 0 && piece.isStaleMarker()) {
+        markersNext.add(piece.lastNanos());
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.skerry.lsm.scan;
 
 import io.skerry.series.Bucket;
 import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.Rollup;
@@ -52,7 +53,7 @@ final class RolledUpParts implements Parts {
         asked.use() == Selection.Use.POINTS
             || asked.use() == Selection.Use.REMOTE_READ
             || asked.use() == Selection.Use.REMOVAL;
-    hiddenNanos = stored.hiddenNanos();
+    hiddenNanos = stored.laterNanos(RollupMark.Column.HIDES);
   }
 
   /** Those that go with the latest part, which may then have no points. */
@@ -63,7 +64,12 @@ final class RolledUpParts implements Parts {
   @Override
   public boolean next(Points into) {
     if (raw == null) {
-      raw = new PointWalk(rawParts.apply(asked));
+      long[] endNanos =
+          Arrays.stream(stored.laterNanos(RollupMark.Column.ENDS))
+              .filter(nanos -> asked.minNanos() <= nanos && nanos <= asked.maxNanos())
+              .distinct()
+              .toArray();
+      raw = new PointWalk(new EndedParts(rawParts.apply(asked), endNanos));
       pieces = stored.pieces(asked.minNanos(), asked.maxNanos());
       pieces = showsPoints ? new LastOfBuckets(pieces) : pieces;
       ahead = pieces.next();

@@ -65,11 +65,11 @@ final class StoredRollups {
     return needed.contains(Column.POINTS);
   }
 
-  /** The ascending times of the samples that it {@link Column#HIDES}. */
-  long[] hiddenNanos() {
+  /** The ascending times that {@link Column#HIDES} or {@link Column#ENDS} tells of. */
+  long[] laterNanos(Column column) {
     LongStream.Builder times = LongStream.builder();
     for (RollupMark mark : columns.keySet()) {
-      if (mark.column() == Column.HIDES) {
+      if (mark.column() == column) {
         for (PointWalk each = read(mark, Long.MIN_VALUE, Long.MAX_VALUE);
             each.hasPoint();
             each.advance()) {

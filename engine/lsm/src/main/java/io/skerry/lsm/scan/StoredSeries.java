@@ -70,7 +70,10 @@ public final class StoredSeries {
   public boolean dependsOnUse() {
     return copies().pieces().stream().anyMatch(Copies.Piece::isMarked)
         || copies().rollups().keySet().stream()
-            .anyMatch(mark -> mark.readers() != RollupMark.Readers.ALL);
+            .anyMatch(
+                mark ->
+                    mark.readers() != RollupMark.Readers.ALL
+                        || mark.column() == RollupMark.Column.ENDS);
   }
 
   /** Sets the numbers of the sources that may hold something of it within a range. */

@@ -15,13 +15,13 @@ final class Trends {
     }
     double[] values = window.values;
     double change = window.last() - window.first();
-    if (window.unseenRise != 0) {
-      change += window.unseenRise;
-    }
     for (int i = window.from + 1; counter && i < window.to; i++) {
       if (values[i] < values[i - 1]) {
         change += values[i - 1];
       }
+    }
+    if (window.unseenRise != 0) {
+      change += window.unseenRise;
     }
     if (window.anchored) {
       return change / divisor;

@@ -99,7 +99,8 @@ final class RollupSchedule {
                 .toList(),
             removals.coarsestMillis(),
             removals.pairInterval(),
-            Months.of(services.settings().lsm().day())));
+            Months.of(services.settings().lsm().day()),
+            services.context().formats().level()));
   }
 
   private void awaitWrites(Rules rules, Checkpointer region) {

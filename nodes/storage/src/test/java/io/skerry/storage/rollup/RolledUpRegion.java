@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.format.Levels;
 import io.skerry.lsm.Compaction;
 import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.Erasures;
@@ -151,7 +152,8 @@ final class RolledUpRegion {
                 List.of(new FileInfo.Span(Long.MIN_VALUE, Long.MAX_VALUE)),
                 coarsestMillis,
                 ReplicaMarks.DEFAULT_INTERVAL,
-                Months.of(Duration.ofDays(1))));
+                Months.of(Duration.ofDays(1)),
+                Levels.OF_THIS_RELEASE.newest()));
     while (!work.isDone()) {
       work.writeNext(name());
     }

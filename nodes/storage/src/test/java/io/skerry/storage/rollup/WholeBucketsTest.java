@@ -204,10 +204,45 @@ final class WholeBucketsTest {
     assertThat(series.points().values()[0]).isEqualTo(large + 60);
   }
 
+  /** The other replica's next sample is overdue 10.5 s after the hour. */
+  @ParameterizedTest
+  @ValueSource(longs = {-2_000, 2_000})
+  void aPairEndsWhenItsRawPointsDid(long markerMillis) throws IOException {
+    for (long end : List.of(START, APRIL)) {
+      region = new RolledUpRegion(16 << 20);
+      for (int scrape = 40; scrape > 0; scrape--) {
+        region.write("kwh", "m", "a", end + markerMillis - scrape * 15_000L, 1.0);
+        region.write("kwh", "m", "b", end + 3_000 - scrape * 15_000L, 1.0);
+      }
+      region.write("kwh", "m", "a", end + markerMillis, Double.longBitsToDouble(Points.STALE_BITS));
+      region.flush();
+      var ofRawPoints = region.query("kwh", end, end + MINUTE, 5_000);
+      assertThat(ofRawPoints.get("m")).containsOnlyKeys(end, end + 5_000, end + 10_000);
+      var kept = List.of(new RollupPeriods.Kept(5_000, Policy.FOREVER));
+      Policy policy = Policy.KEEP_ALL.withPeriod(1_000, RollupPeriods.after(1_000, kept));
+      for (long clock : List.of(end + 2_000, NOW)) {
+        region.rollUp(policy, clock);
+        assertThat(region.query("kwh", end, end + MINUTE, 5_000)).isEqualTo(ofRawPoints);
+      }
+    }
+  }
+
+  @Test
+  void anExtremeFirstValueSwallowsNoLaterReset() throws IOException {
+    for (int minute = 1; minute <= 60; minute++) {
+      region.write("kwh", "m", "", START + minute * MINUTE, minute == 1 ? 1e300 : minute % 25);
+    }
+    region.flush();
+    var ofRawPoints = region.query("increase(kwh[1h])", START + HOUR, START + HOUR, HOUR);
+    rollUpTo(HOUR);
+    assertThat(region.query("increase(kwh[1h])", START + HOUR, START + HOUR, HOUR))
+        .isEqualTo(ofRawPoints);
+  }
+
   @Test
   void aFewReadingsAreSummarisedToo() throws IOException {
     for (int quarter = 1; quarter <= 4; quarter++) {
-      region.write("kwh", "m", "", START + quarter * 15 * MINUTE, 1.0 * quarter);
+      region.write("kwh", "m", "", START + quarter * HOUR / 4, 1.0 * quarter);
     }
     region.flush();
     rollUpTo(HOUR);
