@@ -10,6 +10,8 @@
 
 Eight scripts showed wrong answers. Rollups and cached results also need a rule with a short, fixed reach. c29d701d, 10c77b98 and 4cff334c replace all of that.
 
+Since then, deletes [take twins again](bugs/pair_twin_uncovered.md), and the rule knows [late scrapes](bugs/pair_late_scrape_doubles.md).
+
 ## The rule
 
 The first replica shows whole. Another's sample shows if the first has a gap there of over one and a half intervals, and no sample within

@@ -15,3 +15,5 @@ missed, whatever the interval. That cured replicas that are under a quarter of a
 A delete could record what showed beside its range, as it does for twins. That changes what deletes store.
 
 **Test.** The script of this name.
+
+**Two histories.** a has 0, 60 and 225 s, and b those and 15 s. Either the pair scrapes every 15 s and the rest was deleted, so the 15 must show; or it polls about every minute, and b took its first poll twice. Only a record left by the delete could tell.

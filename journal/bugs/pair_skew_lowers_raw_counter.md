@@ -13,3 +13,5 @@ The samples are the same and the right answers differ. A name does not settle it
 on, which was not built. One of an expression could not, since its parts may be gauges.
 
 **What helps.** Clocks within two scrape intervals of each other.
+
+**Two histories.** a has 29 at 29 s and 31 at 31 s, and b has 25 at 30 s, always five less than a. Either that is a counter and b's clock is 5 s ahead, so the 25 must not show; or it is a gauge that b reads lower, and the 25 is its only sample of that scrape.

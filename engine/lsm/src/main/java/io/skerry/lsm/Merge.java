@@ -92,7 +92,8 @@ public final class Merge {
   private List<Supplier<FileMerge.Input>> inputs() {
     List<Overwritten> overwritten =
         Overwritten.in(
-            IntStream.range(0, compaction.inputs().size()).mapToObj(this::sourceOf).toList());
+            IntStream.range(0, compaction.inputs().size()).mapToObj(this::sourceOf).toList(),
+            heapBytes / 4);
     List<Supplier<FileMerge.Input>> inputs = new ArrayList<>();
     for (int index = 0; index < compaction.inputs().size(); index++) {
       FileInfo file = compaction.inputs().get(index);

@@ -464,6 +464,19 @@ final class PairReadsTest {
     assertThat(shown()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"-30 -15 0 15 45 60 90 120 165, -29 -14 31 76 136 151 166, 5, 36", "0, 1500, 0, 0"})
+  void aDeleteTakesNoOtherScrapeForATwin(String ofA, String ofB, int from, int to)
+      throws IOException {
+    withClaims = false;
+    Stream.of(ofA.split(" ")).forEach(second -> write("a", Integer.parseInt(second), 1));
+    Stream.of(ofB.split(" ")).forEach(second -> write("b", Integer.parseInt(second), 1));
+    flush();
+    Deletion deletion = deletionOf(from * SECOND, to * SECOND);
+    var erasures = new Erasures(Cutoffs.NONE, tombstones);
+    assertThat(store.rewritesBeneath(deletion, declared, files, erasures).list()).isEmpty();
+  }
+
   private void dropTwins(Deletion deletion) throws IOException {
     var erasures = new Erasures(Cutoffs.NONE, tombstones);
     for (Compaction rewrite :

@@ -5,6 +5,7 @@ import io.skerry.api.read.ExactLines;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.gateway.replicas.Replicas;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.query.protocol.ReplicaFilters;
@@ -56,6 +57,12 @@ final class PointRestore implements Closeable {
       List<Selection> asked, ClusterSettings backup, ClusterSettings receiver) {
     List<String> labels =
         List.of(ReplicaFilters.of(backup).label(), ReplicaFilters.of(receiver).label());
+    long intervalMillis = backup.get(Replicas.INTERVAL);
+    if (intervalMillis > receiver.get(Replicas.INTERVAL)) {
+      throw new StartupException(
+          "the backup's HA pairs poll more rarely than this cluster expects, and would count twice; run 'skerry replica-label --interval %ds' first"
+              .formatted(Math.ceilDiv(intervalMillis, 1000)));
+    }
     List<Selection> selections = new ArrayList<>();
     for (Selection each : asked) {
       Selection selection =

@@ -110,13 +110,25 @@ final class SeriesReader implements Closeable {
   private void readArray(Spool spool) throws IOException {
     expect(json.isExpectedStartArrayToken());
     spool.clear();
-    for (JsonToken token; (token = json.nextToken()) != JsonToken.END_ARRAY; spool.endValue()) {
-      if (token == JsonToken.START_OBJECT) {
+    boolean afterNan = false;
+    for (json.nextToken(); !json.hasToken(JsonToken.END_ARRAY); spool.endValue()) {
+      boolean isNan = isBareNan();
+      if (json.isExpectedStartObjectToken()) {
         readTyped(spool.out());
-      } else {
+      } else if (!isNan) {
         copyScalar(spool.out());
       }
+      json.nextToken();
+      if (isNan) {
+        // Its neighbours tell what it is, and the line may be cut between them.
+        spool.out().write(Slice.of((afterNan || isBareNan() ? "\"NaN\"" : "NaN").getBytes(UTF_8)));
+      }
+      afterNan = isNan;
     }
+  }
+
+  private boolean isBareNan() {
+    return json.isNaN() && Double.isNaN(json.getDoubleValue());
   }
 
   /** Copies a value that names its type, which is an object of one member. */

@@ -159,7 +159,7 @@ public final class BufferContents implements Source {
     if (!texts.mayHaveCopies()) {
       return image;
     }
-    Overwritten overwritten = Overwritten.in(List.of(() -> this)).getFirst();
+    Overwritten overwritten = Overwritten.in(List.of(() -> this), Long.MAX_VALUE).getFirst();
     return overwritten.isEmpty() ? image : FileMerge.without(image, overwritten);
   }
 

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -22,8 +23,8 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * The points of one source that a later write to another of their series' {@link Copies} replaces.
@@ -34,7 +35,9 @@ import java.util.stream.Stream;
  * over the other replica's sample of a deleted scrape.
  */
 public final class Overwritten {
-  public static final Overwritten NONE = new Overwritten();
+  public static final Overwritten NONE = new Overwritten(0, new Unlisted(List.of(), 0));
+
+  private static final int HEAP_PER_ENTRY = 100;
 
   /**
    * A NaN that no arithmetic gives. It is a void in any series, since a delete may have taken every
@@ -61,18 +64,33 @@ public final class Overwritten {
   /** A row's fields have one key and mostly the same times, so they share both. */
   private final Map<Slice, Map.Entry<Slice, TimeRanges>> latestOfKey = new HashMap<>();
 
-  private Overwritten() {}
+  private final int source;
+  private final Unlisted unlisted;
 
-  /** Those of each of the sources, which come oldest first. Blocks. */
-  public static List<Overwritten> in(List<Supplier<Source>> sources) {
-    List<Overwritten> all = Stream.generate(Overwritten::new).limit(sources.size()).toList();
+  private Overwritten(int source, Unlisted unlisted) {
+    this.source = source;
+    this.unlisted = unlisted;
+  }
+
+  /**
+   * Those of each of the sources, which come oldest first. Blocks.
+   *
+   * @param heapBytes for lists of them. The rest are found again as they are asked for
+   */
+  public static List<Overwritten> in(List<Supplier<Source>> sources, long heapBytes) {
+    Unlisted unlisted = new Unlisted(sources, heapBytes);
+    List<Overwritten> all =
+        IntStream.range(0, sources.size())
+            .mapToObj(each -> new Overwritten(each, unlisted))
+            .toList();
     forEachMixed(
         sources,
         Selection.of(),
         (series, copies, sourceOf) -> {
-          copies
-              .pieces()
-              .forEach(piece -> all.get(sourceOf.applyAsInt(piece)).add(series, copies, piece));
+          if (!copies.pieces().stream()
+              .allMatch(piece -> all.get(sourceOf.applyAsInt(piece)).add(series, copies, piece))) {
+            unlisted.add(series);
+          }
           return true;
         });
     return all;
@@ -114,27 +132,42 @@ public final class Overwritten {
     }
   }
 
-  private void add(SeriesKey series, Copies copies, Copies.Piece piece) {
-    List<Copies.Piece> rivals = copies.rivalsOf(piece);
+  /** The first and last times of a piece's runs in a range, until there are over so many. */
+  private static long[] runsOf(
+      Copies copies, Copies.Piece piece, long minNanos, long maxNanos, long boundsMax) {
+    List<Stretch> within = Stretch.within(piece.stretches(), minNanos, maxNanos);
+    List<Copies.Piece> rivals = within.isEmpty() ? List.of() : copies.rivalsOf(piece);
     if (rivals.isEmpty() && !piece.isClaim()) {
-      return;
+      return new long[0];
     }
-    Windows windows = new Windows(piece.stretches(), Copies.WINDOW_POINTS, ScanGuard.NONE);
+    Windows windows = new Windows(within, Copies.WINDOW_POINTS, ScanGuard.NONE);
     Column column = new Column();
     LongStream.Builder bounds = LongStream.builder();
-    while (windows.next(column)) {
+    for (long count = 0; count <= boundsMax && windows.next(column); ) {
       long[] times = Arrays.copyOf(column.times(), column.size());
       BitSet lost =
           piece.isClaim() ? overruled(copies, column) : copies.replaced(piece, rivals, times);
-      for (int first = lost.nextSetBit(0); first >= 0; ) {
+      for (int first = lost.nextSetBit(0); first >= 0; count += 2) {
         int end = lost.nextClearBit(first);
         bounds.add(times[first]).add(times[end - 1]);
         first = lost.nextSetBit(end);
       }
     }
-    long[] found = bounds.build().toArray();
-    if (found.length > 0) {
+    return bounds.build().toArray();
+  }
+
+  /** Returns false if the piece has more runs than there is room for. */
+  private boolean add(SeriesKey series, Copies copies, Copies.Piece piece) {
+    long room = Math.max(0, unlisted.heapBytesLeft / Long.BYTES);
+    long[] found = runsOf(copies, piece, Long.MIN_VALUE, Long.MAX_VALUE, room);
+    if (found.length > room) {
+      return false;
+    } else if (found.length > 0) {
       Slice stored = Copies.keyOf(series, piece.mark());
+      unlisted.heapBytesLeft -=
+          HEAP_PER_ENTRY
+              + (long) Long.BYTES * found.length
+              + (latestOfKey.containsKey(stored) ? 0 : HEAP_PER_ENTRY + stored.length());
       Map<Slice, TimeRanges> ofMetric = runs.computeIfAbsent(series.metric(), _ -> new HashMap<>());
       TimeRanges lost = ofMetric.getOrDefault(stored, TimeRanges.NONE).with(found);
       var shared =
@@ -146,6 +179,7 @@ public final class Overwritten {
                       : known.getValue().equals(lost) ? known : Map.entry(known.getKey(), lost));
       ofMetric.put(shared.getKey(), shared.getValue());
     }
+    return true;
   }
 
   /** The places of the claims that no longer stand, and have yet to say so. */
@@ -160,20 +194,33 @@ public final class Overwritten {
   }
 
   public boolean isEmpty() {
-    return runs.isEmpty();
+    return runs.isEmpty() && unlisted.isEmpty();
   }
 
   /** Takes them out of a column's points from an index on, which are those of a stored key. */
   public void takeOut(SeriesKey stored, Column points, int from) {
     Copy copy = Copy.of(stored);
     Slice key = copy.key;
-    TimeRanges ofCopy = runs.getOrDefault(copy.metric, Map.of()).get(key);
-    if (ofCopy == null) {
+    Slice series = ReplicaMarks.seriesOf(key);
+    Slice mark = key.slice(series.length(), key.length() - series.length());
+    TimeRanges ofCopy = runs.getOrDefault(copy.metric, Map.of()).getOrDefault(key, TimeRanges.NONE);
+    Unlisted.Found found = from == points.size() ? null : unlisted.find(copy.metric, series);
+    if (found != null) {
+      LongSummaryStatistics times =
+          Arrays.stream(points.times(), from, points.size()).summaryStatistics();
+      for (Copies.Piece piece : found.copies().pieces()) {
+        if (found.sourceOf().applyAsInt(piece) == source && piece.mark().equals(mark)) {
+          ofCopy =
+              ofCopy.with(
+                  runsOf(found.copies(), piece, times.getMin(), times.getMax(), Long.MAX_VALUE));
+        }
+      }
+    }
+    if (ofCopy.isEmpty()) {
       return;
     }
     LongPredicate isLost = ofCopy::contains;
-    int series = ReplicaMarks.seriesOf(key).length();
-    if (ReplicaMarks.isClaim(key.slice(series, key.length() - series))) {
+    if (ReplicaMarks.isClaim(mark)) {
       Claims.overrule(points, from, isLost);
     } else {
       takeOut(points, from, isLost);

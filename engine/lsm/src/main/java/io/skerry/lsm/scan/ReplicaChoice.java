@@ -139,7 +139,15 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     return 2 * before >= interval
         && 2 * after > interval
         && 2 * (before + after) > 3 * interval
-        && (isUnmarked || 2 * (before + distance(other, next + 1, nanos)) > 5 * interval);
+        && (isUnmarked || !endsInLateScrape(copy, at, other, next, interval));
+  }
+
+  /** Whether the next step makes up for a gap, and the copy has no more samples in the two. */
+  private boolean endsInLateScrape(Points copy, int at, Points other, int next, long interval) {
+    long nanos = copy.timestamps()[at];
+    long toEnd = distance(other, next + 1, nanos);
+    return 2 * (distance(other, next - 1, nanos) + toEnd) <= 5 * interval
+        && 2 * (distance(copy, at + 2, nanos) - toEnd) > interval;
   }
 
   /** The {@link Skew#peakBeyond} of a gap's first or last sample, or -1. */

@@ -98,6 +98,15 @@ final class Skew {
         || copy.kinds()[at] == Points.STRING) {
       return false;
     }
+    int after = Timelines.firstFrom(copy, shown.timestamps()[edge]);
+    if (Math.abs(after - at) <= SAMPLES
+        && isNumberInReach(copy, after - 1, copy.timestamps()[at])
+        && isNumberInReach(copy, after, copy.timestamps()[at])
+        && copy.number(after - 1) <= shown.number(edge)
+        && shown.number(edge) <= copy.number(after)) {
+      // The replicas agree at the edge, so no skew parts them.
+      return false;
+    }
     BitSet own = copysResets.places;
     int nearest = direction > 0 ? own.previousSetBit(at) : own.nextSetBit(at + 1);
     return (at < reset) == (direction > 0)

@@ -8,6 +8,8 @@ import io.skerry.series.Selection;
 import io.skerry.series.retention.Deletion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -67,7 +69,8 @@ public final class Twins {
         long nanos = nearest.getAsLong();
         if (shows(cursor, after, nanos)
             && !shows(cursor, before, nanos)
-            && !shows(cursor, ofReplicas, nanos)) {
+            && !shows(cursor, ofReplicas, nanos)
+            && isOfDeletedScrape(cursor, ofReplicas, mark, nanos)) {
           sink.accept(mark, nanos);
           after.put(mark, without(copy, nanos, nanos));
         }
@@ -75,18 +78,46 @@ public final class Twins {
     }
   }
 
+  /**
+   * A read may guess, but a delete must be sure. So an earlier replica must have a deleted sample
+   * within half of the shortest step around, and there must be steps to go by.
+   */
+  private boolean isOfDeletedScrape(
+      MergingCursor cursor, NavigableMap<Slice, List<Stretch>> copies, Slice mark, long nanos) {
+    long nearest = Timelines.FAR;
+    LongSummaryStatistics steps = new LongSummaryStatistics();
+    for (Map.Entry<Slice, List<Stretch>> copy : copies.entrySet()) {
+      Points samples = samplesAtEdge(cursor, copy.getValue());
+      long[] times = samples.timestamps();
+      for (int at = 0; at < samples.size(); at++) {
+        if (at > 0) {
+          steps.accept(times[at] - times[at - 1]);
+        }
+        if (Slice.compare(copy.getKey(), mark) < 0
+            && deletion.minNanos() <= times[at]
+            && times[at] <= deletion.maxNanos()) {
+          nearest = Math.min(nearest, Math.abs(times[at] - nanos));
+        }
+      }
+    }
+    return steps.getCount() > 1 && 2 * nearest <= steps.getMin();
+  }
+
+  private Points samplesAtEdge(MergingCursor cursor, List<Stretch> copy) {
+    var choice = new ReplicaChoice(reachNanos, Selection.Use.POINTS);
+    NavigableMap<Slice, List<Stretch>> alone = new TreeMap<>(Slice::compare);
+    alone.put(Slice.EMPTY, new Margins(ScanGuard.NONE).narrow(copy, choice, edgeNanos, edgeNanos));
+    Points near = new Points();
+    cursor.joined(alone, Selection.of()).next(near);
+    return Timelines.only(near, at -> !near.isStaleMarker(at));
+  }
+
   private OptionalLong nearestOutside(MergingCursor cursor, List<Stretch> copy) {
     List<Stretch> outside =
         atStart
             ? Stretch.within(copy, Long.MIN_VALUE, edgeNanos)
             : Stretch.within(copy, edgeNanos, Long.MAX_VALUE);
-    var choice = new ReplicaChoice(reachNanos, Selection.Use.POINTS);
-    NavigableMap<Slice, List<Stretch>> alone = new TreeMap<>(Slice::compare);
-    alone.put(
-        Slice.EMPTY, new Margins(ScanGuard.NONE).narrow(outside, choice, edgeNanos, edgeNanos));
-    Points near = new Points();
-    cursor.joined(alone, Selection.of()).next(near);
-    Points samples = Timelines.only(near, at -> !near.isStaleMarker(at));
+    Points samples = samplesAtEdge(cursor, outside);
     return samples.size() == 0
         ? OptionalLong.empty()
         : OptionalLong.of(samples.timestamps()[atStart ? samples.size() - 1 : 0]);

@@ -92,6 +92,22 @@ class ReplicaChoiceTest {
     assertThat(seconds(joined)).endsWith(240, 350);
   }
 
+  @Test
+  void aQuickSampleAfterAGapHidesNoFill() {
+    Points a = ones(IntStream.of(0, 60, 120, 240, 260, 300, 360));
+    Points b = ones(IntStream.of(0, 60, 120, 180, 240, 260, 300, 360));
+    assertThat(seconds(join(Use.POINTS, new Points(), a, b))).isEqualTo(seconds(b));
+  }
+
+  @Test
+  void resetsThatEachReplicaSawAloneBothCount() {
+    IntUnaryOperator counter = second -> (second + 10) % 304;
+    Points a = points(every(15, 0, 2200).filter(at -> at < 935 || at >= 1235), counter);
+    Points b = points(every(15, 1, 2200).filter(at -> at < 1360 || at >= 1660), counter);
+    assertThat(seconds(join(Use.COUNTERS, new Points(), a, b)))
+        .isEqualTo(seconds(join(Use.POINTS, new Points(), a, b)));
+  }
+
   private static Points join(Use use, Points unmarked, Points a, Points b) {
     return new ReplicaChoice(3600 * SECOND, use)
         .join(MARKS, List.of(unmarked, a, b), -100_000 * SECOND, 100_000 * SECOND);

@@ -12,6 +12,7 @@ import java.util.Set;
  */
 public final class Replicas {
   public static final Setting<String> LABEL = ReplicaMarks.LABEL;
+  public static final Setting<Long> INTERVAL = ReplicaMarks.INTERVAL;
 
   /** Prometheus' own two, the label that confines a token, and the usual one for a pair. */
   private static final Set<String> SENDER_LABELS = Set.of("cluster", "db", "instance", "job");
