@@ -49,8 +49,8 @@ final class RunTest {
    * An open bug. A change that only shifts this seed has not fixed it, and must not fail the build.
    */
   @Test
-  void aRuleStillWaitsTooLongInOneStorm() {
-    Throwable failure = catchThrowable(() -> Run.of(207_012_326, Scenario.READ_STORM));
+  void aReadStillWaitsTooLongInOneStorm() {
+    Throwable failure = catchThrowable(() -> Run.of(800_021_094, Scenario.READ_STORM));
     assumeTrue(failure != null, "this seed no longer shows the bug, so find another");
     assertThat(failure).hasMessageContaining("AStormStopsNobody");
   }

@@ -268,8 +268,7 @@ public final class Backup {
                 new DataLossException(
                     key
                         + " is damaged, with no sound copy in the cluster's store or the target."
-                        + " Deleting it from both lets backups go on, and restores of earlier ones"
-                        + " then need --accept-unknown-erasures"));
+                        + " Deleting it from both lets backups go on, and forgets its erasures"));
   }
 
   private ManifestKey copy(ManifestKey key, @Nullable ManifestKey before, Hold hold)
