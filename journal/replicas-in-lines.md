@@ -2,14 +2,14 @@
 
 A stored key has a replica as a mark with no name. A line had it as a label, which an older series can have too, and the receiver guessed from its present setting. Restores and rescues so doubled sums.
 
-Since b0ce3481 a line may have `replica_label`, which names one of its labels or none. `restore --match` and `unflushed --export` always write it, and copy every replica as it is stored. An exact export writes it while the cluster has a replica label.
+Since b0ce3481 a line may have `replica_label`, which names one of its labels or none. `unflushed --export` always writes it, and `restore --match` wherever the receiver would guess wrong. An exact export writes it while the cluster has a replica label.
 A line cannot name a label that the request adds, or a confined token could take off its `db`.
 
 | Option | Verdict |
 | --- | --- |
 | A member that holds the replica's name | An export by replica would lose the label that programs read |
 | Write it in every exact export | 0.7.0 refuses unknown members, so no export could go back. The price is that lines exported with no label set still go by the receiver's |
-| Write it in a restore only where the receiver would guess wrong | That races with a change of the label. The price is that a gateway of 0.7.0 refuses the new tools' lines |
+| Write it in every restore | Built and undone, since [a gateway of 0.7.0 refused all](bugs/match_restore_refused_by_old_gateway.md). So the label must not change during a restore |
 
 ## Voids must travel too
 
@@ -20,4 +20,4 @@ Both are sent only if all copies of the series are selected. Samples with claims
 ## Cost
 
 An import of one metric uses one connection, where it had four. An export by replica makes one more listing. Neither was measured.
-A restore no longer outranks what a replica wrote later into a gap of its own (`match_restore_keeps_bad_value_in_gap`). The old way overwrote the first replica's copy at every restore.
+A restore with no matcher on the label still gives the joined series: [copies by default failed](bugs/match_restore_keeps_bad_value_in_gap.md).

@@ -12,4 +12,4 @@
 
 **Tests.** `PairReadsTest.aDeleteTakesWhatShowedInItsRangeAndUncoversNothing` and `aDeleteTakesNoOtherScrapeForATwin`. Two tests in `PairsTest` delete by the shown times again.
 
-**What is left.** A twin stays in a file that is missing (`twin_survives_in_missing_file`), since waiting would stop every later erasure; beside a rollup (`deleted_last_bucket_uncovers_twin`); among claims; and where pairs were imported and no label was ever set (`imported_pair_twin_uncovered`).
+**What is left.** A twin stays in a file that is missing (`twin_survives_in_missing_file`), since waiting would stop every later erasure; beside a rollup (`deleted_last_bucket_uncovers_twin`); among claims; and where pairs were imported and no label was ever set.

@@ -33,6 +33,7 @@ class PairToolsTest {
   @TempDir static Path dir;
   private static LocalCluster cluster;
   private static List<String> written;
+  private static List<String> joined;
   private static List<String> plainExport;
   private static int joinedAcrossLabel;
 
@@ -61,6 +62,7 @@ class PairToolsTest {
             .at("/data/result")
             .size();
     written = contents(cluster);
+    joined = export(cluster, "m_v", "&exact=true");
     skerry("export", "m_v{probe=~'.*'}", "-o", dir + "/exported.jsonl");
     setLabel(cluster, "none");
     cluster.killAll();
@@ -120,9 +122,19 @@ class PairToolsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "replica"})
+  @ValueSource(strings = {"twin", "replica"})
   void pointsAreRestored(String label) throws Exception {
-    assertBringsAllBack(label, "restore", "--from=" + dir + "/backups", "--match=m_v");
+    assertBringsAllBack(
+        label, "restore", "--from=" + dir + "/backups", "--match=m_v{" + label + "=~'.*'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "replica"})
+  void withNoMatcherOnTheLabelTheJoinedSeriesAreRestored(String label) throws Exception {
+    clear(label);
+    skerry("restore", "--from=" + dir + "/backups", "--match=m_v");
+    setLabel(cluster, "probe");
+    assertThat(export(cluster, "m_v", "&exact=true")).isEqualTo(joined);
   }
 
   @Test

@@ -57,12 +57,6 @@ final class PointRestore implements Closeable {
       List<Selection> asked, ClusterSettings backup, ClusterSettings receiver) {
     List<String> labels =
         List.of(ReplicaFilters.of(backup).label(), ReplicaFilters.of(receiver).label());
-    long intervalMillis = backup.get(Replicas.INTERVAL);
-    if (intervalMillis > receiver.get(Replicas.INTERVAL)) {
-      throw new StartupException(
-          "the backup's HA pairs poll more rarely than this cluster expects, and would count twice; run 'skerry replica-label --interval %ds' first"
-              .formatted(Math.ceilDiv(intervalMillis, 1000)));
-    }
     List<Selection> selections = new ArrayList<>();
     for (Selection each : asked) {
       Selection selection =
@@ -78,6 +72,13 @@ final class PointRestore implements Closeable {
       }
       selections.add(selection);
     }
+    long intervalMillis = backup.get(Replicas.INTERVAL);
+    if (selections.stream().anyMatch(Selection::namesReplica)
+        && intervalMillis > receiver.get(Replicas.INTERVAL)) {
+      throw new StartupException(
+          "the backup's HA pairs poll more rarely than this cluster expects, and would count twice; run 'skerry replica-label --interval %ds' first"
+              .formatted(Math.ceilDiv(intervalMillis, 1000)));
+    }
     return selections;
   }
 
@@ -90,7 +91,7 @@ final class PointRestore implements Closeable {
             selections,
             receiver.get(Retention.SETTING).visible(),
             new CopyThreads(),
-            () -> new Batches(importer));
+            () -> new Batches(importer, ReplicaFilters.of(receiver).label()));
     importer.finish();
     return series;
   }
@@ -109,9 +110,11 @@ final class PointRestore implements Closeable {
 
   private static final class Batches implements BackupScan.Sink {
     private final Importer importer;
-    private final ExactLines lines = new ExactLines(true, "");
+    private final ExactLines lines;
 
-    Batches(Importer importer) {
+    Batches(Importer importer, String receiversLabel) {
+      lines = new ExactLines(true, receiversLabel);
+      lines.addressTo(receiversLabel);
       this.importer = importer;
     }
 

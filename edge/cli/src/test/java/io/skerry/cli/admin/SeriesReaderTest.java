@@ -9,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +34,19 @@ class SeriesReaderTest {
             "5 \"a\\n,é\"",
             "6 18446744073709551615",
             "7 1e-3");
+  }
+
+  @Test
+  void aRunOfNansIsQuoted() throws IOException {
+    String line = "{\"metric\":{},\"values\":[NaN,1,NaN,NaN],\"timestamps\":[1,2,3,4]}";
+    try (var reader = new SeriesReader("", new ByteArrayInputStream(line.getBytes(UTF_8)), 100)) {
+      Spool values = Objects.requireNonNull(reader.next()).values();
+      ByteWriter out = new ByteWriter();
+      for (int left = 4; left > 0; left--) {
+        values.copyNext(out);
+      }
+      assertThat(new String(out.toArray(), UTF_8)).isEqualTo("NaN1\"NaN\"\"NaN\"");
+    }
   }
 
   @Test

@@ -116,7 +116,10 @@ public final class BackupScan {
   public long run(
       List<Selection> asked, Cutoffs receiver, Workforce workforce, Supplier<Sink> sinks)
       throws IOException {
-    Selection copies = Selection.of(Matcher.COPIES_FOR_IMPORT);
+    Selection copies =
+        asked.stream().anyMatch(Selection::namesReplica)
+            ? Selection.of(Matcher.COPIES_FOR_IMPORT)
+            : Selection.of();
     List<Selection> selections =
         asked.stream()
             .map(each -> each.withMatchers(copies.and(each.matchers()).matchers()))
