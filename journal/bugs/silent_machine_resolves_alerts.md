@@ -6,8 +6,6 @@ Found by an independent test of clients and connectors.
 
 **Cause.** The recipe gave each vmalert both Alertmanagers. By its behaviour, vmalert waits for the silent one at each firing rule, so the live one's alerts expire. `alerting-check` only kills programs, whose ports then refuse at once.
 
-**Fix.** In the recipe each vmalert notifies only its own machine's Alertmanager. Their gossip still sends each notification once.
+**Fix.** Each vmalert reaches both Alertmanagers through its own HAProxy. The first fix named only the machine's own Alertmanager, which [was wrong](lost_vmalert_resolves_alerts.md).
 
-**Test.** `testing/system-tests/silent-machine-check`, which is the finder's script with the new address. It reads the recipe from the manual, and fails on the old one. Like `alerting-check` it needs Alertmanager, and is not part of `testing/run`.
-
-**Cost.** Nothing is sent while one machine's vmalert and the other's Alertmanager are both down.
+**Test.** `testing/system-tests/silent-machine-check`, which is the finder's script with HAProxy added. It reads the recipe from the manual. Like `alerting-check` it needs Alertmanager, and is not part of `testing/run`.
