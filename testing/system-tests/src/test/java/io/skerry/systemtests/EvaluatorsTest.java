@@ -216,6 +216,11 @@ class EvaluatorsTest {
   void whatPrometheus2WritesBackKeepsItsEscapedNames() throws Exception {
     cluster.write("back,feeder-id=7,site=a v=1 %d000000".formatted(START));
     write(skerry, series("U__feeder_2d_id=7,__name__=back_v,site=b", List.of(sample(START, 2))));
+    write(
+        skerry,
+        series(
+            "U__feeder_2d_id=7,__name__=back_v,site=a",
+            List.of(sample(START - 9, 8), sample(START, 1))));
     write(skerry, series("__name__=U__back_2e_w", List.of(sample(START, 4))));
     for (var query :
         Map.of(

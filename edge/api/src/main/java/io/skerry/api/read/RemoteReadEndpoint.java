@@ -93,7 +93,17 @@ final class RemoteReadEndpoint {
     }
     // Clients rely on the order to merge several sources.
     all.sort(Comparator.comparing(RemoteSeries::labels));
-    return all;
+    // A name and its escaped form may both be stored, and are one to the client.
+    List<RemoteSeries> distinct = new ArrayList<>();
+    for (RemoteSeries series : all) {
+      if (!distinct.isEmpty() && distinct.getLast().labels().equals(series.labels())) {
+        request.budget().reserve(2L * Long.BYTES * (distinct.getLast().size() + series.size()));
+        distinct.add(distinct.removeLast().with(series));
+      } else {
+        distinct.add(series);
+      }
+    }
+    return distinct;
   }
 
   /**

@@ -38,6 +38,24 @@ record RemoteSeries(Labels labels, long[] millis, double[] values, int size) {
         size);
   }
 
+  /** With the samples of another series of the same labels, at the times that this one lacks. */
+  RemoteSeries with(RemoteSeries other) {
+    long[] times = new long[size + other.size];
+    double[] both = new double[times.length];
+    int count = 0;
+    int own = 0;
+    int theirs = 0;
+    while (own < size || theirs < other.size) {
+      boolean isOwn = theirs == other.size || (own < size && millis[own] <= other.millis[theirs]);
+      times[count] = isOwn ? millis[own] : other.millis[theirs];
+      both[count] = isOwn ? values[own++] : other.values[theirs++];
+      if (count == 0 || times[count - 1] != times[count]) {
+        count++;
+      }
+    }
+    return new RemoteSeries(labels, times, both, count);
+  }
+
   private static Labels withNameInKey(Labels labels) {
     byte[] key = labels.key();
     int place = 0;
