@@ -15,6 +15,7 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RollupPeriods;
 import io.skerry.series.retention.Selector;
 import io.skerry.storage.backup.Backup;
 import io.skerry.storage.backup.BackupScan;
@@ -65,6 +66,23 @@ class BackupScanTest implements BackupScan.Sink {
     scan.erasures().learnFrom(source);
     restore(scan, Cutoffs.NONE);
     assertThat(scan.undoneDeletes()).extracting(AuditLine::id).containsExactly(2L, 5L);
+  }
+
+  @Test
+  void soIsOneThatCutsItsBucket() throws IOException {
+    var hourly = new RollupPeriods(List.of(new RollupPeriods.Kept(3_600_000, Policy.FOREVER)));
+    Retention rolling =
+        Retention.KEEP_ALL
+            .withClockAt(1_000_000_000)
+            .withPolicy(Policy.KEEP_ALL.withPeriod(86_400_000, hourly));
+    SettingsStore.update(source, old -> old.with(Retention.SETTING, rolling));
+    BackupScan scan = backUp();
+    List<AuditLine> later =
+        List.of(delete(1, Matcher.metric("left"), 4), delete(2, Matcher.metric("left"), 1_000_000));
+    SettingsStore.update(source, old -> old.with(AuditLog.RECENT, new AuditLog.Page(later)));
+    scan.erasures().learnFrom(source);
+    restore(scan, Cutoffs.NONE);
+    assertThat(scan.undoneDeletes()).extracting(AuditLine::id).containsExactly(1L);
   }
 
   @Override

@@ -61,7 +61,7 @@ public final class BackupScan {
   private final Cutoffs visible;
   private final Cutoffs pastGrace;
   private final LapseIndex lapses;
-  private UndoneDeletes undone = new UndoneDeletes(List.of());
+  private UndoneDeletes undone = new UndoneDeletes(List.of(), 0);
 
   /**
    * Chooses the backup.
@@ -132,7 +132,9 @@ public final class BackupScan {
         RestoredDeletes.late(
             listed, erasures.deletesFor(catalog.cluster(), listed, store, manifests, workforce));
     MissedDeletes missed = new MissedDeletes(catalog.cluster(), catalog.settings());
-    undone = new UndoneDeletes(erasures.plainDeletes());
+    undone =
+        new UndoneDeletes(
+            erasures.plainDeletes(), new RolledUpTimes(catalog.settings()).coarsestMillis());
     AtomicLong series = new AtomicLong();
     workforce.map(
         List.copyOf(regions.entrySet()),

@@ -11,6 +11,7 @@ import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Rollup;
 import io.skerry.series.retention.Unmasker;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,20 +26,29 @@ final class UndoneDeletes {
   private static final int BYTES_PER_PART = 128;
 
   private record Part(SeriesKey key, long[] nanos) {
-    boolean hasPointIn(Deletion deletion) {
-      int found = Arrays.binarySearch(nanos, deletion.minNanos());
+    /** A point may stand for a bucket, which a delete takes whole. */
+    boolean hasPointIn(Deletion deletion, long bucketMillis) {
+      long min = deletion.minNanos();
+      long max = deletion.maxNanos();
+      int found =
+          Arrays.binarySearch(
+              nanos, bucketMillis == 0 ? min : Rollup.bucketStart(min, bucketMillis));
       int first = found < 0 ? ~found : found;
-      return first < nanos.length && nanos[first] <= deletion.maxNanos();
+      return first < nanos.length
+          && nanos[first] <= (bucketMillis == 0 ? max : Rollup.bucketEnd(max, bucketMillis));
     }
   }
 
   private final List<AuditLine> lines;
   private final Unmasker unmasker;
+  private final long bucketMillis;
   private final BitSet undone = new BitSet();
   private final List<Part> batch = new ArrayList<>();
   private long batchBytes;
 
-  UndoneDeletes(List<AuditLine> lines) {
+  /** The length is that of the coarsest rollups, or 0 if there are none. */
+  UndoneDeletes(List<AuditLine> lines, long bucketMillis) {
+    this.bucketMillis = bucketMillis;
     this.lines = lines;
     unmasker = new Unmasker(lines);
   }
@@ -70,7 +80,8 @@ final class UndoneDeletes {
       Deletion deletion = deletes.get(at).deletion();
       for (Selection selection : deletion.compile()) {
         if (batch.stream()
-            .anyMatch(part -> part.hasPointIn(deletion) && selection.matches(part.key))) {
+            .anyMatch(
+                part -> part.hasPointIn(deletion, bucketMillis) && selection.matches(part.key))) {
           undone.set(at);
         }
       }
