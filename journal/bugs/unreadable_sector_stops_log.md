@@ -1,19 +1,20 @@
-# One unreadable sector kept a log node from starting
+# One unreadable sector keeps a log node from starting
+
+**Open.** A fix was tried and undone, because it lost data.
 
 **Found by** an independent test of the log and the controller, on 0.7.0. All three log nodes crashed, and one sector of one journal gave `EIO`.
 That node ended at every start, and the other two waited for its answer, so nothing was served. Rubbish in the same sector healed by itself.
 
-**Cause.** The scrub and the readers count a failed read as damage, but the load let the exception end the process.
+**Cause.** The scrub and the readers count a failed read as damage, but the load lets the exception end the process.
 
-**Fix.** A start reads through `BadSectors`. A read that fails is repeated page by page, and a page that fails again is logged and comes back as zeros. The checksums then find it, and the usual repair follows.
+**What failed** (158cb754). A start repeated a failed read page by page, and took a page that failed again for zeros. The checksums then found it, and the usual repair followed.
+A start in which no read at all succeeded still failed, so that a detached disk would not be given up. That healed one bad page on one disk, but an independent test of the change found three new bugs.
 
-Two cases needed care.
+- [Read errors that pass made every node delete its sound log](passing_read_errors_destroy_log.md).
+- [An export left out points and exited with 0](export_silent_on_unreadable_sector.md).
+- [A node with a bad sector in a floors file never trimmed](bad_floor_sector_stops_trimming.md).
 
-- Zeros in the last batch look like a torn write. So an unreadable page in a replayed segment always marks the logs as not whole.
-- A disk that is only detached reads nothing, perhaps on all nodes at once. To take that for damage would give up every log. So a start in which no read succeeds still fails, and names the files and the remedy. A failure to open or sync stays fatal too.
+The wrong guess was that one read that works proves the later errors to be lasting damage. An outage that an operator can end is better than a loss, so all of the attempt was taken out.
 
-**Tests.** These failed without the fix: `RegroupTest.unreadableSectorsOnOneDiskAreMadeGoodAfterAPowerLoss`, for four kinds of file, and `anUnreadableLastBatchIsNotTakenForATornOne` and `aDiskThatReadsNothingIsNotGivenUp` in `DiskContentsTest`.
-
-**Cost.** None on a sound disk.
-
-**Not tried.** By reading, a log of another history cannot be set aside from a disk with such a sector. That node logs the error until it gets an empty directory.
+**Another attempt** must delete no file that gave an error until its topics have recovered from the peers, tell the export of the damage, and replace a bad floors file.
+`RegroupTest.readErrorsAtAStartDeleteNothing` guards against the loss.

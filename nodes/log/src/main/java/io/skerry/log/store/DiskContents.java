@@ -40,7 +40,6 @@ public final class DiskContents implements TopicLog.Recorder {
   Set<Long> segmentsAwaited = Set.of();
 
   private final Disk disk;
-  private final BadSectors sectors;
   private final ClusterSpec cluster;
   private final LogSettings settings;
   private final NavigableMap<Long, StoredFile> segments = new TreeMap<>();
@@ -54,7 +53,6 @@ public final class DiskContents implements TopicLog.Recorder {
 
   private DiskContents(Disk disk, ClusterSpec cluster, LogSettings settings) {
     this.disk = disk;
-    sectors = new BadSectors(disk);
     floorFiles = new FloorFiles(disk);
     memory = new RunMemory(settings);
     this.cluster = cluster;
@@ -65,7 +63,7 @@ public final class DiskContents implements TopicLog.Recorder {
   public static DiskContents load(Disk disk, ClusterSpec cluster, LogSettings settings)
       throws IOException {
     DiskContents contents = new DiskContents(disk, cluster, settings);
-    List<Floors> floors = contents.floorFiles.load(contents.sectors);
+    List<Floors> floors = contents.floorFiles.load();
     contents.listFiles();
     contents.freeBytes = disk.freeBytes();
     contents.loadImage();
@@ -77,13 +75,10 @@ public final class DiskContents implements TopicLog.Recorder {
       }
       contents.loadExtents();
     }
-    contents.sectors.requireAnyRead();
-    // Zeros in a segment's last batch would pass for a write that was torn, and never acknowledged.
-    if (contents.damaged
-        || contents.segments.values().stream().anyMatch(contents.sectors::foundIn)) {
+    if (contents.damaged) {
       contents.topics.values().forEach(log -> log.restore(log.term(), false));
     }
-    contents.remnants.settle(disk, contents.sectors, contents.topics, contents::emptyLog);
+    contents.remnants.settle(disk, contents.topics, contents::emptyLog);
     return contents;
   }
 
@@ -129,7 +124,7 @@ public final class DiskContents implements TopicLog.Recorder {
       return;
     }
     StoredFile newest = indexes.getLast();
-    Optional<Layout> layout = Layout.read(sectors, newest);
+    Optional<Layout> layout = Layout.read(disk, newest);
     Optional<Image> found = layout.flatMap(Layout::image);
     if (found.isEmpty()) {
       LOG.warn("{} is damaged, so every topic will be fetched from its peers", newest.name());
@@ -183,7 +178,7 @@ public final class DiskContents implements TopicLog.Recorder {
 
   private byte[] read(StoredFile segment) throws IOException {
     byte[] bytes = new byte[Math.toIntExact(segment.size)];
-    try (DiskFile file = sectors.open(segment.name())) {
+    try (DiskFile file = disk.open(segment.name())) {
       file.sync();
       file.read(0, bytes, 0, bytes.length);
     }
@@ -262,7 +257,7 @@ public final class DiskContents implements TopicLog.Recorder {
       if (file.kind == StoredFile.Kind.JOURNAL) {
         continue;
       }
-      Optional<Layout> layout = Layout.read(sectors, file);
+      Optional<Layout> layout = Layout.read(disk, file);
       if (layout.isEmpty()) {
         LOG.warn("{} is damaged; its entries will be fetched from a peer", file.name());
         damagedFiles++;

@@ -34,10 +34,10 @@ final class FloorFiles {
     return 64 + topics.stream().mapToInt(log -> 32 + 10 * log.regionCount()).sum();
   }
 
-  List<Floors> load(BadSectors sectors) throws IOException {
+  List<Floors> load() throws IOException {
     List<Floors> latest = List.of();
     for (int turn = 0; turn < 2; turn++) {
-      try (DiskFile file = sectors.open(name(turn))) {
+      try (DiskFile file = disk.open(name(turn))) {
         file.sync();
         Optional<Content> content = Framed.read(file, List.of(FORMAT)).map(FORMAT::decode);
         if (content.isPresent() && content.get().serial > serial) {

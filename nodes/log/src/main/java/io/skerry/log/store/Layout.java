@@ -2,6 +2,7 @@ package io.skerry.log.store;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
+import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import java.io.IOException;
 import java.util.List;
@@ -27,7 +28,7 @@ record Layout(Optional<Image> image, List<Placed> runs, long size) {
   }
 
   /** Reads a header, unless it is damaged. Blocks. */
-  static Optional<Layout> read(BadSectors disk, StoredFile stored) throws IOException {
+  static Optional<Layout> read(Disk disk, StoredFile stored) throws IOException {
     try (DiskFile file = disk.open(stored.name())) {
       long size = file.size();
       return Framed.read(file, FORMATS, stored.generation)

@@ -39,7 +39,7 @@ public record Remnant(Position last, List<Entry> entries) {
     return PREFIX + topic + Framed.UNFINISHED;
   }
 
-  static Optional<Remnant> read(BadSectors disk, int topic) throws IOException {
+  static Optional<Remnant> read(Disk disk, int topic) throws IOException {
     try (DiskFile file = disk.open(nameOf(topic))) {
       return Framed.read(file, List.of(FORMAT)).map(FORMAT::decode);
     }

@@ -60,8 +60,7 @@ public final class Remnants {
    * Gives each log that is not whole the later of what was found and what a file has. A topic that
    * began behind the damage gets an empty log, in the term that it had reached. Blocks.
    */
-  void settle(
-      Disk disk, BadSectors sectors, Map<Integer, TopicLog> topics, IntFunction<TopicLog> emptyLog)
+  void settle(Disk disk, Map<Integer, TopicLog> topics, IntFunction<TopicLog> emptyLog)
       throws IOException {
     List<String> files = disk.list().stream().filter(it -> it.startsWith(Remnant.PREFIX)).toList();
     Map<String, TopicLog> wanting =
@@ -73,7 +72,7 @@ public final class Remnants {
       if (log == null) {
         disk.delete(file);
       } else {
-        log.remnant = Remnant.read(sectors, log.topic());
+        log.remnant = Remnant.read(disk, log.topic());
       }
     }
     found.forEach(

@@ -98,27 +98,6 @@ class DiskContentsTest implements LogStore.Listener {
   }
 
   @Test
-  void anUnreadableLastBatchIsNotTakenForATornOne() throws IOException {
-    ByteWriter batch = new ByteWriter();
-    batch.write(new byte[BatchHeader.BYTES], 0, BatchHeader.BYTES);
-    write("journal-2", 0, batch);
-    assertAsWritten();
-
-    host.disk().makeUnreadable("journal-2", 0);
-
-    assertThat(load().topics.get(0))
-        .extracting(TopicLog::term, TopicLog::whole)
-        .containsExactly((long) TERMS, false);
-  }
-
-  @Test
-  void aDiskThatReadsNothingIsNotGivenUp() {
-    host.disk().fileNames().forEach(name -> host.disk().makeUnreadable(name, 0));
-
-    assertThatThrownBy(this::load).hasMessageContainingAll("reads nothing", "index-1");
-  }
-
-  @Test
   void aSegmentThatBeginsWithAnotherBatchThanTheNextIsDamage() throws IOException {
     ByteWriter batch = new ByteWriter();
     batch.write(new byte[BatchHeader.BYTES], 0, BatchHeader.BYTES);
