@@ -13,3 +13,6 @@ Found by an independent test of 0.7.0.
 **Cost.** A bucket's last point can show up to one resolution past the cutoff. A cluster with rollups judges expiry series by series in the files that the cutoff crosses.
 
 **A trap.** A purge searched for any chunk before the cutoff. It would have found the spared bucket after each rewrite, so it now asks by stored key.
+
+**What the fix broke.** An independent reading found that a rule's purge searched a file only once, when the cutoff passed its last point, and so left the spared bucket in the store.
+It now waits for the bucket's end. `aRulesPurgeComesBackForABucketThatItSpared` fails without that.

@@ -1,5 +1,6 @@
 package io.skerry.series.retention;
 
+import io.skerry.base.NameKeptApart;
 import io.skerry.series.Matcher;
 import io.skerry.series.SeriesKey;
 import java.time.Duration;
@@ -34,6 +35,7 @@ public final class RollupCutoffs {
   private final List<Level> levels;
   private final long latestNanos;
   private final Map<Selector, List<Matcher>> compiled = new ConcurrentHashMap<>();
+  private final Map<Selector, List<Matcher>> asSent = new ConcurrentHashMap<>();
 
   public RollupCutoffs(Cutoffs expiry) {
     this.expiry = expiry;
@@ -206,8 +208,23 @@ public final class RollupCutoffs {
     return new Cutoffs(policies, expiry.clockMillis());
   }
 
+  /** Whether both may govern one series. A second spelling goes by the rules of both its names. */
   private boolean mayOverlap(Policy.Rule one, Policy.Rule other) {
-    return Selector.mayOverlap(matchersOf(one), matchersOf(other));
+    return Selector.mayOverlap(onNamesAsSent(one), onNamesAsSent(other));
+  }
+
+  private List<Matcher> onNamesAsSent(Policy.Rule rule) {
+    return asSent.computeIfAbsent(
+        rule.selector(),
+        _ -> matchersOf(rule).stream().flatMap(RollupCutoffs::onNameAsSent).toList());
+  }
+
+  private static Stream<Matcher> onNameAsSent(Matcher matcher) {
+    return matcher.onMetricName()
+        ? Stream.ofNullable(matcher.requiredValues())
+            .map(names -> names.stream().map(NameKeptApart::asSent).distinct().sorted().toList())
+            .map(names -> Matcher.anyOf(matcher.name(), names))
+        : Stream.of(matcher);
   }
 
   /**

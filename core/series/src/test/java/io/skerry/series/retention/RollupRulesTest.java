@@ -242,6 +242,17 @@ class RollupRulesTest {
   }
 
   @Test
+  void aLongerRuleForASecondSpellingOpensNoneOfItsBuckets() {
+    store(RetentionChange.period(DAY).applyTo(retention(), now));
+    set(Selector.of(List.of(Matcher.metric("a_b_c"))), DAY, Optional.of(HOURLY));
+    run(2 * DAY);
+    run(2 * DAY);
+    long rolledUp = new RollupCutoffs(retention().purgeable()).of(series("a_b_c::a"));
+    set(Selector.of(List.of(Matcher.metric("a_b_c::a"))), 365 * DAY, Optional.empty());
+    assertThat(closedBefore("a_b_c::a")).isEqualTo(rolledUp);
+  }
+
+  @Test
   void aNewPeriodKeepsTheRollupsAndTheFinestOfTwoRulesCounts() {
     set(SELECTORS.get(0), DAY, Optional.of(HOURLY));
     set(SELECTORS.get(0), 30 * DAY, Optional.empty());

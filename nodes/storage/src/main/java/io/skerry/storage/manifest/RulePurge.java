@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Purges one region's points that expire under a rule before the rest of their file does. A file is
- * searched when a cutoff passes its end, so once for each period. One that a few far later points
- * stretch is also searched when a cutoff is two days past its median.
+ * searched when a cutoff passes its end and that of any bucket there, so once for each period. One
+ * that a few far later points stretch is also searched when a cutoff is two days past its median.
  */
 public final class RulePurge {
   /**
@@ -78,10 +78,10 @@ public final class RulePurge {
       policies = now.fingerprint();
       searchedAt.clear();
     }
-    long[] cutoffs = now.all().toArray();
+    long[] cutoffs = now.all().map(now::fromBucket).toArray();
     long[] earlier =
         set.rules().policies == policies
-            ? now.allAt(set.rules().clockMillis).toArray()
+            ? now.allAt(set.rules().clockMillis).map(now::fromBucket).toArray()
             : new long[0];
     Map<String, Long> stillListed = new HashMap<>();
     set.files()
@@ -158,7 +158,7 @@ public final class RulePurge {
     }
 
     private void markSearched(List<FileInfo> files) {
-      long[] times = cutoffs.all().toArray();
+      long[] times = cutoffs.all().map(cutoffs::fromBucket).toArray();
       files.forEach(file -> searchedAt.put(file.name(), timesDue(file, times, day)));
     }
   }

@@ -46,10 +46,13 @@ import io.skerry.series.retention.Selector;
 import io.skerry.storage.manifest.DeletePurge;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.Purge;
+import io.skerry.storage.manifest.RulePurge;
 import io.skerry.testkit.SimMetrics;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -175,6 +178,21 @@ final class RolledUpRegion {
     }
     DeletePurge.plan(set, Long.MAX_VALUE)
         .ifPresent(purge -> set = purge.finish(set, purge.candidates().size(), List.of()));
+  }
+
+  /** Rewrites the files that a purge by rules takes to be due. */
+  void purgeDue(RulePurge rules) throws IOException {
+    for (Purge purge :
+        rules.plan(set, expiry(), Duration.ofDays(1), Duration.ZERO).stream().toList()) {
+      List<FileInfo> written = new ArrayList<>();
+      for (List<FileInfo> unit : purge.candidates()) {
+        Compaction compaction = compactionOf(unit);
+        List<FileInfo> outputs = merge(compaction);
+        written.addAll(outputs);
+        set = replaced(compaction, outputs);
+      }
+      set = purge.finish(set, purge.candidates().size(), written);
+    }
   }
 
   void mergeAll() throws IOException {

@@ -4,6 +4,7 @@ import static io.skerry.storage.rollup.RolledUpRegion.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.rows.Rows;
+import io.skerry.series.Matcher;
 import io.skerry.series.Points;
 import io.skerry.series.RollupMark;
 import io.skerry.series.RollupMark.Column;
@@ -12,6 +13,8 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.RollupPeriods;
+import io.skerry.series.retention.Selector;
+import io.skerry.storage.manifest.RulePurge;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Collection;
@@ -186,6 +189,20 @@ final class WholeBucketsTest {
     region.expireBy(Policy.KEEP_ALL.withPeriod(DAY), START + 3 * DAY + 1);
     assertThat(region.listedMeters()).isEmpty();
     region.mergeAll();
+    assertThat(region.files()).isEmpty();
+  }
+
+  @Test
+  void aRulesPurgeComesBackForABucketThatItSpared() throws IOException {
+    writeOnes("m", START + MINUTE, START + HOUR, MINUTE);
+    rollUpTo(DAY);
+    Policy policy = Policy.KEEP_ALL.withRule(Selector.of(List.of(Matcher.metric("kwh"))), DAY);
+    var rules = new RulePurge();
+    for (long cutoff : List.of(START + 2 * HOUR, START + DAY + HOUR)) {
+      assertThat(region.storedMeters()).containsExactly("m");
+      region.expireBy(policy, cutoff + DAY);
+      region.purgeDue(rules);
+    }
     assertThat(region.files()).isEmpty();
   }
 
