@@ -8,6 +8,6 @@
 
 **Not chosen.** Holding all suspects and trying them by halves. Harmless ones would wait for trials that last up to 20 minutes.
 
-**Cost.** If two nodes are killed in turn that often, each within 10 minutes of the last, regions move, and a harmless one is at last held until its trial begins.
+**Cost.** If two nodes are killed in turn that often, each within 10 minutes of the last, regions move. At first [a harmless one was then held](two_nodes_hold_harmless_region.md), for ever longer. This fix was kept, since one more death tells that case from a real killer.
 
 **Test.** The cases with two nodes in `QuarantineTest.aRegionThatKillsLongAfterItsReplayIsHeldTooUntilItStops`.

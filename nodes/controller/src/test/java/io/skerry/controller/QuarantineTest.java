@@ -129,6 +129,19 @@ class QuarantineTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {2, 4, 16})
+  void twoMachinesThatDieInTurnHaveNothingHeld(int regions) {
+    var cluster = ModelCluster.running(1, regions, 2, ControllerSettings.defaults());
+    for (int kills = 0; kills < 30; kills++) {
+      cluster.crash(kills % 2 == 0 ? "s1" : "s2");
+      for (int second = 0; second < 20; second += 2) {
+        supervise(cluster, 2);
+        assertThat(held(cluster)).isEmpty();
+      }
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 50, 200, 600})
   void aLeaderAndItsFollowerThatDieTogetherHaveNothingHeld(int apartMillis) {
     var cluster = ModelCluster.running(1, 24, 3, ControllerSettings.defaults().withFollowers(1));

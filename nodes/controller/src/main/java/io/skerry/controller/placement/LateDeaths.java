@@ -77,13 +77,16 @@ final class LateDeaths {
         .flatMap(streak -> streak.deaths.stream())
         .allMatch(each -> each.node().equals(death.node()))) {
       return Optional.empty();
-    } else if (longest.size() > 1) {
+    } else if (longest.size() > 1 || (otherNodes == 1 && !brokeTurns(longest.getFirst()))) {
       tied =
           longest.stream()
               .filter(streak -> wasAtLatest(streak, needed))
               .map(Streak::region)
               .toList();
       tied.forEach(region -> region.tied = tied);
+      if (otherNodes > 1 && tied.size() == 1) {
+        onParted();
+      }
       return Optional.empty();
     }
     forget(longest.getFirst().region);
@@ -111,6 +114,15 @@ final class LateDeaths {
   private boolean wasAtLatest(Streak streak, int count) {
     int size = everywhere.size();
     return size >= count && streak.deaths.containsAll(everywhere.subList(size - count, size));
+  }
+
+  /**
+   * Two nodes that die in turn leave some region at every death. So the last suspect is moved back
+   * to the node that has just died, and is blamed only if that one dies again.
+   */
+  private boolean brokeTurns(Streak streak) {
+    return wasAtLatest(streak, DEATHS_OF_TWO_NODES)
+        && everywhere.getLast().node().equals(everywhere.get(everywhere.size() - 2).node());
   }
 
   private static List<Death> extend(List<Death> deaths, Death death) {

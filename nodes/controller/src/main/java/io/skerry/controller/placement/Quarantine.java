@@ -198,7 +198,7 @@ public final class Quarantine {
       return;
     }
     if (tied.stream().allMatch(region -> !region.held && Objects.equals(region.holder, holder))) {
-      for (Region region : tied.subList(0, tied.size() / 2)) {
+      for (Region region : tied.subList(0, Math.max(1, tied.size() / 2))) {
         moves.start(region, other.get(), Reason.BALANCE, 0);
       }
     }
