@@ -15,6 +15,7 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RollupPeriods;
 import io.skerry.series.retention.Selector;
 import io.skerry.storage.backup.Backup;
@@ -72,9 +73,9 @@ class BackupScanTest implements BackupScan.Sink {
   void soIsOneThatCutsItsBucket() throws IOException {
     var hourly = new RollupPeriods(List.of(new RollupPeriods.Kept(3_600_000, Policy.FOREVER)));
     Retention rolling =
-        Retention.KEEP_ALL
-            .withClockAt(1_000_000_000)
-            .withPolicy(Policy.KEEP_ALL.withPeriod(86_400_000, hourly));
+        RetentionChange.NONE.applyTo(
+            Retention.KEEP_ALL.withPolicy(Policy.KEEP_ALL.withPeriod(86_400_000, hourly)),
+            1_000_000_000);
     SettingsStore.update(source, old -> old.with(Retention.SETTING, rolling));
     BackupScan scan = backUp();
     List<AuditLine> later =

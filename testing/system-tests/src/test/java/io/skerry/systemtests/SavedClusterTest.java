@@ -4,10 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.cluster.LevelStore;
+import io.skerry.runtime.store.DirectoryStore;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -17,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,6 +96,25 @@ class SavedClusterTest {
       cluster.client().post("/admin/upgrade/finalize");
       cluster.client().post("/api/v1/admin/tsdb/clean_tombstones");
       check(cluster, answers, "once finalized and purged");
+    }
+  }
+
+  @Test
+  void aDeleteKnowsOfAFinalizeThatDiedHalfway() throws Exception {
+    unpack("0.7.0");
+    try (LocalCluster cluster = LocalCluster.start(dir, OPTIONS);
+        HttpClient http = HttpClient.newHttpClient()) {
+      assertThat(cluster.write("grid,db=d power_max=2 1").statusCode()).isEqualTo(204);
+      String body =
+          "{'start':'1970-01-01T00:00:00Z','stop':'1971-01-01T00:00:00Z','predicate':'_measurement=grid_power"
+              + " AND _field=max'}";
+      HttpRequest delete =
+          HttpRequest.newBuilder(cluster.url().resolve("/api/v2/delete?db=d"))
+              .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+              .build();
+      new LevelStore(new DirectoryStore(dir.resolve("cluster/store"))).raise(5);
+      assertThat(http.send(delete, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("lines of another measurement");
     }
   }
 

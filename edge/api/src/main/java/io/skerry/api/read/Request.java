@@ -129,8 +129,16 @@ final class Request implements AutoCloseable {
         replicas.label());
   }
 
+  /**
+   * It asks the store, since other gateways may already write at a level that this one has missed.
+   */
   int formatLevel() {
-    return context.formats().level();
+    try {
+      return context.formats().refresh(context.store());
+    } catch (IOException failure) {
+      throw new QueryException(
+          QueryException.Kind.UNAVAILABLE, "the object store failed: " + failure.getMessage());
+    }
   }
 
   RetentionGaps gaps() {
