@@ -1,4 +1,4 @@
-# Partly open: a removed rule's labels outlived a purge
+# Open: a removed rule's labels outlive a purge
 
 Found by an independent test of 0.7.0.
 
@@ -6,10 +6,14 @@ Found by an independent test of 0.7.0.
 
 **Cause.** The former rule is kept, to close its rolled-up times.
 
-**Fix.** A purge forgets a former rule if a finished delete has emptied its series: one with no times and no metric, whose conditions are among the rule's.
+**Test.** The script `purge_leaves_labels`, which is expected to fail. `RollupRulesTest.aPurgeForgetsNoFormerRuleWhateverWasDeleted` guards against the failed fix.
 
-**Test.** `RollupRulesTest.aPurgeForgetsAFormerRuleOnlyIfAllOfItsSeriesAreErased`, which fails without the fix.
+**A fix that was undone.** In 2dcfb9de a purge forgot a former rule if a listed delete seemed to have emptied its series. An independent test found three faults:
 
-**Cost.** None.
+- `purge_forgets_live_rollups`: with retention's clock behind, an earlier delete passed for a later one. Live buckets' times opened, and a write got 204 and never counted.
+- `purge_closes_never_rolled_times`: a rule in force was dropped too, so its series fell under the former default, and raw times got 400.
+- `many_deletes_keep_rule_labels`: after 100 later deletes the label still stayed.
 
-**Left.** The settings cannot tell that a delete by other labels, by metric or by time has emptied a rule, and they list only the latest 100 deletes. Repeating the delete with the rule's labels removes it. Keeping digests in place of the values would cover every case, but needs masked rules with rollups, and was not built.
+The first is worse than the bug.
+
+**Not yet tried.** Keeping digests in place of the values would need no guess, but needs masked rules with rollups.

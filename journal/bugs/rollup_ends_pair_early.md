@@ -10,4 +10,4 @@ Found by an independent test of 0.7.0.
 
 **Test.** `WholeBucketsTest.aPairEndsWhenItsRawPointsDid`, which fails without the fix.
 
-**Cost.** A pair with such a marker stores a second set of columns for counters. Before the finalize a marker that is delayed past the rewrite's end is lost, and the series lasts the look-back.
+**Cost.** A pair with such a marker stores a second set of columns for counters. The fix starts at the finalize. At first it read as one of instants at level 4 too, and an independent test found that this lost a marker that was delayed past the rewrite's end.

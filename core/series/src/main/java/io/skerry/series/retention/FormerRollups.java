@@ -3,11 +3,8 @@ package io.skerry.series.retention;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.format.Since;
-import io.skerry.series.Labels;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /**
  * What may have been rolled up under rules that have since changed. A bucket cannot tell whether it
@@ -30,32 +27,6 @@ public record FormerRollups(List<Former> list) {
     public RollupCutoffs cutoffs() {
       return new RollupCutoffs(new Cutoffs(policies, clockMillis));
     }
-
-    /** Without the rules of whose series a delete has taken all that they may have rolled up. */
-    private Former after(Deletes.Delete delete) {
-      Deletion gone = delete.deletion();
-      if (gone.minNanos() > Long.MIN_VALUE
-          || gone.maxNanos() < TimeUnit.MILLISECONDS.toNanos(clockMillis)
-          || delete.startedAtMillis() < clockMillis) {
-        return this;
-      }
-      // A delete by name may spare a second spelling, which went by the same rule.
-      Predicate<Policy.Rule> stays =
-          rule ->
-              gone.selectors().stream()
-                  .filter(each -> !each.names(Labels.METRIC_NAME))
-                  .noneMatch(each -> rule.selector().conditions().containsAll(each.conditions()));
-      return new Former(
-          policies.stream()
-              .map(
-                  each ->
-                      new Policy(
-                          each.periodMillis(),
-                          each.rules().stream().filter(stays).toList(),
-                          each.rollups()))
-              .toList(),
-          clockMillis);
-    }
   }
 
   /** The cutoffs whose rolled-up times take no writes, whatever retention says now. */
@@ -75,16 +46,6 @@ public record FormerRollups(List<Former> list) {
     if (!isKnown && !inForce.cover(ended)) {
       kept.add(new Former(old.policies(), old.clockMillis()));
     }
-    return new FormerRollups(List.copyOf(kept));
-  }
-
-  /** Forgets the rules whose series the listed deletes have emptied, and so their label values. */
-  FormerRollups withoutErased(Deletes deletes) {
-    List<Former> kept = new ArrayList<>(list);
-    deletes.list().stream()
-        .filter(delete -> delete.id() <= deletes.appliedThrough())
-        .forEach(delete -> kept.replaceAll(each -> each.after(delete)));
-    kept.removeIf(each -> each.cutoffs().levels().isEmpty());
     return new FormerRollups(List.copyOf(kept));
   }
 

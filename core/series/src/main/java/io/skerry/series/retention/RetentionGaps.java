@@ -60,14 +60,11 @@ public record RetentionGaps(long fromNanos, long untilNanos) {
     ClusterSettings settings = deletingNumberedLapses(stored, wallMillis);
     Retention old = settings.get(Retention.SETTING);
     Retention next = old.withoutRemovedRules();
-    if (!next.equals(old)) {
-      settings =
-          withLapse(
-              forgetting(replacing(settings, next), old.purgeable()), old.purgeable(), wallMillis);
+    if (next.equals(old)) {
+      return settings;
     }
-    FormerRollups known = settings.get(FormerRollups.SETTING);
-    FormerRollups former = known.withoutErased(settings.get(Deletes.SETTING));
-    return former.equals(known) ? settings : settings.with(FormerRollups.SETTING, former);
+    ClusterSettings changed = forgetting(replacing(settings, next), old.purgeable());
+    return withLapse(changed, old.purgeable(), wallMillis);
   }
 
   /** Whether {@link #deletingNumberedLapses} has anything to do. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -221,7 +222,7 @@ public final class RollupCutoffs {
 
   private static Stream<Matcher> onNameAsSent(Matcher matcher) {
     return matcher.onMetricName()
-        ? Stream.ofNullable(matcher.requiredValues())
+        ? Optional.ofNullable(matcher.requiredValues()).stream()
             .map(names -> names.stream().map(NameKeptApart::asSent).distinct().sorted().toList())
             .map(names -> Matcher.anyOf(matcher.name(), names))
         : Stream.of(matcher);

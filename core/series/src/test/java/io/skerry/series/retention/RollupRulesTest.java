@@ -214,7 +214,7 @@ class RollupRulesTest {
   }
 
   @Test
-  void aPurgeForgetsAFormerRuleOnlyIfAllOfItsSeriesAreErased() {
+  void aPurgeForgetsNoFormerRuleWhateverWasDeleted() {
     Selector jane = Selector.of(List.of(Matcher.equal("customer", "jane")));
     Selector some = Selector.of(List.of(Matcher.equal("customer", "jane"), Matcher.metric("a")));
     set(jane, DAY, Optional.of(HOURLY));
@@ -222,7 +222,7 @@ class RollupRulesTest {
     run(2 * DAY);
     store(retention().withPolicy(retention().policy().withoutRule(jane)));
     var all = new Deletion(List.of(jane), Long.MIN_VALUE, Long.MAX_VALUE);
-    assertThat(formerAfterPurge(now, all)).isEmpty();
+    assertThat(formerAfterPurge(now, all)).hasSize(1);
     assertThat(formerAfterPurge(NOW, all)).hasSize(1);
     assertThat(formerAfterPurge(now, new Deletion(List.of(some), Long.MIN_VALUE, Long.MAX_VALUE)))
         .hasSize(1);

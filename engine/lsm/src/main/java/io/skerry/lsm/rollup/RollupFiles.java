@@ -80,7 +80,7 @@ public final class RollupFiles {
     series.noteSources(
         range.minNanos(), Math.min(range.maxNanos(), series.throughBucket(lastNanos)), sources);
     unfinished =
-        Stream.of(Selection.Use.INSTANTS, Selection.Use.COUNTERS)
+        Stream.of(storesEnds ? Selection.Use.INSTANTS : Selection.Use.SUMS, Selection.Use.COUNTERS)
             .limit(series.dependsOnUse() ? 2 : 1)
             .map(use -> new SeriesRollup(series, range, use, pairReachNanos, storesEnds))
             .toList();

@@ -90,7 +90,12 @@ public final class BackupScan {
             .get(Retention.SETTING)
             .visible()
             .amongBucketsOf(new RolledUpTimes(catalog.settings()).coarsestMillis());
-    pastGrace = catalog.settings().get(Retention.SETTING).purgeable();
+    pastGrace =
+        catalog
+            .settings()
+            .get(Retention.SETTING)
+            .purgeable()
+            .amongBucketsOf(new RolledUpTimes(catalog.settings()).coarsestMillis());
     lapses = new LapseIndex(catalog.settings().get(Lapses.SETTING));
   }
 

@@ -70,6 +70,7 @@ final class RolledUpRegion {
   private FileSet set = Manifest.empty(0).fileSet();
   private BatchBuilder batch = new BatchBuilder();
   private int names;
+  int formatLevel = Levels.OF_THIS_RELEASE.newest();
   private Cutoffs expiry = Cutoffs.NONE;
   private long coarsestMillis = Duration.ofHours(1).toMillis();
 
@@ -156,7 +157,7 @@ final class RolledUpRegion {
                 coarsestMillis,
                 ReplicaMarks.DEFAULT_INTERVAL,
                 Months.of(Duration.ofDays(1)),
-                Levels.OF_THIS_RELEASE.newest()));
+                formatLevel));
     while (!work.isDone()) {
       work.writeNext(name());
     }

@@ -207,6 +207,19 @@ final class WholeBucketsTest {
   }
 
   @Test
+  void aPairStillEndsIfItIsRolledUpBeforeTheFinalize() throws IOException {
+    region.formatLevel = 4;
+    for (int scrape = 40; scrape > 0; scrape--) {
+      region.write("kwh", "m", "a", APRIL - 2_000 - scrape * 15_000L, 1.0);
+      region.write("kwh", "m", "b", APRIL + 3_000 - scrape * 15_000L, 1.0);
+    }
+    region.write("kwh", "m", "a", APRIL - 2_000, Double.longBitsToDouble(Points.STALE_BITS));
+    region.flush();
+    rollUpTo(MINUTE);
+    assertThat(region.query("kwh", APRIL + MINUTE, APRIL + MINUTE, MINUTE)).isEmpty();
+  }
+
+  @Test
   void aBucketsLastPointKeepsItsType() throws IOException {
     long large = 1L << 60;
     for (int minute = 1; minute <= 60; minute++) {
