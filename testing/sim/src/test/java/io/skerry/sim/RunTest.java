@@ -1,8 +1,7 @@
 package io.skerry.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.sim.faults.CrossedChores;
 import java.util.List;
@@ -45,14 +44,11 @@ final class RunTest {
     assertThat(tally.refused() + tally.inDoubt()).isZero();
   }
 
-  /**
-   * An open bug. A change that only shifts this seed has not fixed it, and must not fail the build.
-   */
+  /** An open bug. A change that only shifts this seed has not fixed it. */
   @Test
   void aReadStillWaitsTooLongInOneStorm() {
-    Throwable failure = catchThrowable(() -> Run.of(800_021_094, Scenario.READ_STORM));
-    assumeTrue(failure != null, "this seed no longer shows the bug, so find another");
-    assertThat(failure).hasMessageContaining("AStormStopsNobody");
+    assertThatThrownBy(() -> Run.of(800_021_094, Scenario.READ_STORM))
+        .hasMessageContaining("AStormStopsNobody");
   }
 
   @Test
