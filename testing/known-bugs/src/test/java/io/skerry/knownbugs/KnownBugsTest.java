@@ -39,6 +39,7 @@ class KnownBugsTest {
         "minio",
         "prometheus",
         "curl",
+        "cc",
         "openssl");
     Process probe = new ProcessBuilder(Script.FOLDER.resolve("probe").toString()).start();
     assumeTrue(probe.waitFor() == 0, "the scripts need root, namespaces and loop devices");

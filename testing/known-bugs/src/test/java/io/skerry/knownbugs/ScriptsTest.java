@@ -18,9 +18,7 @@ class ScriptsTest {
   @Test
   void theKnownIssuesNameEveryScriptAndNoOther() throws IOException {
     String readme = Files.readString(Script.ROOT.resolve("README.md"));
-    String issues =
-        readme.substring(readme.indexOf("## Known issues"))
-            + Files.readString(Script.ROOT.resolve("docs/known-issues.md"));
+    String issues = readme.substring(readme.indexOf("## Known issues"));
     assertThat(
             ISSUE
                 .matcher(issues)

@@ -1,0 +1,33 @@
+"""Late and lost messages are tolerated, and cost time, never a right answer (P6). The last write wins (W9).
+
+There is no proxy. The way to g1 loses a client's packets. The client sends a reading, times out and closes the connection. It resends the reading
+through g2, gets 204, and corrects it, with 204. Then TCP delivers the first copy, which overwrites the correction.
+--control loses no packets.
+"""
+import subprocess, time
+from lib import CONTROL, Cluster, ms, until, verdict
+import socket
+
+nft = lambda rules: subprocess.run(['nft', 'flush ruleset; table inet cut { chain in { type filter hook input priority 0; %s }; }' % rules], check=True)
+c = Cluster(n=(3, 1, 1, 2), regions=1)
+at = ms()
+assert until(lambda: c.write(f'warm v=1 {at}')[0] == 204, 30)
+# One connection was open before the loss began. Of the other, only the SYN gets through.
+clients = {'open': socket.create_connection(('127.0.0.1', c.http('g1'))), 'new': socket.socket()}
+time.sleep(.2)
+if not CONTROL:
+    nft(f'tcp dport {c.http("g1")} tcp flags & syn == 0 drop;')
+clients['new'].connect(('127.0.0.1', c.http('g1')))
+for kind, client in clients.items():
+    body = f'm,connection={kind} v=1 {at}'
+    client.sendall(f'POST /write?precision=ms HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: {len(body)}\r\n\r\n{body}'.encode())
+time.sleep(35)  # the client's timeout, which is past the 30 s in which a write may still be stored
+for kind, client in clients.items():
+    client.close()
+    for value in 1, 2:
+        assert c.write(f'm,connection={kind} v={value} {at}', 'g2')[0] == 204
+nft('')
+stored = lambda: {key: points[at] for key, points in c.export('m_v', 'g2')[1].items()}
+until(lambda: 1 in stored().values(), 5 if CONTROL else 30)
+time.sleep(3)
+verdict(1 in stored().values(), f'1 was given up after 35 s, resent with 204, and corrected to 2 with 204; now stored: {stored()}')
