@@ -212,3 +212,11 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [What 0.6.0's fixes cost on the write path](write-path-cost-of-0.6.0.md)
 - [The write path of 0.7.0 beside 0.6.0](write-path-of-0.7.0.md)
 - [An independent check of 0.7.0](promise-check-of-0.7.0.md)
+- [Independent tests for 0.8.0](tests-for-0.8.0.md)
+- [Applying a large entry in slices](large-entries.md)
+- [Whose body is refused when memory runs out](request-memory.md)
+- [A bucket is an interval](buckets-as-intervals.md)
+- [A spelling belongs to a series](spellings-by-series.md)
+- [A JSON line says which label is its replica](replicas-in-lines.md)
+- [A table is data, and no cache](tables-are-data.md)
+- [What 0.8.0's fixes cost](cost-of-0.8.0.md)

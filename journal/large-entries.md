@@ -30,3 +30,8 @@ Only the last was built.
 
 A leader numbers and logs a request's part in one turn, before the acknowledgement. It also walks the heads of all an entry's rows once, for their times. Neither spells out a name.
 Many entries of just under 1 MiB that commit together are applied together.
+
+## The seeds of `GrownRequestsTest`
+
+Nine heavy shapes together were not rolled up within the test's 120 s, and lighter default seeds were chosen after that. An independent test gave those nine 30 minutes. They passed in 588 s, with steady progress, and a separate rollup of 1.2M series took 79 s against 76 s on 0.7.0.
+So the lighter seeds hide no failure of that case, but the build does not run most heavy shapes. `-Dskerry.shapes=44,20,138,104,14,12,10,95,39` does, given a longer wait.

@@ -5,51 +5,94 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 
 ## With a script that still shows the bug
 
+- [Open: a whole URL as a request's target gets 404](absolute_target_gets_404.md)
+- [Open: the audit's digests can be guessed](audit_digests_are_guessable.md)
+- [Open: cached files cannot be read without their volume](cached_files_unreadable_without_volume.md)
 - [A region that could not flush refused every shuffled write](closed_region_refuses_shuffled_writes.md)
+- [Open: a damaged audit page lets a restore bring erased points back](damaged_audit_page_revives_erased.md)
+- [Open: a delete before the finalize leaves part of a bucket](delete_before_finalize_leaves_bucket.md)
 - [A delete waits for the other regions of a split](delete_waits_for_split_sibling.md)
+- [Open: deleting the last rolled-up bucket uncovers a twin](deleted_last_bucket_uncovers_twin.md)
 - [Open: a founder's drain returns after a split's put that failed but landed](drain_returns_beside_unanswered_split.md)
 - [An export fails through a link into a folder that is not writable (open)](export_fails_through_link_into_closed_folder.md)
+- [Open: failed credentials are not counted as failures of the store](failed_credentials_not_counted.md)
+- [Open: a failover fails large listings and spilled queries](failover_fails_series_and_spilled_reads.md)
+- [Open: a failover lifts the limit on new series](failover_lifts_series_limit.md)
 - [Open: `hung_uploads_stop_shuffled_writes`](hung_uploads_stop_shuffled_writes.md)
 - [Open: `idle_topic_on_other_log_nodes`](idle_topic_on_other_log_nodes.md)
+- [An InfluxDB delete takes a series of another spelling that begins meanwhile](influx_delete_races_new_spelling.md)
+- [Open: an InfluxDB delete takes a spelling that it cannot see](influx_delete_takes_unseen_spelling.md)
 - [SIGTERM to a storage node broke exports](known_export_breaks_on_sigterm.md)
 - [OTLP resources that differ in spelling or type share a series](known_otlp_resources_share_series.md)
 - [A split in a store outage leaves its range unreadable](known_split_unreadable_in_store_outage.md)
 - [A failover in a store outage waits for the store](known_storage_dies_in_store_outage.md)
 - [Open: two cloned voters make two quorums](known_two_cloned_voters.md)
+- [Open: a replica's backlog undoes a correction](lagging_replica_undoes_correction.md)
 - [Open: `large_failover_waits_for_flushes`](large_failover_waits_for_flushes.md)
+- [Open: a write that the network delays undoes a correction](late_write_undoes_correction.md)
 - [Open: `light_writers_first_request_refused`](light_writers_first_request_refused.md)
+- [Further spellings of a known series do not count as new series](line_spellings_pass_series_limit.md)
 - [Open: `log_restart_at_the_moment_of_a_death`](log_restart_at_the_moment_of_a_death.md)
-- [Deletes hide a pair's sample outside their ranges](pair_delete_hides_sample_outside.md)
+- [Open: a manifest that is lost just after its flush goes unnoticed](lost_manifest_unnoticed.md)
+- [Open: one replica matcher makes a whole restore give copies](match_restore_mixed_selectors.md)
+- [Open: voids of 0.6.0 keep an erased series' labels](old_voids_outlive_purge.md)
+- [Deltas of several workers replaced each other](otlp_deltas_overwrite.md)
+- [The OTLP counters `jobs` and `jobs.total` were one series](otlp_metric_names_merge.md)
+- [Open: writes that overload refuses are not counted](overload_503s_not_counted.md)
+- [perseded by [one rule that goes by timestamps](../ha-pairs-by-timestamps.md).](pair_delete_hides_sample_outside.md)
 - [Open: a pair's newest scrape can count once too often](pair_newest_scrape_counted_twice.md)
-- [Open: under wide skew, an export or a subquery shows a counter fall](pair_skew_lowers_raw_counter.md)
+- [Open: daily polls count twice unless their interval is declared](pair_rare_polls_counted_twice.md)
+- [perseded by [one rule that goes by timestamps](../ha-pairs-by-timestamps.md).](pair_skew_lowers_raw_counter.md)
+- [Open: a paused gateway refuses a token that is under its limit](paused_gateway_refuses_token_under_limit.md)
 - [Founders that die between the placing and the opening of a split's children stop flushes](placed_children_stop_flushes.md)
+- [A purge leaves a hash of an erased series](purge_keeps_spelling_hash.md)
+- [Open: a removed rule's labels outlive a purge](purge_leaves_labels.md)
+- [Open: a purge waits after an unrelated split](purge_stalls_after_unrelated_split.md)
 - [Open: the wait for a place uses up a read's minute, and old rows pass the limit](queued_read_frees_old_rows.md)
 - [Open: `refused_manifests_stop_shuffled_writes`](refused_manifests_stop_shuffled_writes.md)
+- [Open: a reloaded token's first loss raises no alert](reloaded_token_misses_first_alert.md)
 - [Open: `restore --match` cannot bring rollups back](restore_match_refused_for_rollups.md)
+- [Open: a short rollback of every disk goes unseen](short_rollback_goes_unseen.md)
+- [Open: two restarts under skew count wrongly](skewed_double_restart_counts_twice.md)
 - [Open: old rows pass the limit on new series after a read that failed slowly](slow_failure_frees_old_rows.md)
 - [Open: a store that takes 12 to 15 s for each read fails every export of uncached files](slow_store_fails_every_export.md)
+- [Open: a sparse range query is refused](sparse_range_query_refused.md)
+- [Open: a split breaks a slow export](split_breaks_slow_export.md)
+- [Open: a staggered restart loses the placement](staggered_restart_loses_placement.md)
 - [Open: `stuttering_heir_not_set_aside`](stuttering_heir_not_set_aside.md)
 - [In a store outage a tied region fails over past its follower](tied_region_passes_over_follower.md)
+- [Open: a twin in a missing file outlives its delete](twin_survives_in_missing_file.md)
 - [Open: old rows pass the limit on new series while their files cannot be read](unreadable_file_lets_old_rows_pass.md)
+- [One unreadable sector keeps a log node from starting](unreadable_sector_stops_log.md)
+- [Open: a write token can learn which series exist](write_token_learns_of_series.md)
 
 ## The others, by name
 
 - [`absent_over_time` refuses a nested subquery that 0.5.0 answers](absent_over_nested_subquery_refused.md)
+- [An accepted loss brought expired points back](accepted_loss_revives_expired.md)
 - [`--accept-data-loss` took merged files for lost](accepting_restore_drops_merged_files.md)
 - [The rule that an upgrade added kept the old default for good](added_rule_outlasts_longer_default.md)
+- [An empty or repeated tenant header reached other dbs](ambiguous_tenant_header_crosses_dbs.md)
+- [A write token could list every tenant](any_token_lists_dbs.md)
 - [The audit omitted a recent purge of an old delete](audit_omits_recent_purge.md)
 - [The stored series of a backlog counted as new after a move](backfill_counted_new_after_move.md)
 - [A backlog after a pause undid corrections](backlog_after_pause_undoes_correction.md)
 - [A backlog's reads of older files let another region's new series pass the limit](backlog_frees_other_regions_series.md)
 - [Backups from before the finalize keep a delete's expression in clear](backup_catalog_keeps_clear_expression.md)
 - [A backup copies a masked page to where 0.5.0's backups need it in clear](backup_copies_masked_page_for_last_release.md)
+- [A backup never ended](backup_never_ends.md)
 - [A backup left out a region whose manifest was lost](backup_omits_region_without_manifest.md)
 - [A backup took an older manifest for the newest](backup_takes_older_manifest.md)
+- [A log node with a bad sector in a floors file never trimmed](bad_floor_sector_stops_trimming.md)
+- [Seven bugs before the finalize from 0.6.0](before_the_finalize_from_0.6.0.md)
 - [`skerry bench` let its timestamps fall behind the clock](bench_timestamps_fall_behind.md)
+- [A bucket expired with its first point](bucket_expires_before_its_points.md)
 - [A node that was short of memory never purged](busy_node_never_purges.md)
 - [A gateway that was called down outlived all that knew the election](called_down_gateway_outlives_election.md)
 - [Calm buffers kept a replay from its room](calm_buffers_block_replay.md)
 - [`status/tsdb` lost metrics with long names](cardinality_low_for_long_names.md)
+- [A matcher that was carried to every selector ended a gateway](carried_filter_ends_gateway.md)
+- [Two changes of resolution hid two thirds of a sum](changed_resolution_loses_buckets.md)
 - [The check for clashing names forgot after 16 sets of fields](clash_guard_forgets_early.md)
 - [The check for clashing names refused points that clashed with nothing stored](clash_with_point_not_stored.md)
 - [Clocks that went back uncovered leftovers, with no warning](clocks_set_back_show_leftovers.md)
@@ -70,33 +113,46 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Failovers to a dead node were listed as under way](console_shows_moves_of_dead_nodes.md)
 - [Regions without a leader showed their last write rates](console_shows_rates_of_dead_nodes.md)
 - [A change of time zone moved a fixed start](console_zone_moves_fixed_start.md)
+- [A cut between the controller and a log leader never healed](controller_cut_from_log_leader.md)
 - [A controller that the store refused stayed active](controller_without_store_stays_active.md)
 - [A copied cluster passed for the original, and pruned its backups](copied_cluster_prunes_originals_backups.md)
+- [A copied log directory started beside its silent original](copied_log_starts_if_handshake_passes.md)
+- [A copied pair hid a reading](copied_pair_hides_reading.md)
 - [A delete that was purged during a copy was never applied](copy_misses_delete_purged_meanwhile.md)
 - [A copy passed for the original while that pruned](copy_passes_while_original_prunes.md)
+- [A copy pruned the original's backups](copy_prunes_backups_before_finalize.md)
 - [`count_values` kept a label that its `without` names](count_values_keeps_dropped_label.md)
 - [A controller that was cut from its standby and the store stayed active](cut_controller_without_store_stays_active.md)
 - [Two controllers that were cut from each other took turns](cut_controllers_take_turns.md)
 - [A gateway that was cut from the controller served by replaced settings](cut_gateway_keeps_old_settings.md)
 - [A storage node that was cut from the controller dropped a backfill](cut_storage_drops_backfill.md)
+- [A half-written tokens file freed a confined token](cut_tokens_file_lifts_confinement.md)
 - [Damage that a log node found as it started raised no alert](damage_at_start_raises_no_alert.md)
 - [A backup copied a damaged audit page over the good one](damaged_audit_page_spoils_backups.md)
 - [One bad bit in a claim stopped every backup](damaged_claim_stops_backups.md)
 - [A damaged file made a node rewrite a later file without end](damaged_file_starts_endless_merges.md)
 - [One damaged file stopped a region's merges and every purge](damaged_file_stops_merges.md)
 - [A damaged manifest kept the gateways unready for five minutes](damaged_manifest_unreadies_gateways.md)
+- [One tag with a dash ended Prometheus' alerts](dashed_tag_ends_prometheus_alerts.md)
 - [A token of one db was shown other dbs' purged deletes](db_token_lists_others_deletes.md)
 - [A tenant's delete showed in a neighbour's list](db_token_sees_neighbours_delete.md)
 - [Two storage nodes that died together left harmless regions held](dead_follower_gets_region_held.md)
 - [A delete just after the finalize was audited in clear](delete_after_finalize_audited_in_clear.md)
 - [The audit kept in clear the expression of a delete from before the finalize](delete_before_finalize_audited_in_clear.md)
+- [A delete missed the bucket that it cut](delete_misses_rolled_up_bucket.md)
 - [A delete was refused as a late copy after a controller's clock was ahead](delete_refused_after_clock_step.md)
 - [A delete that waits out a lease runs twice if the controller changes](delete_runs_twice_after_takeover.md)
+- [A delete took another scrape for a twin](delete_takes_another_scrape_as_twin.md)
+- [A delete took a lone event for a twin](delete_takes_lone_reading_as_twin.md)
+- [A deleted bucket's first point kept its labels](deleted_bucket_keeps_labels.md)
 - [Look-ups named a series that had no points left](deleted_series_still_listed.md)
 - [Listings failed after a delete in a series of long texts](deleted_text_fails_listings.md)
+- [A delta that was resent across the finalize counted twice](delta_resent_across_finalize_doubles.md)
+- [Deltas of round lengths replace each other](deltas_of_round_lengths_overwrite.md)
 - [A deposed leader's late append put erased points back in the log's journals](deposed_leader_logs_erased_points.md)
 - [A deposed leader reported a purge as done](deposed_leader_reports_purge_done.md)
 - [A doubled slash made a full store look empty](doubled_slash_empties_listings.md)
+- [A drain returned while the node still led a region](drain_returns_while_caretaker_leads.md)
 - [An empty log node's drain got no answer in a store outage that met the end of a split](drain_waits_for_finished_split.md)
 - [A drain counted a sick node as a taker](drain_without_taker_hangs.md)
 - [Two drains returned while a split was naming their nodes as founders](drained_founders_block_split.md)
@@ -112,11 +168,15 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [What an interrupted backup had copied stayed for good](erased_points_stay_in_backup_target.md)
 - [Erased points stayed in a target's `.staging`](erased_points_stay_in_target_staging.md)
 - [One cluster's erasure displaced another's with the same id](erasures_of_two_clusters_share_ids.md)
+- [Escaped names were escaped again](escaped_names_doubled_or_hidden.md)
+- [A name beside its escaped form failed Prometheus 2's rule](escaped_twin_fails_prometheus_rule.md)
 - [Certificates expired unseen, and renewing them stopped writes](expired_certificates_unseen.md)
+- [Times whose rollups had expired stayed closed](expired_rollup_time_never_reopens.md)
 - [An export failed in a folder that could not be listed, and with a long name](export_fails_in_write_only_folder.md)
 - [A finished export was empty after a loss of power](export_file_not_synced.md)
 - [A slow export held up a purge](export_holds_up_purge.md)
 - [`import` refused its own export of early 1970, long names or many labels](export_not_importable.md)
+- [An export left out what an unreadable sector held, and exited with 0](export_silent_on_unreadable_sector.md)
 - [An export through a link made a private file readable](export_through_link_widens_mode.md)
 - [A copy through a gateway of 0.4.0 was not exact](export_through_old_gateway_not_exact.md)
 - [`export -o /dev/stdout >> file` emptied the file](export_to_descriptor_truncates.md)
@@ -124,18 +184,23 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [From a folder that cannot be listed, an export or a backup went under /tmp](export_vanishes_from_write_only_folder.md)
 - [An export waited too long for a silent store](export_waits_on_silent_store.md)
 - [A query with several `extra_filters\[\]` showed half of a batch](extra_filters_two_snapshots.md)
+- [A failed index left a file of runs that no purge deleted](failed_index_leaves_erased_runs.md)
 - [A failed `init` left its retention to the next](failed_init_leaves_retention.md)
 - [One failed read let old rows pass the limit on new series during the next](failed_read_frees_old_rows.md)
+- [A recovery that failed left labels which no purge removed](failed_recovery_keeps_erased_labels.md)
 - [A `--failure-timeout` over 6 s had no effect](failure_timeout_capped_at_six_seconds.md)
 - [Open: a short query of a fast pair fails within 32 minutes of a correction](fast_pair_fails_query_beside_correction.md)
 - [A short query of a fast pair failed beside what 0.5.0 had stored](fast_pair_fails_query_in_upgrade.md)
 - [A short query of a fast pair was refused](fast_pair_fails_short_query.md)
 - [A finalize ended a new node that was just starting](finalize_fences_starting_node.md)
+- [A first flush's table passed for a lost manifest](first_flush_table_taken_for_lost_manifest.md)
 - [A first flush was taken for a lost manifest](first_flush_taken_for_lost_manifest.md)
 - [Old rows passed the limit on new series if a leader was asked about them first](first_old_rows_pass_series_limit.md)
 - [The read that ended a handshake was not counted](first_read_not_counted.md)
+- [A topic's hand-over was reported as an outage](first_split_reported_as_outage.md)
 - [A cluster's first split was reported as an outage](first_split_shown_as_outage.md)
 - [A flag turned off the switch that the settings had turned on](flag_inverts_setting.md)
+- [A node that came and went stopped a new controller's failovers](flapping_node_stops_failover.md)
 - [After a failover, calm regions' reads waited for a flood's flushes](flood_failover_holds_other_reads.md)
 - [Each change of leader restarted a region's flush age](flush_age_moves.md)
 - [The notes of flushes took all of a controller's blocking threads](flush_notes_starve_controller.md)
@@ -143,6 +208,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A flush wrote a file that no query could open](flushed_file_too_big_to_open.md)
 - [In the simulator, a follower's read meets a deleted file](follower_read_outlives_short_deletion_delay.md)
 - [A follower without its store fails reads](follower_without_store_fails_reads.md)
+- [Followers without tables stopped unseen](followers_without_tables_stop_unseen.md)
 - [`force-recovery --all-topics` left out a demoted survivor](force_all_topics_drops_survivor.md)
 - [Open: before the finalize, a forced recovery can take another history's manifest](forced_recovery_before_finalize_takes_other_manifest.md)
 - [Entries written just after the finalize could not be read past a lost one](forced_recovery_drops_entries_after_finalize.md)
@@ -153,17 +219,22 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A region stayed unreadable after a forced recovery if its survivor lacked an entry](forced_recovery_leaves_region_unreadable.md)
 - [A forced recovery replayed one history's entries over another's manifest](forced_recovery_replays_other_history.md)
 - [A forced recovery replayed another history's entry after a finished delete](forced_recovery_shows_deleted_point.md)
+- [A forced recovery put a point in another series](forced_recovery_swaps_series.md)
 - [Open: a forced recovery takes a lower epoch's manifest for one of its own history](forced_recovery_takes_lower_epochs_manifest.md)
 - [Another file's block in `floors-0` ended a log node](foreign_floors_file_stops_log_node.md)
 - [A change did not wait for a gateway that had been forgotten](forgotten_gateway_misses_change.md)
 - [A forgotten node of an earlier release rejoined a finalized cluster](forgotten_old_node_rejoins.md)
 - [A form ended at its first `#`](form_cut_at_hash.md)
+- [format_query gave an info call that did not parse](format_query_breaks_info.md)
 - [A delete does not wait for a follower of an earlier controller](former_follower_shows_deleted_points.md)
+- [A delete by a label that 0.6.0 had ended took both replicas](former_label_delete_takes_both.md)
 - [A founder that died just before a split blocked it for good](founder_dies_before_new_topic.md)
 - [A founder that died while a topic's birth was being stored stopped it for good](founder_dies_during_birth.md)
 - [A mistaken start took a founding log node's id for good](founder_id_taken_for_good.md)
 - [Long field names escaped flow control, and ended a gateway](frame_of_long_names.md)
 - [A copy made since the latest backup pruned the original's backups](fresh_copy_prunes_originals_backups.md)
+- [A gateway with full caches died of a burst](full_caches_end_gateway.md)
+- [Two full followers stopped a topic](full_followers_stop_topic.md)
 - [Admitted writes ended in doubt though the log had room for them](full_leader_keeps_admitted_writes.md)
 - [A full learner was promoted beside a spare with room](full_learner_is_promoted.md)
 - [A large log disk that other files filled stayed full](full_log_disk_stays_full.md)
@@ -173,12 +244,17 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Gateways overshot the log's reserve](gateways_overshoot_log_reserve.md)
 - [Two gateways ended each other's rule for a renamed bucket](gateways_overtake_each_others_rule.md)
 - [Labels that a join copied ended the gateway](group_left_labels_fill_gateway.md)
+- [A cached panel that had grown got 503](grown_cached_panel_fails.md)
 - [A gzip body of empty members held up other large writes](gzip_empty_members_hold_parser.md)
 - [A damaged gzip member was judged by a later one's trailer](gzip_fast_path_drops_members.md)
 - [Damage between gzip members dropped the rest behind a success](gzip_tail_silently_dropped.md)
 - [A write whose client shut its sending side was dropped](half_closed_write_is_dropped.md)
+- [A gateway that missed a finalize deleted another spelling](half_finalize_delete_takes_spelling.md)
+- [A half-written file of authorities was taken](half_written_authorities_are_reloaded.md)
+- [A harmless field with colons had its line refused](harmless_field_refuses_line.md)
 - [A controller blamed a healthy machine as its own cut healed](healing_cut_blames_machine.md)
 - [Harmless regions stayed held after a change of controller](held_for_good_after_controller_restart.md)
+- [A held region filled the log's disks](held_region_fills_log.md)
 - [A delete took a sample for the twin of a hidden leftover](hidden_leftover_voids_backfill.md)
 - [A client of HTTP/1.0 got chunk sizes among its rows](http10_client_gets_chunks.md)
 - [Pipelining over HTTP/1.0 cuts an export's end](http10_pipelining_cuts_export.md)
@@ -190,8 +266,16 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [An idle topic stopped waiting for the topic that would have exposed its old disks](idle_topic_outwaits_its_neighbour.md)
 - [`import` let an earlier line win](import_lets_earlier_line_win.md)
 - [`import` named only some of the lines that it left out](import_names_only_some_lines.md)
+- [An import renamed a live sender](import_renames_upgraded_sender.md)
+- [An import lost corrections of a pair](import_reorders_pair_and_correction.md)
+- [An import turned NaNs into stale markers](import_turns_nan_run_into_markers.md)
+- [A restored pair's twin outlived a delete](imported_pair_twin_uncovered.md)
+- [An InfluxDB delete took series of another measurement](influx_delete_takes_other_spelling.md)
+- [info took its labels from the wrong time](info_reads_labels_at_wrong_time.md)
 - [Open: a region that is held by mistake can be unreadable for 20 s](innocent_region_held_for_twenty_seconds.md)
 - [InfluxDB's Java client for 1.x resent a batch with one bad point at every flush](java_client_repeats_partial_write.md)
+- [A join missed partners from before the replica label](join_across_replica_label_misses_partners.md)
+- [A join with many short-lived partners held a scan's thread](join_with_churn_holds_scan_thread.md)
 - [`--keep` deleted another store's files](keep_deletes_store_under_backup_folder.md)
 - [A prune failed a backup that overlapped it](keep_fails_overlapping_backup.md)
 - [The audit kept a delete's regular expression in clear](known_audit_reveals_erased_value.md)
@@ -231,6 +315,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [`/labels` listed `__name__` after every series was deleted](labels_lists_name_after_delete.md)
 - [A large entry was sent again while it was still on the wire](large_append_sent_many_times.md)
 - [vmctl's batch got 413 when it all went to one region](large_batch_for_one_region_refused.md)
+- [Large bodies starved each other](large_bodies_starve_each_other.md)
 - [A large pipelined write outlasted a pause](large_pipelined_in_pause_undoes_correction.md)
 - [A short query with a huge plan ended its gateway](large_plan_kills_gateway.md)
 - [One large plan made all other reads fail](large_plan_stops_all_reads.md)
@@ -238,71 +323,112 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Many large requests at once ended the log nodes](large_writes_kill_log_nodes.md)
 - [Large writes ended log nodes with a small heap](large_writes_kill_small_log_heap.md)
 - [0.5.0 restored a backup that it cannot read](last_release_restores_pairs.md)
+- [A delete that was held up in its handshake took later writes](late_delete_takes_later_writes.md)
 - [A region that killed its leaders late hid behind one that failed over with it](late_killer_hides_behind_neighbour.md)
 - [A region whose leaders died over 5 s after its replay was never held](late_killer_region_never_held.md)
+- [A pair's delayed marker hid newer points](late_pair_marker_leaves_cache_stale.md)
+- [An upload that timed out outlived a purge](late_put_outlives_purge.md)
 - [A restore's late DELETE took a file of the new cluster](late_restore_delete_takes_new_file.md)
+- [Late writes made a cached join time out](late_writes_break_cached_join.md)
 - [Two latest log disks were set aside for one old one](latest_disks_set_aside_for_old_one.md)
 - [A selector in Latin-1 deleted the series that it was to spare](latin1_selector_deletes_spared_series.md)
 - [One line from the JVM made the launcher exit with 0](launcher_exits_0_on_jvm_output.md)
 - [A light writer was refused with a flood from its address](light_writer_waits_with_flood.md)
+- [Listing series with long names ended a gateway](listing_long_names_ends_gateway.md)
+- [An OTLP series was forgotten while it was written, and then renamed](live_spelling_loses_its_name.md)
 - [A drain onto a full spare neither ended nor said why](log_drain_onto_full_spare_hangs.md)
 - [A log drain returned before the removal was stored](log_drain_returns_early.md)
 - [Up to half of a lone sender's samples were hidden after an upgrade](lone_replica_hidden_behind_balancer.md)
 - [A long history could not be read](long_history_unreadable.md)
 - [Two series with long labels made their file unreadable](long_labels_spoil_file.md)
+- [Long labels made a file of rollups unreadable](long_labels_spoil_rollups.md)
 - [A very long value of a partition label got 500](long_partition_value_gets_500.md)
+- [Prometheus 3 counted a long series twice](long_series_doubled_by_remote_read.md)
+- [A longer period made a rule forget its rollups](longer_period_forgets_rollups.md)
 - [Look-ups rounded `start` up, past points](lookup_start_rounded_up.md)
 - [A storage node that was slow only towards the log was never set aside](lossy_link_to_log_never_set_aside.md)
+- [A lost page of the audit was forgotten](lost_audit_page_forgotten.md)
 - [A target that had lost an audit page passed `--verify`](lost_audit_page_passes_verify.md)
 - [A splitting region with a lost entry stayed unreadable](lost_entry_in_splitting_region.md)
+- [One lost table stopped a region](lost_table_stops_region.md)
 - [No critical alert fired when all replicas of a topic were down](lost_topic_raises_no_alert.md)
+- [Alerts ended when one vmalert died](lost_vmalert_resolves_alerts.md)
 - [Low log disks stopped the failover that would have freed them](low_disks_stop_the_controller.md)
+- [A sender with many names stalled storage nodes for 20 s](many_names_stall_storage.md)
 - [Nine shortenings in one grace made retention forget what it had dropped](many_rules_then_longer_retention_shows_gaps.md)
 - [The fivefold wait for a mass silence ended at 6 s, or at one failure timeout](mass_silence_ends_at_one_timeout.md)
 - [The wait in a mass silence ended once a third of the nodes were back](mass_silence_ends_with_first_back.md)
 - [`restore --match` applied the receiver's erasures from before the backup](match_restore_applies_older_erasure.md)
 - [`restore --match` applied the receiver's plain deletes](match_restore_applies_receivers_delete.md)
+- [A restore doubled daily polls](match_restore_doubles_rare_polls.md)
+- [A restore doubled series from before the replica label](match_restore_doubles_series_older_than_label.md)
+- [A restore did not name a delete that it undid](match_restore_hides_undone_delete.md)
+- [A restore from an old backup ignored a matcher on the replica](match_restore_ignores_replica_matcher_on_old_backup.md)
+- [A restore left a bad value in a replica's gap](match_restore_keeps_bad_value_in_gap.md)
+- [`restore --match` left out the bucket that the cutoff cut](match_restore_omits_cut_bucket.md)
+- [`restore --match` left out points in their grace](match_restore_omits_points_in_grace.md)
+- [A gateway of 0.7.0 refused every restore](match_restore_refused_by_old_gateway.md)
+- [`restore --match` reported deletes that it had not undone](match_restore_reports_unrelated_deletes_undone.md)
 - [A region that always had a merge due never purged](merges_starve_purge.md)
 - [A locale that was not installed garbled selectors](missing_locale_garbles_selectors.md)
+- [The manual's monthly bills lost the energy of a gap](monthly_bills_lose_energy_in_gap.md)
+- [Short queries with monthly steps ended a gateway](monthly_steps_end_gateway.md)
+- [A month's last bucket showed as two](months_last_bucket_is_split.md)
 - [A move was declined beside quick flushes](move_declined_beside_quick_flushes.md)
+- [A move left a region's follower in its leader's zone](move_leaves_follower_in_leaders_zone.md)
 - [`restore --match` brought erased points back into a moved cluster](moved_cluster_restores_erased_by_clock.md)
+- [A moved delta escaped exports, deletes and corrections](moved_delta_escapes_its_time.md)
 - [A look-up listed the marks of replicas](nameless_label_lists_marks.md)
+- [An authority's namesake hid its expiry](namesake_authority_hides_expiry.md)
 - [A new certificate authority stopped writes, with no cause shown](new_authority_stops_writes.md)
 - [The first backup after the finalize spoilt the older ones for 0.5.0](new_backup_spoils_audit_for_last_release.md)
 - [`up` and `init` formatted a store of backups](new_cluster_overwrites_backups.md)
 - [A new controller answered 404 to the move of a split's child](new_controller_denies_split_region.md)
 - [A follower that had just restarted showed deleted points](new_follower_shows_deleted_points.md)
 - [An expression that only the new engine takes stopped a node that was rolled back](new_regex_breaks_rollback.md)
+- [OTLP spellings made any number of series under a limit](new_spellings_pass_series_limit.md)
 - [A gateway out of descriptors takes a pause's backlog for new](no_descriptors_undo_correction.md)
 - [A node that a gateway of 0.5.0 had forgotten ran on after the finalize](node_forgotten_by_old_gateway_outlives_finalize.md)
+- [Under nohup a revoked token went on working](nohup_keeps_revoked_token.md)
 - [A token outside ASCII got 401 as Bearer or Token](non_ascii_token_gets_401.md)
+- [0.6.0 misread a restored erasure by replica](old_backup_with_replica_erasure_misread_after_rollback.md)
+- [A delete's id was forgotten within a minute](old_delete_id_runs_again.md)
 - [A disk from before a forced recovery replaced later writes](old_disk_after_forced_recovery.md)
 - [The last release's force-recovery had flushed files deleted](old_force_recovery_deletes_flushed_files.md)
 - [Open: beside a new gateway, an old one answers a standby's write with one 504](old_gateway_fails_standby_beside_new.md)
 - [An old namesake held up `upgrade --finalize`](old_namesake_blocks_finalize.md)
 - [An old node that started as it was forgotten was missed by `upgrade --finalize`](old_node_starts_as_it_is_forgotten.md)
+- [An old recovery gave up later writes](old_recovery_gives_up_later_writes.md)
 - [A cluster that 0.4.0 restored kept a purged delete's points](old_restore_keeps_missed_delete.md)
 - [One old row and one unreadable file stopped a sender's live series](old_row_and_bad_file_block_known_series.md)
 - [Old rows passed the limit on new series while the store was slow](old_rows_pass_series_limit.md)
+- [One lost entry cost all later rows](one_lost_entry_drops_all_later_rows.md)
 - [One missing file cost a restored region all its others](one_missing_file_drops_restored_region.md)
 - [One short key among long ones failed scans](one_short_key_fails_scans.md)
 - [One region that could not open kept every gateway unready](one_unopened_region_unreadies_gateways.md)
+- [One line from another db took a tenant's series out of its sums](other_db_renames_metric.md)
 - [One site's pending deletes made another's reads time out](other_regions_deletes_slow_reads.md)
 - [Eight OTLP requests of 8 KB ended a gateway](otlp_attribute_kills_gateway.md)
 - [The check for clashing names dropped a whole histogram](otlp_clash_drops_whole_histogram.md)
+- [Two OTLP spellings in one request were no longer reported](otlp_clash_in_request_unreported.md)
 - [An OTLP histogram without its last bucket was dropped](otlp_histogram_without_last_bucket.md)
 - [Huge OTLP attributes that differed shared a series](otlp_huge_attributes_share_series.md)
 - [One odd attribute refused a whole OTLP request in JSON](otlp_json_one_attribute_refuses_all.md)
+- [`partialSuccess` counted each bucket of a histogram](otlp_miscounts_rejected_histograms.md)
 - [A sender's own `target_info` was left out under a 200](otlp_own_target_info_not_counted.md)
 - [A replaced OTLP histogram counted once for each of its series](otlp_replaced_histogram_miscounted.md)
+- [An OTLP sender that became an HA pair was renamed](otlp_replica_label_renames_series.md)
 - [In one OTLP request, a replica's sample replaced its later correction](otlp_request_orders_copies_by_first_mention.md)
+- [An OTLP sender that changed only a spelling was renamed for good](otlp_sender_upgrade_renames_series.md)
 - [OTLP answered 200 when a limit had left out every point](otlp_success_with_nothing_stored.md)
 - [Two exports to one name garbled the file](overlapping_exports_garble_file.md)
+- [A list of overwritten points killed a storage node](overwritten_list_kills_node.md)
 - [A restore from a cluster's own store took an older manifest for the newest](own_store_restore_takes_older_manifest.md)
 - [Open: a backlog before the finalize counts twice beside what 0.5.0 had stored](pair_backlog_counted_twice_before_finalize.md)
 - [A gauge's blip hid two minutes of the other replica](pair_blip_hides_other_replica.md)
 - [A claim hid a correction](pair_claim_hides_correction.md)
 - [Corrections of a pair's points hid the points between them](pair_correction_hides_neighbours.md)
+- [A correction hid another scrape](pair_correction_hides_other_scrape.md)
 - [A pair's correction of an unmarked point never showed](pair_correction_never_shows.md)
 - [Open: a pair counts too often behind a balancer over gateways of both releases](pair_counted_twice_behind_balancer.md)
 - [Open: a pair is counted twice while gateways of both releases run](pair_counted_twice_by_old_gateway.md)
@@ -311,10 +437,12 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A dead replica's last sample hid the survivor's stale marker](pair_death_hides_stale_marker.md)
 - [The second replica's last sample could stay hidden for good](pair_delete_hides_point_before.md)
 - [Deleting a pair's sample uncovered its twin](pair_delete_uncovers_twin.md)
+- [One replica's failed scrape reset an alert in Prometheus](pair_failed_scrape_resets_prometheus_alert.md)
 - [A counter that seldom rises faked a reset in a pair](pair_fakes_reset_within_skew.md)
 - [A sample half an hour away hid a stale marker](pair_far_sample_hides_stale_marker.md)
 - [Open: two samples of a gauge can be hidden at a change of replica](pair_hides_gauge_dip.md)
 - [One late scrape made a pair count a scrape twice](pair_late_scrape_counted_twice.md)
+- [A late scrape counted twice](pair_late_scrape_doubles.md)
 - [A short export of a pair's long texts lost a sample](pair_long_text_depends_on_range.md)
 - [A takeover lost the series whose timestamps lag](pair_loses_lagging_series.md)
 - [A pair's margin could end among deleted points](pair_margin_ends_in_deleted_points.md)
@@ -324,10 +452,14 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A short read of a pair showed a sample that a long one hid](pair_short_read_misses_corrections.md)
 - [A silence inside one batch was never filled](pair_silence_within_batch.md)
 - [Skew of over two intervals faked a counter's reset](pair_skew_fakes_reset.md)
+- [Skew lowered an increase across a reset in a gap](pair_skew_lowers_increase.md)
+- [Skew made one reset count twice](pair_skewed_reset_counts_twice.md)
 - [Replicas that cut their batches differently lost a series](pair_split_by_batch_labels.md)
 - [A stale marker at the finalize ended a series that the other replica went on with](pair_stale_marker_at_finalize.md)
+- [A deleted reading came back from the other replica](pair_twin_uncovered.md)
 - [A purge left the labels of a pair that had no point](pair_void_outlives_purge.md)
 - [Writes on their way together each paid for the same new series](parallel_writes_count_series_again.md)
+- [Read errors that passed made every log node delete its log](passing_read_errors_destroy_log.md)
 - [A log node that was paused during a write was set aside for a slow disk](paused_log_node_taken_for_slow_disk.md)
 - [Listings of many files failed while a delete awaited its purge](pending_delete_fails_listings.md)
 - [Pending deletes filled a storage node's heap](pending_deletes_exhaust_heap.md)
@@ -350,10 +482,14 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A power loss brought wiped files back](purged_points_return_after_power_loss.md)
 - [Purges failed a slow backup](purges_fail_slow_backup.md)
 - [A stream of purges never let one end](purges_starve_each_other.md)
+- [A quantile beside an infinity was NaN](quantile_beside_infinity_is_nan.md)
+- [Quarter hours outlived their retention](quarter_hours_outlive_raw_retention.md)
+- [An extra report hid a missed reading](quick_next_sample_hides_fill.md)
 - [A range query listed one series twice](range_query_lists_series_twice.md)
 - [A pair whose polls were over 32 minutes apart was counted twice](rare_pair_counted_twice.md)
 - [A gateway got ready without a route that the others had](ready_gateway_lacks_followers.md)
 - [A log node that was rebuilt from large entries ran out of heap](rebuild_exhausts_log_heap.md)
+- [A recovery's plan hid a lost table](recovery_plan_hides_lost_table.md)
 - [An `init` that was refused changed the cluster](refused_init_changes_cluster.md)
 - [Refused starts of 0.5.0 locked a node out of its own directory](refused_old_release_locks_out_disks.md)
 - [Refused regions delayed a healthy region's flush](refused_regions_delay_rested_flush.md)
@@ -367,12 +503,23 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A query with `.{1,1000}` was never answered](regex_repeat_never_answered.md)
 - [Costly expressions held up reads of one series](regex_scan_blocks_glances.md)
 - [One request's expressions filled a storage node's heap](regex_selectors_fill_heap.md)
+- [A reload ended a local cluster that was starting](reload_ends_starting_up.md)
+- [A reload ended a node that was starting](reload_kills_starting_node.md)
+- [A remote read showed half a line](remote_read_shows_half_a_batch.md)
 - [An upgrade shortened a renamed bucket that had a rule of its own](renamed_bucket_with_own_rule_shortened.md)
 - [Renamed buckets ran out of rules](renamed_buckets_run_out_of_rules.md)
+- [A field could have the name that its neighbour was renamed to](renamed_field_meets_its_namesake.md)
+- [A long renamed series could not be imported](renamed_name_not_importable.md)
+- [Renamed series counted as new after every restart](renamed_series_always_count_as_new.md)
 - [A query of many files timed out after the upgrade](reopened_files_time_out.md)
 - [Log nodes that topic 0 had left vouched for replaced settings](replaced_witnesses_vouch_for_old_settings.md)
+- [A delete by replica passed over a file that had been missing](replica_delete_skips_damaged_file.md)
 - [A delete by replica uncovers an overwritten point](replica_delete_uncovers_overwritten.md)
+- [An export by replica gave a series in two lines](replica_export_gives_series_twice.md)
+- [The order of extra filters changed a sum](replica_extra_filters_depend_on_order.md)
 - [A plan that was sent again and again held up writes](resent_plan_stops_writes.md)
+- [One NaN was taken for "no point"](reserved_nan_vanishes.md)
+- [A restart's index file took the last room](restart_index_takes_last_room.md)
 - [A new controller ended a log drain before it began](restarted_controller_ends_log_drain_early.md)
 - [A log follower that restarted on a full disk stayed full](restarted_log_follower_stays_full.md)
 - [A restore beside `backup --keep 1` skipped the cluster's erasures](restore_beside_prune_skips_erasures.md)
@@ -391,12 +538,22 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Open: `retention_lengthened_before_finalize_shows_gaps`](retention_lengthened_before_finalize_shows_gaps.md)
 - [Open: `retention_lengthened_before_upgrade_looks_whole`](retention_lengthened_before_upgrade_looks_whole.md)
 - [A retention rule ended every storage node](retention_rule_kills_nodes.md)
+- [A split that ended during a failover could end the controller](retired_heir_kills_controller.md)
 - [A retry starved behind refused regions](retry_starves_behind_refused_regions.md)
 - [An often overwritten text could not be exported](rewritten_point_not_exportable.md)
+- [Stated numbers ended storage nodes of 0.7.0](rollback_recovery_kills_storage.md)
 - [Open: after a rollback, 0.5.0 counts a pair twice and lists its claims](rollback_shows_pair_claims.md)
 - [After a rollback, a store outage stopped writes and reads](rollback_store_outage_stops_writes.md)
 - [One start on old disks made the latest ones useless](rolled_back_log_beats_latest.md)
+- [A rollup before the finalize lost a pair's end](rollup_before_finalize_loses_end.md)
+- [Many changes of rule closed every series](rollup_changes_close_all_series.md)
+- [A rollup ended a pair's series early](rollup_ends_pair_early.md)
+- [Rolling up extreme values exhausted the heap](rollup_of_extreme_values_kills_nodes.md)
+- [A rate that began with an extreme value lost its resets](rollup_rate_beside_extreme_value.md)
+- [A bucket's last integer was rounded](rollup_rounds_last_integer.md)
+- [An authority's expiry went unwatched](root_expiry_unwatched.md)
 - [A rule on the replica label let points in that expired at once](rule_on_replica_label_loses_writes.md)
+- [The evaluator of rules could get a client's token](rules_proxy_forwards_token.md)
 - [Open: a salvage replays over another history's delete if the log's checkpoint has no origin](salvage_after_restore_replays_over_delete.md)
 - [Open: a salvage drops a region's writes if the damage takes its last checkpoint](salvage_drops_writes_after_damaged_checkpoint.md)
 - [A salvage dropped the writes after a flush and a move](salvage_drops_writes_after_flush_and_move.md)
@@ -408,14 +565,17 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [The log's scrub read the page cache, not the disk](scrub_misses_bad_sectors.md)
 - [A second pause let old writes undo their corrections](second_pause_undoes_correction.md)
 - [A plain `up` could not start a second time](second_plain_up_refused.md)
+- [A second spelling's estimate had no warning](second_spelling_estimate_unwarned.md)
 - [Settings were expanded as templates](settings_expand_variables.md)
 - [Full log disks were not freed after an append was shed](shed_append_leaves_log_full.md)
 - [Points in random order exported in quadratic time](shuffled_points_export_quadratic.md)
+- [The manual's alerts ended when a machine went silent](silent_machine_resolves_alerts.md)
 - [A silent store stopped reads of buffered points](silent_store_blocks_buffer_reads.md)
 - [After a forced recovery, 204 meant one copy](single_voter_acknowledges.md)
 - [A delete of the bucket `grid/west` also took the db `grid/west`](slash_bucket_delete_takes_other_db.md)
 - [A token whose db has a slash got 204 for a delete of nothing](slash_db_delete_deletes_nothing.md)
 - [A slow gateway clock blocked takeovers](slow_gateway_clock_blocks_takeover.md)
+- [Between two nodes, a region that killed its leaders late was never held](slow_killer_never_held.md)
 - [A follower on a slow link stayed a voter](slow_log_follower_never_demoted.md)
 - [A log leader on a slow link kept its topic](slow_log_leader_keeps_topic.md)
 - [A pair that polls slowly was counted twice](slow_pair_stored_twice.md)
@@ -423,13 +583,21 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Slow readers ended a gateway](slow_readers_end_gateway.md)
 - [Requests that waited for a starting gateway undid corrections](slow_start_undoes_correction.md)
 - [A slow store had a backlog's series charged again](slow_store_charges_backlog_again.md)
+- [A failover on a slow store ran a storage node out of heap](slow_store_failover_exhausts_heap.md)
 - [Small flushes kept a busy region waiting](small_flushes_keep_busy_region_waiting.md)
+- [A small write was refused beside large bodies](small_write_refused_beside_large_bodies.md)
 - [A copy in the original's place prunes its backups](snapshot_in_originals_place_prunes_backups.md)
 - [A snapshot older than the latest backup pruned the original's backups](snapshot_prunes_originals_backups.md)
 - [Kills from outside got a harmless region held](spaced_kills_hold_harmless_region.md)
 - [An export of sparse fields took quadratic time, and outlived its client](sparse_fields_export_unstoppable.md)
+- [One write with many choices of fields stalled every leader of its region](sparse_fields_write_fails_over_forever.md)
+- [Regions gave one name to different spellings](spelling_differs_by_region.md)
+- [A longer rule for a second spelling opened its buckets](spelling_rule_reopens_buckets.md)
+- [After 16,384 names, two spellings overwrote each other again](spellings_cap_merges_series.md)
 - [Shared files that had lost their first part blocked all purges](split_blocks_purges.md)
 - [A count of new series that had ended came back at a restart](stale_usage_returns_at_restart.md)
+- [Clients that stopped reading blocked the list of alerts](stalled_clients_block_alerts_page.md)
+- [Unread answers kept rules from a gateway's memory](stalled_panels_starve_rules.md)
 - [A restore that woke after its repeat overwrote the running cluster](stalled_restore_overwrites_cluster.md)
 - [A gateway that started beside a paused one never learnt its count](started_gateway_never_learns_limit_use.md)
 - [A starting gateway answered queries with the default lookback](starting_gateway_default_lookback.md)
@@ -437,9 +605,12 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A starved controller was deposed sooner than any node was given up](starved_controller_deposed.md)
 - [The status called a used topic new, and advised empty directories](status_calls_used_topic_unborn.md)
 - [`status` showed a healthy cluster while full log disks refused every write](status_hides_full_log_disks.md)
+- [Status was silent on a lost table](status_silent_on_lost_table.md)
 - [A steady pipeline of writes was refused](steady_pipeline_is_refused.md)
 - [A storage node's wrong clock made live series new](storage_clock_makes_series_new.md)
 - [A store that answered in 12 to 15 s took no flush](store_that_answers_in_13_s_never_serves.md)
+- [A log leader without the store stopped its topic after a rolling restart](storeless_log_leader_stops_topic.md)
+- [One log node without the store blocked repairs and drains](storeless_log_node_blocks_repairs.md)
 - [A stray file stopped every node's start, or every restore](stray_file_stops_nodes.md)
 - [A file server's folder among the uploads failed every prune](stray_in_staging_stops_keep.md)
 - [A written string passed for a journal batch](string_passes_for_journal_batch.md)
@@ -460,16 +631,29 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A step of a range query can differ from the instant query](subquery_step_differs_from_instant.md)
 - [Subqueries with no exact metric name got 422 or timed out](subquery_without_name_refused.md)
 - [Short pauses under a storm of connections refuse every fresh write](sweep_refuses_fresh_writes.md)
+- [Tables broke a steady export](tables_break_steady_export.md)
 - [A takeover faked a counter reset](takeover_fakes_counter_reset.md)
 - [A standby that took over marked healthy nodes down](takeover_marks_late_nodes_down.md)
+- [Reads of the whole cluster ignored the tenant header](tenant_header_ignored_by_admin_reads.md)
 - [A throttled store made reads fail](throttled_store_fails_reads.md)
 - [A command with `--tls-ca` could send its token in clear](tls_command_sends_token_in_clear.md)
 - [The purge of a pair's twins merged files across a lapse](twin_purge_merges_across_lapse.md)
 - [A copied settings file ended the healthy node](twin_with_same_address_takes_over.md)
 - [A twin that could not verify a certificate ended the healthy node](twin_without_tls_takes_over.md)
+- [Two storage nodes that died in turn had a harmless region held](two_nodes_hold_harmless_region.md)
+- [Two resets of a crash loop counted as one](two_real_resets_taken_for_one.md)
 - [A new topic without two of its founders stopped every flush and backup](unborn_topic_stops_backups.md)
+- [Request ids from before the finalize never expired](undated_ids_never_expire.md)
+- [An underscore in the S3 endpoint gave a stack trace](underscore_endpoint_crashes.md)
 - [Heads of many short headers stalled a gateway](unfinished_heads_end_gateway.md)
+- [A rescue doubled a pair whose label had ended](unflushed_export_doubles_former_pair.md)
+- [An old disk could not be exported after a failover](unflushed_export_fails_after_failover.md)
+- [An old disk could not be exported after a split](unflushed_export_fails_after_split.md)
+- [An export of a child's lost writes merged two spellings](unflushed_export_of_child_merges_spellings.md)
+- [An export of lost writes swapped two spellings](unflushed_export_swaps_spellings.md)
 - [Nodes flushed into the mount point of an unmounted store](unmounted_store_taken_for_empty.md)
+- [Two gateways gave lines without a timestamp one time](untimed_lines_collide_across_gateways.md)
+- [Two lines without a timestamp got one time](untimed_lines_share_a_time.md)
 - [`up` forgot its nodes in an early loss of power](up_forgets_layout_in_power_loss.md)
 - [An upgrade put a bucket under another's rule](upgrade_puts_bucket_under_other_rule.md)
 - [The step for a renamed bucket deleted it after a failed export](upgrade_step_deletes_unmoved_bucket.md)
@@ -478,11 +662,14 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [The step for a renamed bucket left corrections undone if old points expired](upgrade_step_stops_at_retention.md)
 - [The step for a renamed bucket undid corrections made since the upgrade](upgrade_step_undoes_correction.md)
 - [Halfway through an upgrade, reads stopped without the controller and the store](upgrade_store_outage_stops_reads.md)
+- [A year in UTC had 365 days](utc_yearly_step_ignores_calendar.md)
 - [`--verify` took a failed read for damage](verify_takes_throttling_for_damage.md)
+- [vmctl's stale markers became NaN](vmctl_stale_markers_become_nan.md)
 - [A lengthening that timed out left a delete, which took a backfill](waiting_delete_takes_backfill.md)
+- [Waiting queries with large forms ended a gateway](waiting_forms_end_gateway.md)
 - [A pair that polled less often than daily was counted twice](weekly_pair_counted_twice.md)
 - [After a whole start on old log disks, two of the latest were not enough](whole_start_sets_latest_disks_aside.md)
+- [Wide lines with one renamed field killed every storage node that replayed them](wide_renamed_lines_kill_storage.md)
 - [A woken leader uploaded erased points after the purge](woken_leader_uploads_erased_points.md)
 - [A write token could spell out labels through `/query`](write_token_reads_labels.md)
 - [A wrong certificate stopped all writes some restarts later](wrong_certificate_stops_writes_later.md)
-- [Two lines without a timestamp got one time](untimed_lines_share_a_time.md)

@@ -1,0 +1,12 @@
+# What 0.8.0's fixes cost
+
+`tools/bench/day bin/skerry twelve --warmup 60s --duration 30s` ran on b548eec5 and 93e3265d in turn, on an otherwise idle virtual machine of 32 AMD EPYC cores. Every checked answer and point was right, and nothing was refused.
+
+| | 0.7.0 | With the fixes |
+| --- | --- | --- |
+| M points per CPU-second | 0.656, 0.618, 0.760 | 0.563, 0.602, 0.655 |
+| Storage nodes' cores | 3.2, 3.5, 2.9 | 4.1, 3.8, 3.5 |
+| Remote write's p99, ms | 116, 61, 55 | 113, 61, 59 |
+| GiB resident | 18.2, 18.1, 17.9 | 18.6, 18.7, 18.8 |
+
+The median fell by 8%, and the fixes were lower in each pair of runs, mostly on storage nodes. The ranges overlap, and the host held up the fixes' first run and 0.7.0's second. No single fix was measured.

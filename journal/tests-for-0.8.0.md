@@ -1,0 +1,27 @@
+# Independent tests for 0.8.0
+
+## A record against the promises
+
+A test that had no part in the code ran b548eec5 on real processes, recorded clients' requests, and checked them against a list of 221 promises that was drawn from the manual.
+
+| Result | Promises |
+| --- | --: |
+| Held | 37 |
+| Broken | 25 |
+| Held in part | 65 |
+| Not checked | 94 |
+
+It compared 12.4M points and 0.94M PromQL values of 33,227 requests, through 121 faults, 44 forced recoveries and 8 restores. Earlier recorders added 20,727 writes under power loss, cuts and bad disks.
+Known bugs broke 22 promises, and three new ones in HA pairs the rest. The unchecked ones need scale, containers or directed cases.
+
+A test of the log and the controller found eight bugs, and no lost point in about 176,000 acknowledged requests. One of clients found four, and 30.1M points right under the gateway's evictions. Telegraf could not be had.
+
+## Tests of the fixes
+
+The fixes were then given to tests that had no part in them. Those found over twenty bugs that the fixes had caused, though each fix had passed its own test and script. Three ideas were undone:
+
+- **Keeping OTLP's names apart, and moving its deltas.** Both [harmed single senders](spellings-by-series.md) that 0.7.0 served rightly.
+- **Having a purge forget former rollup rules.** A wrong guess [lost later writes](bugs/purge_leaves_labels.md).
+- **Starting a log node despite unreadable sectors.** Passing read errors on several disks [destroyed sound journals](bugs/unreadable_sector_stops_log.md).
+
+Each had replaced a refusal or a visible flaw by a guess that acted on stored data. A fourth, a delete that takes a pair's hidden twins, destroyed readings until it was [narrowed](bugs/pair_twin_uncovered.md). A second test then found no wrong one among 1,331.
