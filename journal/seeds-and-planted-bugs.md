@@ -64,4 +64,4 @@ All 128 planted bugs were caught: 31 on f2944cf2, and the other 97 on d742de3d. 
 
 **Open: seed 207012326 of `READ_STORM`.** A rule waited 3,465 ms where 1 s is allowed, once in about 530 storms. No answer was wrong. The cluster has one region and two gateways.
 The storage node sent about 200 pages a second throughout, but almost no pong in the last three seconds, and gateways repeated the rules' scans. The cause is not known. The seed passes on eedb8e23, which says little, since changes shift seeds.
-The fixes for 0.8.0 shifted that seed. The 335th of new storms, seed 800021094, failed the same check: a dashboard outside the storm waited 2,817 ms. `RunTest` expects that one to fail, and is skipped if it shifts too.
+The fixes for 0.8.0 shifted that seed. The 335th of new storms, seed 800021094, failed the same check: a dashboard outside the storm waited 2,817 ms. `RunTest` expects that one to fail.
