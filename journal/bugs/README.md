@@ -258,6 +258,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A delete took a sample for the twin of a hidden leftover](hidden_leftover_voids_backfill.md)
 - [A client of HTTP/1.0 got chunk sizes among its rows](http10_client_gets_chunks.md)
 - [Pipelining over HTTP/1.0 cuts an export's end](http10_pipelining_cuts_export.md)
+- [Alerts ended when one Alertmanager froze](hung_alertmanager_resolves_alerts.md)
 - [One hung cache disk stopped all writes](hung_cache_disk_stops_writes.md)
 - [A log node whose disk hung kept its vote](hung_disk_keeps_its_vote.md)
 - [A hung link to the store stopped a log node's trimming](hung_store_link_stops_trimming.md)
