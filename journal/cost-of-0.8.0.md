@@ -10,3 +10,15 @@
 | GiB resident | 18.2, 18.1, 17.9 | 18.6, 18.7, 18.8 |
 
 The median fell by 8%, and the fixes were lower in each pair of runs, mostly on storage nodes. The ranges overlap, and the host held up the fixes' first run and 0.7.0's second. No single fix was measured.
+
+## Remote write and history
+
+On the same kind of machine, b548eec5 and 28810886 took turns at the manual's [remote write](../docs/benchmarks.md#a-small-cluster), and at loading a year of 200 meters with `tools/bench/history warm`.
+
+| | 0.7.0 | With the fixes |
+| --- | --- | --- |
+| Remote write, M points per CPU-second | 0.661, 0.784, 0.656 | 0.628, 0.636, 0.722 |
+| Its p99, ms | 29, 21, 23 | 26, 23, 22 |
+| Loading 21M points, the storage node's CPU seconds | 13.3, 12.6, 10.4 | 16.7, 11.3, 10.7 |
+
+History's queries were not measured. Each run was given 60 s, which ended it before it had printed any, on both builds.

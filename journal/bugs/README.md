@@ -36,6 +36,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Open: a manifest that is lost just after its flush goes unnoticed](lost_manifest_unnoticed.md)
 - [Open: one replica matcher makes a whole restore give copies](match_restore_mixed_selectors.md)
 - [Open: voids of 0.6.0 keep an erased series' labels](old_voids_outlive_purge.md)
+- [Open: another metric's rule keeps rolled-up times closed](other_metrics_rule_keeps_times_closed.md)
 - [Deltas of several workers replaced each other](otlp_deltas_overwrite.md)
 - [The OTLP counters `jobs` and `jobs.total` were one series](otlp_metric_names_merge.md)
 - [Open: writes that overload refuses are not counted](overload_503s_not_counted.md)
