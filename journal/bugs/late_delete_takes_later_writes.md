@@ -14,4 +14,4 @@ Found by an independent test of deletes in 0.7.0.
 
 **Cost.** Two system calls for each connection.
 
-**Left.** The kernel has no such count for a connection that it made from a SYN cookie, and it is not read on other systems than Linux. Those cases, like a proxy's delay, need a `request_id`.
+**Left.** The count is not read on other systems than Linux. Those, like [a proxy's delay](proxy_delays_delete_without_id.md), need a `request_id`. SYN cookies have [a fix of their own](late_delete_under_syn_cookies.md).

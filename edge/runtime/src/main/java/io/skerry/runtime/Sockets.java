@@ -52,6 +52,9 @@ public final class Sockets {
   private static final int DATA_SEGS_OUT_AT = 156;
   private static final int DSACK_DUPS_AT = 216;
 
+  /** Linux takes a SYN cookie for at most this long. */
+  private static final Duration LIFE_OF_A_COOKIE = Duration.ofMinutes(2);
+
   private Sockets() {}
 
   /** Says what a node on Linux lacks if Netty's native library did not load. */
@@ -152,11 +155,23 @@ public final class Sockets {
 
   /**
    * How long before {@linkplain #ageNanos that} its client can have taken it for open, and sent a
-   * request. The kernel repeats its half of the handshake after 1 s, and then doubles each wait.
+   * request.
    */
   public static long handshakeNanos(Channel channel) {
-    int repeats = info(channel).map(info -> info.getInt(TOTAL_RETRANS_AT)).orElse(0);
-    return repeats == 0 ? 0 : Duration.ofSeconds(2L << Math.min(repeats, 16)).toNanos();
+    return info(channel)
+        .map(info -> handshake(info.getInt(TOTAL_RETRANS_AT), info.getInt(RTT_AT)).toNanos())
+        .orElse(0L);
+  }
+
+  /**
+   * The kernel repeats its half of a handshake after 1 s, and then doubles each wait. It never
+   * repeats a SYN cookie, and measures the round trip of one only if the client echoes a timestamp.
+   */
+  static Duration handshake(int repeats, int roundTripMicros) {
+    if (repeats > 0) {
+      return Duration.ofSeconds(2L << Math.min(repeats, 16));
+    }
+    return roundTripMicros == 0 ? LIFE_OF_A_COOKIE : Duration.ofNanos(1_000L * roundTripMicros);
   }
 
   /** How many bytes the kernel has received, read or not, or 0. */
