@@ -12,4 +12,4 @@
 
 **Cost.** One setting in the catalog, which 0.7.0 ignores.
 
-**What is left.** A page that the cluster's store loses before any backup has seen it leaves no trace. A backup by 0.7.0 drops the list.
+**Since then.** A page that no backup had seen left no trace. [Its fix](damaged_audit_page_revives_erased.md) replaced the list.

@@ -22,6 +22,7 @@ import io.skerry.storage.backup.Backups;
 import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.DataLossException;
+import io.skerry.storage.backup.LaterErasures;
 import io.skerry.storage.backup.Progress;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
@@ -42,6 +43,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   private final Rig rig = new Rig(1, 2, Rig.UNSETTLED);
@@ -471,6 +474,53 @@ class BackupTest {
       assertThat(restore.erasures().unreadPages())
           .isEqualTo(number == 1 ? List.of(page) : List.of());
     }
+  }
+
+  @Test
+  void aDamagedAuditPageThatNoBackupHadIsMissedOnceItIsDeleted() throws IOException {
+    backUp(source);
+    String page = AuditLog.store(source, new AuditLog.Page(List.of(AuditLine.ofPurge(7, 8, ""))));
+    source.put(page, Slice.of(new byte[9]));
+    assertThatThrownBy(() -> backUp(source)).hasMessageContaining(page + " is damaged");
+    source.delete(page);
+    backUp(source);
+
+    assertThat(erasuresSince(1).unreadPages()).containsExactly(page);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anAuditPageThatNoBackupSawIsMissedByItsSuccessor(int lost) throws IOException {
+    backUp(source);
+    String first = AuditLog.store(source, new AuditLog.Page(List.of(AuditLine.ofPurge(6, 8, ""))));
+    String last =
+        AuditLog.store(source, new AuditLog.Page(List.of(AuditLine.ofPurge(7, 9, "")), first));
+    SettingsStore.update(
+        source,
+        old ->
+            old.with(Deletes.SETTING, Deletes.NONE.reached(7, 7))
+                .with(AuditLog.RECENT, new AuditLog.Page(List.of(), last)));
+    String page = List.of(first, last).get(lost);
+    source.delete(page);
+
+    LaterErasures own = erasuresSince(1);
+    own.learnFrom(source);
+    assertThat(own.unreadPages()).containsExactly(page);
+    LaterErasures others = erasuresSince(1);
+    others.learnFromAnother(source);
+    assertThat(others.unreadPages()).containsExactly(page);
+
+    backUp(source);
+    assertThat(erasuresSince(1).unreadPages()).containsExactly(page);
+    LaterErasures afterwards = erasuresSince(2);
+    afterwards.learnFrom(source);
+    assertThat(afterwards.unreadPages()).isEmpty();
+  }
+
+  private LaterErasures erasuresSince(int backup) throws IOException {
+    return new Restore(
+            new Copier(backups, restored, Workforce.SERIAL), OptionalLong.of(backup), false)
+        .erasures();
   }
 
   @Test

@@ -28,13 +28,32 @@ import java.util.regex.Pattern;
 public final class AuditLog {
   public static final String PREFIX = "cluster/audit/";
 
-  /** Some lines, oldest first. */
+  public static final int CHAINED_LEVEL = 5;
+
+  /**
+   * Some lines, oldest first.
+   *
+   * @param previous the key of the page that was stored before, by which its loss shows, or empty
+   */
   @Since(2)
-  public record Page(List<AuditLine> lines) {
+  public record Page(List<AuditLine> lines, @Since(CHAINED_LEVEL) String previous) {
     public static final Page EMPTY = new Page(List.of());
 
+    public Page(List<AuditLine> lines) {
+      this(lines, "");
+    }
+
+    public Page withLines(List<AuditLine> others) {
+      return new Page(others, previous);
+    }
+
+    /** These lines, as they follow the page with a key. */
+    public Page after(String key, int formatLevel) {
+      return formatLevel < CHAINED_LEVEL ? this : new Page(lines, key);
+    }
+
     public Page withPatternsMasked() {
-      return new Page(lines.stream().map(AuditLine::withPatternsMasked).toList());
+      return withLines(lines.stream().map(AuditLine::withPatternsMasked).toList());
     }
   }
 
@@ -60,11 +79,13 @@ public final class AuditLog {
 
   private AuditLog() {}
 
-  /** The key depends on the content, so that a late or repeated write replaces nothing. */
-  public static void store(ObjectStore store, Page page) throws IOException {
+  /** Returns its key. That depends on the content, so a late or repeated write replaces nothing. */
+  public static String store(ObjectStore store, Page page) throws IOException {
     Slice bytes = FORMAT.encode(page);
     int checksum = Bytes.crc32c(bytes.array(), bytes.offset(), bytes.length() - Integer.BYTES);
-    store.put("%s-%08x".formatted(keyOf(page.lines.getLast().id()), checksum), bytes);
+    String key = "%s-%08x".formatted(keyOf(page.lines.getLast().id()), checksum);
+    store.put(key, bytes);
+    return key;
   }
 
   /**
@@ -95,7 +116,7 @@ public final class AuditLog {
     List<AuditLine> lines = new ArrayList<>(SettingsStore.load(store).get(RECENT).lines);
     for (String key : pages(store)) {
       if (key.compareTo(keyOf(fromId)) >= 0) {
-        lines.addAll(linesOf(store, key));
+        lines.addAll(pageAt(store, key).lines);
       }
     }
     Set<AuditLine> seen = new HashSet<>();
@@ -123,13 +144,17 @@ public final class AuditLog {
 
   /** The keys of the stored pages, oldest first, and of no stray file. */
   public static List<String> pages(ObjectStore store) throws IOException {
-    return store.list(PREFIX).stream().filter(KEY.asMatchPredicate()).toList();
+    return store.list(PREFIX).stream().filter(AuditLog::isPage).toList();
+  }
+
+  public static boolean isPage(String key) {
+    return KEY.matcher(key).matches();
   }
 
   /** Throws {@link MalformedException}, which names the page, if it is damaged. */
-  public static List<AuditLine> linesOf(ObjectStore store, String page) throws IOException {
+  public static Page pageAt(ObjectStore store, String page) throws IOException {
     try {
-      return FORMAT.decode(store.get(page).orElseThrow(() -> new NoSuchFileException(page))).lines;
+      return FORMAT.decode(store.get(page).orElseThrow(() -> new NoSuchFileException(page)));
     } catch (MalformedException damage) {
       throw new MalformedException(page + ": " + damage.getMessage());
     }

@@ -121,11 +121,8 @@ final class AuditWriter {
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> {
-              AuditLog.store(around.context().store(), page);
-              return Set.copyOf(page.lines());
-            },
-            moved -> settings.store(stored -> without(stored, moved), _ -> writing = false),
+            () -> AuditLog.store(around.context().store(), page),
+            key -> settings.store(stored -> without(stored, page, key), _ -> writing = false),
             failure -> onFailure(failure.toString()));
   }
 
@@ -144,9 +141,15 @@ final class AuditWriter {
     return settings.values().getOrDefault(AuditLog.RECENT.name(), new byte[0]).length;
   }
 
-  private static ClusterSettings without(ClusterSettings stored, Set<AuditLine> moved) {
-    List<AuditLine> left =
-        stored.get(AuditLog.RECENT).lines().stream().filter(line -> !moved.contains(line)).toList();
-    return stored.with(AuditLog.RECENT, new AuditLog.Page(left));
+  private ClusterSettings without(ClusterSettings stored, AuditLog.Page page, String key) {
+    AuditLog.Page recent = stored.get(AuditLog.RECENT);
+    if (!recent.previous().equals(page.previous())) {
+      // Another move came first, and its page must stay in the chain.
+      return stored;
+    }
+    Set<AuditLine> moved = Set.copyOf(page.lines());
+    List<AuditLine> left = recent.lines().stream().filter(line -> !moved.contains(line)).toList();
+    return stored.with(
+        AuditLog.RECENT, recent.withLines(left).after(key, around.context().formats().level()));
   }
 }

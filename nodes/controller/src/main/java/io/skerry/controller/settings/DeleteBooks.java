@@ -92,7 +92,7 @@ final class DeleteBooks {
         .storedIn(stored)
         .with(Deletes.SETTING, deletes)
         .with(DeleteBacklog.SETTING, backlog.following(deletes))
-        .with(AuditLog.RECENT, new AuditLog.Page(audit));
+        .with(AuditLog.RECENT, stored.get(AuditLog.RECENT).withLines(audit));
   }
 
   private void forgetRemovedRules(long wallMillis) {

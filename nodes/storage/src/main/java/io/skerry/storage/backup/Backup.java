@@ -124,14 +124,14 @@ public final class Backup {
       }
       accountForRegions(RegionLayout.of(cluster, settings), manifests, previous);
       List<String> pages = copyAuditLog();
+      noteLostPages(latest, pages);
       int level = new LevelStore(copier.source()).readableLevel();
       maskPatterns(latest);
       String token = level < Catalog.TOKEN_LEVEL ? "" : leaveToken(number, random);
       ClusterSettings noted =
           settings
               .with(Catalog.SOURCE, new Catalog.Source(deletedThrough, location, token))
-              .with(Catalog.AUDIT, new Catalog.Audit(cluster.id(), pages))
-              .with(Catalog.LOST_AUDIT, new Catalog.Audit(cluster.id(), lostPages(latest, pages)));
+              .with(Catalog.AUDIT, new Catalog.Audit(cluster.id(), pages));
       if (noted.has(AuditLog.RECENT)) {
         noted = noted.with(AuditLog.RECENT, noted.get(AuditLog.RECENT).withPatternsMasked());
       }
@@ -251,24 +251,25 @@ public final class Backup {
             });
   }
 
-  private static List<String> lostPages(Optional<Catalog> latest, List<String> present) {
-    Set<String> lost = new TreeSet<>(latest.map(Catalog::lostAuditPages).orElse(List.of()));
-    latest.map(Catalog::auditPages).ifPresent(lost::addAll);
+  private void noteLostPages(Optional<Catalog> latest, List<String> present) throws IOException {
+    Set<String> lost = new TreeSet<>(latest.map(Catalog::auditPages).orElse(List.of()));
     present.forEach(lost::remove);
-    return List.copyOf(lost);
+    for (String page : lost) {
+      LostPages.note(target, page);
+    }
   }
 
   private byte[] soundPage(String key) throws IOException {
-    return copier
-        .source()
-        .get(key)
-        .filter(AuditLog::isSound)
-        .orElseThrow(
-            () ->
-                new DataLossException(
-                    key
-                        + " is damaged, with no sound copy in the cluster's store or the target."
-                        + " Deleting it from both lets backups go on, and forgets its erasures"));
+    Optional<byte[]> page = copier.source().get(key).filter(AuditLog::isSound);
+    if (page.isEmpty()) {
+      LostPages.note(target, key);
+      throw new DataLossException(
+          key
+              + " is damaged, with no sound copy in the cluster's store or the target. Deleting it"
+              + " from both lets backups go on. A restore from before its erasures will ask what to"
+              + " do");
+    }
+    return page.get();
   }
 
   private ManifestKey copy(ManifestKey key, @Nullable ManifestKey before, Hold hold)

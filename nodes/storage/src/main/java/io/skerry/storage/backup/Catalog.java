@@ -62,10 +62,6 @@ public record Catalog(
   static final Setting<Audit> AUDIT =
       Setting.of("backup-audit", Audit.class, new Audit("", List.of()));
 
-  /** The pages that an earlier backup had, and that neither store has any more. */
-  static final Setting<Audit> LOST_AUDIT =
-      Setting.of("backup-lost-audit", Audit.class, new Audit("", List.of()));
-
   /** Holds all that is not a data file. */
   static final String FOLDER = "backup/";
 
@@ -133,14 +129,7 @@ public record Catalog(
 
   /** None if an earlier release made the backup. */
   List<String> auditPages() {
-    return ownPages(settings.get(AUDIT));
-  }
-
-  List<String> lostAuditPages() {
-    return ownPages(settings.get(LOST_AUDIT));
-  }
-
-  private List<String> ownPages(Audit audit) {
+    Audit audit = settings.get(AUDIT);
     return audit.cluster().equals(cluster.id()) ? audit.pages() : List.of();
   }
 
@@ -149,7 +138,6 @@ public record Catalog(
     Map<String, byte[]> values = new TreeMap<>(settings.values());
     values.remove(SOURCE.name());
     values.remove(AUDIT.name());
-    values.remove(LOST_AUDIT.name());
     return new ClusterSettings(settings.version(), values);
   }
 

@@ -12,6 +12,7 @@ import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.series.retention.Deletion;
 import io.skerry.storage.manifest.StoredManifest;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -53,6 +54,11 @@ public final class LaterErasures {
 
   private final Set<String> soundPages = new HashSet<>();
   private final Set<String> knownPages = new TreeSet<>();
+
+  /** The pages that the copied cluster is known to have had, and those of other clusters. */
+  private final Set<String> ownPages = new HashSet<>();
+
+  private final Set<String> foreignPages = new HashSet<>();
   private Set<Long> undone = Set.of();
 
   /** The deletes up to {@code afterId} had finished when the copy began, so none is later. */
@@ -79,13 +85,13 @@ public final class LaterErasures {
             latest,
             backup.startedMillis(),
             backup.settings().get(Deletes.SETTING).lastId());
-    erasures.own.addAll(erasures.read(backups));
+    erasures.own.addAll(erasures.read(backups, erasures.ownPages));
     // The newest lines are in the settings, which a store of backups has in its catalogs.
-    erasures.own.addAll(latest.settings().get(AuditLog.RECENT).withPatternsMasked().lines());
+    AuditLog.Page newest = latest.settings().get(AuditLog.RECENT);
+    erasures.own.addAll(newest.withPatternsMasked().lines());
+    erasures.ownPages.add(newest.previous());
     erasures.knownPages.addAll(latest.auditPages());
-    latest.lostAuditPages().stream()
-        .filter(page -> AuditLog.lastIdOf(page) > erasures.afterId)
-        .forEach(erasures.knownPages::add);
+    erasures.ownPages.addAll(LostPages.notedIn(backups));
     return erasures;
   }
 
@@ -106,7 +112,7 @@ public final class LaterErasures {
   /** Takes in the audit log of a cluster's own store, which may be the one that was copied. */
   public void learnFrom(ObjectStore cluster) throws IOException {
     if (latest == null ? hasSameId(cluster) : latest.isTakenFrom(cluster)) {
-      own.addAll(read(cluster));
+      own.addAll(read(cluster, ownPages));
     } else {
       learnFromAnother(cluster);
     }
@@ -114,7 +120,7 @@ public final class LaterErasures {
 
   /** The same for another cluster, or for a copy, which has its own later deletes. */
   public void learnFromAnother(ObjectStore cluster) throws IOException {
-    List<AuditLine> lines = read(cluster);
+    List<AuditLine> lines = read(cluster, foreignPages);
     Set<AuditLine> erasures = Set.copyOf(AuditLog.erasuresAmong(lines));
     boolean isCopy = hasSameId(cluster);
     boolean since = false;
@@ -169,19 +175,25 @@ public final class LaterErasures {
         .toList();
   }
 
-  /** By id. It goes on past a damaged page, of which another store may have a sound copy. */
-  private List<AuditLine> read(ObjectStore store) throws IOException {
-    Set<AuditLine> lines =
-        new LinkedHashSet<>(SettingsStore.load(store).get(AuditLog.RECENT).lines());
-    for (String page : AuditLog.pages(store)) {
+  /**
+   * By id. It goes on past a damaged page, of which another store may have a sound copy.
+   *
+   * @param named gets the keys that its pages name as their previous ones
+   */
+  private List<AuditLine> read(ObjectStore store, Set<String> named) throws IOException {
+    List<AuditLog.Page> pages = new ArrayList<>();
+    pages.add(SettingsStore.load(store).get(AuditLog.RECENT));
+    for (String key : AuditLog.pages(store)) {
       try {
-        lines.addAll(AuditLog.linesOf(store, page));
-        soundPages.add(page);
+        pages.add(AuditLog.pageAt(store, key));
+        soundPages.add(key);
       } catch (MalformedException _) {
-        knownPages.add(page);
+        knownPages.add(key);
       }
     }
-    return lines.stream()
+    pages.forEach(page -> named.add(page.previous()));
+    return pages.stream()
+        .flatMap(page -> page.lines().stream())
         .map(AuditLine::withPatternsMasked)
         .distinct()
         .sorted(AuditLog.OLDEST_FIRST)
@@ -190,7 +202,13 @@ public final class LaterErasures {
 
   /** The audit pages of which no store had a sound copy. They may hold erasures. */
   public List<String> unreadPages() {
-    return knownPages.stream().filter(page -> !soundPages.contains(page)).toList();
+    Set<String> needed = new TreeSet<>(knownPages);
+    Stream.concat(ownPages.stream(), foreignPages.stream())
+        .filter(page -> !page.isEmpty())
+        .filter(page -> !ownPages.contains(page) || AuditLog.lastIdOf(page) > afterId)
+        .forEach(needed::add);
+    needed.removeAll(soundPages);
+    return List.copyOf(needed);
   }
 
   private NavigableMap<Long, AuditLine> ownErasures() {
@@ -292,8 +310,9 @@ public final class LaterErasures {
    * deletes that the restore undoes are left out, or its first purge would make erasures of them.
    *
    * @param lastId the latest delete in the settings that are restored
+   * @return the key of the page, or empty if there are no lines
    */
-  void storeIn(ObjectStore target, long lastId) throws IOException {
+  String storeIn(ObjectStore target, long lastId) throws IOException {
     long firstForeign =
         foreign.stream()
             .filter(line -> !line.isPurge())
@@ -311,8 +330,6 @@ public final class LaterErasures {
             .distinct()
             .sorted(AuditLog.OLDEST_FIRST)
             .toList();
-    if (!lines.isEmpty()) {
-      AuditLog.store(target, new AuditLog.Page(lines));
-    }
+    return lines.isEmpty() ? "" : AuditLog.store(target, new AuditLog.Page(lines));
   }
 }

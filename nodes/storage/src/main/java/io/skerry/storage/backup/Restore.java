@@ -13,6 +13,7 @@ import io.skerry.logclient.Baseline;
 import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
+import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
@@ -166,10 +167,13 @@ public final class Restore {
             manifests,
             settings,
             erasures.deletesFor(cluster, listed, draft, manifests, copier.workforce()));
-    erasures.storeIn(draft, listed.lastId());
+    AuditLog.Page recent = placed.get(AuditLog.RECENT);
+    AuditLog.Page chained = recent.after(erasures.storeIn(draft, listed.lastId()), level);
+    ClusterSettings audited =
+        chained.equals(recent) ? placed : placed.with(AuditLog.RECENT, chained);
     SettingsStore.update(
         draft,
-        _ -> placed.has(Splits.SETTING) ? placed.with(Splits.SETTING, layout.splits()) : placed);
+        _ -> audited.has(Splits.SETTING) ? audited.with(Splits.SETTING, layout.splits()) : audited);
     List<ManifestKey> ofLeaves = inheritWhereMissing(layout, manifests);
     ofLeaves.addAll(emptyForTheRest(layout, ofLeaves, placed.get(Deletes.SETTING).lastId()));
     long epoch = epochPast(layout, Stream.concat(manifests.stream(), ofLeaves.stream()));

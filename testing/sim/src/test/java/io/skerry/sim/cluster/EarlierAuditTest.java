@@ -62,7 +62,7 @@ final class EarlierAuditTest {
     world.hosts().forEach(SimHost::losePower);
 
     String page = AuditLog.pages(store).getFirst();
-    List<AuditLine> paged = AuditLog.linesOf(store, page);
+    List<AuditLine> paged = AuditLog.pageAt(store, page).lines();
     store.delete(page);
     AuditLog.store(store, inClear(paged, NAME + ".*"));
     SettingsStore.update(
@@ -130,7 +130,7 @@ final class EarlierAuditTest {
 
     List<Long> ids = AuditLog.erasures(store).stream().map(AuditLine::id).toList();
     assertThat(restore.erasures().ids()).isEqualTo(ids);
-    assertThat(AuditLog.linesOf(restored, AuditLog.pages(restored).getFirst())).hasSize(4);
+    assertThat(AuditLog.pageAt(restored, AuditLog.pages(restored).getFirst()).lines()).hasSize(4);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.format.Levels;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -12,6 +13,7 @@ import io.skerry.control.wire.ControlMessage;
 import io.skerry.gateway.WriteResult;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Matcher;
+import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
@@ -180,6 +182,23 @@ final class ErasureTest {
       }
       assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
     }
+  }
+
+  @Test
+  void everyPageOfTheAuditIsNamedByTheNextOrByTheSettings() throws Exception {
+    for (int customer = 0; customer < 3; customer++) {
+      call(delete("customer-" + customer));
+      assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
+    }
+    call(delete("another"));
+
+    List<String> chain = new ArrayList<>();
+    AuditLog.Page page = SettingsStore.load(world.store()).get(AuditLog.RECENT);
+    while (!page.previous().isEmpty()) {
+      chain.addFirst(page.previous());
+      page = AuditLog.pageAt(world.store(), page.previous());
+    }
+    assertThat(chain).hasSize(3).isEqualTo(AuditLog.pages(world.store()));
   }
 
   @Test
