@@ -69,6 +69,8 @@ The upgrade test used a patched copy of the same build, which could never show w
 They are [gone with that level](bugs/before_the_finalize_from_0.6.0.md), and not fixed.
 
 Tests that made old data by running at level 3 lost that means. `LapsesTest` now numbers its lapses itself. The simulator no longer draws numbered lapses, nor a split without a spread.
+Frames without numbers went too, since only gateways of 0.6.0 sent them. The storage node's own tests had sent nothing else, and now send what real gateways do.
+A few fields that only 0.6.0 needed stay in messages, because 0.7.0 reads them. Backups keep their branch for level 3, since `backup` can copy the store of a stopped cluster at that level.
 The saved clusters cover their reading: `0.7.0-unfinalized` is at level 3, and `0.7.0-upgraded` passed through it.
 
 **A wrong guess.** `save-cluster` first waited for a `.table` object that never came. A small table lives in the manifest, so the saved day now writes a thousand long labels.

@@ -1,9 +1,7 @@
 package io.skerry.promql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.skerry.promql.plan.PushDown;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.CalendarStep;
 import io.skerry.promql.syntax.QueryTimes;
@@ -13,7 +11,6 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.Period;
 import java.time.ZoneId;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -71,16 +68,6 @@ class CalendarTest {
             millis("2026-02-28T00:00+01:00"),
             millis("2026-03-31T00:00+02:00"));
     assertThat(hours.values()).containsExactly(31 * 24, 28 * 24, 31 * 24 - 1);
-  }
-
-  @Test
-  void anchoredWaitsForTheFinalizeSinceAnOlderNodeWouldIgnoreIt() {
-    var mixed = new PushDown(true, false, List.of(), "");
-    assertThatThrownBy(
-            () ->
-                Query.plan(
-                    "rate(a[5m] anchored)", QueryTimes.instant(0), 1, mixed, TestStore.budget()))
-        .hasMessageContaining("--finalize");
   }
 
   private Result.Series answer(String text, long start, long end, Period period, ZoneId zone) {

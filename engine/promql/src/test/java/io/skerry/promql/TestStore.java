@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 final class TestStore {
   record Answer(Result result, Notes notes) {}
 
-  private static final PushDown BY_ZONE = new PushDown(true, true, List.of("zone"), "replica");
+  private static final PushDown BY_ZONE = new PushDown(true, List.of("zone"), "replica");
 
   private final Map<Labels, TreeMap<Long, Double>> series = new LinkedHashMap<>();
 

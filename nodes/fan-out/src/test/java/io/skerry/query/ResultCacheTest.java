@@ -61,7 +61,7 @@ class ResultCacheTest {
     }
 
     Asked(String text, QueryTimes times, UnaryOperator<ReadRequest> how) {
-      var pushDown = new PushDown(true, true, List.of("site"), "");
+      var pushDown = new PushDown(true, List.of("site"), "");
       query = Query.plan(text, times, 100_000, pushDown, budget);
       var task = ReadTask.Evaluate.of(query.fragments());
       outcome = test.read(how.apply(ReadRequest.of(task, test.world.cluster(), false)));

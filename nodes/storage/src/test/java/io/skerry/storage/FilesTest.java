@@ -74,24 +74,6 @@ class FilesTest {
   }
 
   @Test
-  void anIdleRegionSettlesOnceTheUpgradeIsFinalized() {
-    Rig rig = new Rig(1, 1, StorageSettings.tiny().withDeletionDelay(Duration.ofHours(1)));
-    rig.host("s1").setFormatLevel(3);
-    rig.host("s1").kill();
-    rig.start("s1");
-    rig.lead("s1", 0);
-    rig.write(0, 3, 0);
-    rig.flush(0);
-    rig.runMillis(30_000);
-    assertThat(rig.manifest(0).nextSerial()).isZero();
-
-    rig.node("s1").services().context().formats().raiseTo(4);
-
-    rig.await("it to settle", () -> rig.manifest(0).files().getLast().isSettled());
-    rig.assertWhole(0);
-  }
-
-  @Test
   void mergedFilesStayForAsLongAsAReaderHoldsThem() {
     Rig rig = aboutToCompact(1, flushesUntilCompaction() - 1);
     List<String> read = rig.manifest(0).files().stream().map(FileInfo::name).toList();

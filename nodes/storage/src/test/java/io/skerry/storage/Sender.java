@@ -6,16 +6,14 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.rows.BatchBuilder;
-import io.skerry.rows.BatchReader;
-import io.skerry.rows.Partitioner;
-import io.skerry.rows.RoutedRows;
+import io.skerry.rows.HashedRows;
+import io.skerry.rows.Numbering;
 import io.skerry.write.Deadline;
-import io.skerry.write.FrameWriter;
 import io.skerry.write.NodeClock;
+import io.skerry.write.NumberedFrameWriter;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +45,7 @@ final class Sender {
   private final Map<Integer, Stream> streams = new TreeMap<>();
   private final Map<Address, Room> rooms = new HashMap<>();
   private final Map<Address, NodeClock> clocks = new HashMap<>();
+  private final NumberedFrameWriter frames = new NumberedFrameWriter();
   private final Set<Long> incarnationsHeard = new HashSet<>();
   private boolean superseded;
 
@@ -170,20 +169,22 @@ final class Sender {
         clockOf(stream.leader).noLaterThan(context.loop().nowNanos() + LIFETIME_NANOS);
     parts.forEach(
         (part, batch) -> {
-          RoutedRows rows = RoutedRows.of(batch, new Partitioner(1, List.of()));
-          FrameWriter frame = new FrameWriter();
-          Arrays.stream(rows.schemas()).forEach(frame::addSchema);
+          HashedRows rows = HashedRows.of(batch);
           Long previous = stream.held.lowerKey(part);
-          frame.beginPart(region, previous == null ? 0 : part - previous, rows.count());
-          BatchReader bodies = new BatchReader();
-          bodies.reset(batch);
-          for (int row = 0; bodies.next(); row++) {
-            frame.addRow(rows.schemaIndexes()[row], bodies.array(), bodies.bodyOffset());
+          frames.reset();
+          frames.beginPart(
+              region, previous == null ? 0 : part - previous, rows.count(), batch.length(), 0, 0);
+          while (frames.wantsSample()) {
+            frames.addSample(rows.key(frames.rowToSample(rows.count())));
           }
+          new Numbering().write(rows, 0, rows.count(), frames.definitions(), frames.rows());
+          frames.endPart();
+          Slice packed = Slice.of(frames.parts().toArray());
           channel.send(
               stream.leader,
-              new WriteMessage.Frame(
-                  0, generation, part, deadline, frame.schemas(), frame.parts(), false, 1));
+              new WriteMessage.Numbered(
+                  new WriteMessage.Frame(
+                      0, generation, part, deadline, Slice.EMPTY, packed, false, 1)));
         });
   }
 

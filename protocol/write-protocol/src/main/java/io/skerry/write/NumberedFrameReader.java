@@ -1,5 +1,6 @@
 package io.skerry.write;
 
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Digests;
@@ -7,7 +8,7 @@ import io.skerry.rows.ForeignRows;
 import java.util.Arrays;
 
 /** Takes apart what a {@link NumberedFrameWriter} built. Reusable. */
-public final class NumberedFrameReader extends FrameParts {
+public final class NumberedFrameReader {
   // For each part. One more first text ends the last.
   private static final int AGE = 0;
   private static final int KNOWN_TEXTS = 1;
@@ -19,6 +20,12 @@ public final class NumberedFrameReader extends FrameParts {
   private final ForeignRows rows;
   private int[] heads = new int[16 * PART_INTS];
   private long cut;
+  private final ByteReader in = new ByteReader(Slice.EMPTY);
+  private int[] regions = new int[16];
+  private long[] previousCuts = new long[16];
+  private int[] firstRows = new int[17];
+  private int[] bytes = new int[16];
+  private int parts;
 
   public NumberedFrameReader(Digests hasher) {
     rows = new ForeignRows(hasher);
@@ -33,10 +40,37 @@ public final class NumberedFrameReader extends FrameParts {
     }
   }
 
-  @Override
+  /** Lets go of the frame. */
   public void clear() {
-    super.clear();
+    reset(Slice.EMPTY);
+    parts = 0;
     rows.clear();
+  }
+
+  public int parts() {
+    return parts;
+  }
+
+  public int region(int part) {
+    return regions[part];
+  }
+
+  /** The cut of the region's part that this one follows; 0 if the gateway holds none. */
+  public long previousCut(int part) {
+    return previousCuts[part];
+  }
+
+  /** The size of the part's rows with their keys spelled out. */
+  public int bytes(int part) {
+    return bytes[part];
+  }
+
+  public int firstRow(int part) {
+    return firstRows[part];
+  }
+
+  public int endRow(int part) {
+    return firstRows[part + 1];
   }
 
   public ForeignRows rows() {
@@ -76,7 +110,7 @@ public final class NumberedFrameReader extends FrameParts {
     if (at + 2 * PART_INTS > heads.length) {
       heads = Arrays.copyOf(heads, 2 * heads.length);
     }
-    beginPart(cut);
+    beginPart();
     int count = in.readCount();
     int spelledBytes = in.readVarInt();
     heads[at + AGE] = in.readVarInt();
@@ -87,5 +121,26 @@ public final class NumberedFrameReader extends FrameParts {
     heads[at + PART_INTS + FIRST_TEXT] = rows.textCount();
     rows.readRows(in, count, heads[at + KNOWN_TEXTS] + rows.textCount() - heads[at + FIRST_TEXT]);
     endPart(spelledBytes, rows.count());
+  }
+
+  private void reset(Slice source) {
+    in.reset(source.array(), source.offset(), source.length());
+  }
+
+  private void beginPart() {
+    if (parts == regions.length) {
+      regions = Arrays.copyOf(regions, 2 * parts);
+      previousCuts = Arrays.copyOf(previousCuts, 2 * parts);
+      bytes = Arrays.copyOf(bytes, 2 * parts);
+      firstRows = Arrays.copyOf(firstRows, 2 * parts + 1);
+    }
+    regions[parts] = in.readVarInt();
+    long gap = in.readVarLong();
+    previousCuts[parts] = gap == 0 ? 0 : cut - gap;
+  }
+
+  private void endPart(int spelledBytes, int endRow) {
+    bytes[parts] = spelledBytes;
+    firstRows[++parts] = endRow;
   }
 }

@@ -44,7 +44,9 @@ public final class NumberedFrameWriter {
 
   /** The part's samples, definitions and rows follow in any order, and then {@link #endPart}. */
   public void beginPart(int region, long gap, int rows, int spelledBytes, int age, int known) {
-    FrameWriter.writeHead(parts, region, gap, rows);
+    parts.writeVarInt(region);
+    parts.writeVarLong(gap);
+    parts.writeVarInt(rows);
     parts.writeVarInt(spelledBytes);
     parts.writeVarInt(age);
     parts.writeVarInt(known);

@@ -24,13 +24,14 @@ public sealed interface WriteMessage {
   }
 
   /**
-   * To a storage node: its regions' parts from one cut.
+   * A storage node's regions' parts from one cut. It is sent only within a {@link Numbered}.
    *
    * @param slot the gateway's number, the same across its restarts
    * @param generation higher at each start of the gateway
    * @param cut the number of all its parts
    * @param deadline past it, a part that is not yet logged gets {@link Wait}
-   * @param parts packed, like the schemas, by {@link FrameWriter}
+   * @param schemas empty, but 0.7.0 expects it
+   * @param parts packed by {@link NumberedFrameWriter}
    * @param aligned whether it left at a moment at which other busy gateways send too
    * @param periods how many base periods this gateway would like between ticks
    */
@@ -47,8 +48,7 @@ public sealed interface WriteMessage {
       implements WriteMessage {}
 
   /**
-   * A frame with no schemas, whose parts are packed by {@link NumberedFrameWriter}. A part gets
-   * {@link Wait} if the node lacks the numbers that it builds on.
+   * To a storage node. A part gets {@link Wait} if the node lacks the numbers that it builds on.
    */
   @Tag(4)
   record Numbered(Frame frame) implements WriteMessage {}

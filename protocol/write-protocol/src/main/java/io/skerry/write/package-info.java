@@ -28,7 +28,7 @@
  * <p>A {@link io.skerry.write.WriteMessage.Numbered} frame spells a key once, and then gives the
  * gateway's number for it. The leader turns those into the numbers of its log entries, so nothing
  * that is stored depends on a gateway. It says wait to a part whose numbers it lacks, and a part
- * that is sent again defines all its numbers. Only gateways of 0.6.0 send frames without numbers.
+ * that is sent again defines all its numbers.
  *
  * <h2>Admission</h2>
  *

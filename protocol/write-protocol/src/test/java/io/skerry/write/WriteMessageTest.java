@@ -9,11 +9,11 @@ import io.skerry.base.env.Address;
 import io.skerry.logclient.CommitPoint;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.rows.BatchBuilder;
-import io.skerry.rows.BatchReader;
 import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Numbering;
+import io.skerry.rows.Translation;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,31 +21,25 @@ import org.junit.jupiter.api.Test;
 class WriteMessageTest {
   @Test
   void aFrameBecomesEntriesThatReadBackAsWritten() {
-    Slice batch = new BatchBuilder().point("m", Map.of("k", "v"), 5, 1.5).build();
-    BatchReader rows = new BatchReader();
-    rows.reset(batch);
-    rows.next();
-    FrameWriter writer = new FrameWriter();
-    int schema = writer.addSchema(rows.schema());
-    writer.beginPart(79_999, 0, 2);
-    writer.addRow(schema, rows.array(), rows.bodyOffset());
-    writer.addRow(schema, rows.array(), rows.bodyOffset());
-    writer.beginPart(3, 28, 1);
-    writer.addRow(schema, rows.array(), rows.bodyOffset());
-    var frame =
-        (WriteMessage.Frame)
-            overTheWire(
-                new WriteMessage.Frame(
-                    200,
-                    1L << 40,
-                    128,
-                    new Deadline(1, -2),
-                    writer.schemas(),
-                    writer.parts(),
-                    true,
-                    3));
+    HashedRows rows =
+        HashedRows.of(
+            new BatchBuilder()
+                .point("m", Map.of("k", "v"), 5, 1.5)
+                .point("m", Map.of("k", "v"), 6, 2.5)
+                .build());
+    NumberedFrameWriter writer = new NumberedFrameWriter();
+    writer.beginPart(79_999, 0, 2, 60, 0, 0);
+    new Numbering().write(rows, 0, 2, writer.definitions(), writer.rows());
+    writer.endPart();
+    writer.beginPart(3, 28, 1, 30, 0, 0);
+    new Numbering().write(rows, 0, 1, writer.definitions(), writer.rows());
+    writer.endPart();
+    var sent =
+        new WriteMessage.Frame(
+            200, 1L << 40, 128, new Deadline(1, -2), Slice.EMPTY, writer.parts(), true, 3);
+    var frame = ((WriteMessage.Numbered) overTheWire(new WriteMessage.Numbered(sent))).frame();
 
-    FrameReader reader = new FrameReader(new Digests(1));
+    NumberedFrameReader reader = new NumberedFrameReader(new Digests(1));
     reader.read(frame);
     assertThat(reader.parts()).isEqualTo(2);
     assertThat(List.of(reader.region(0), reader.previousCut(0), reader.endRow(0)))
@@ -55,7 +49,10 @@ class WriteMessageTest {
 
     ByteWriter definitions = new ByteWriter();
     ByteWriter numbered = new ByteWriter();
-    new Numbering().write(reader.rows(), 0, 2, definitions, numbered);
+    Translation translation = new Translation(reader.numbering(0));
+    translation.define(
+        reader.rows(), reader.firstText(0), reader.endText(0), new Numbering(), definitions);
+    translation.write(reader.rows(), 0, 2, numbered);
     ByteWriter out = new ByteWriter();
     PartEntry.write(out, frame, true, new PartEntry.Place(1, 0), definitions, numbered);
     PartEntry entry = new PartEntry();

@@ -77,8 +77,8 @@ final class Evaluation implements AutoCloseable {
       return whole(query, decode(request.fetch(task), query));
     } catch (QueryException failure) {
       boolean answerItselfIsTooLarge = query.passedThrough().isPresent() && !times.isInstant();
-      // A node of 0.6.0 would call a region finished before it had sent its aggregates.
-      if (!budget.takeOutgrown() || answerItselfIsTooLarge || !request.pushDown().finalized()) {
+
+      if (!budget.takeOutgrown() || answerItselfIsTooLarge) {
         throw failure;
       }
       budget.release(budget.reservedBytes());

@@ -249,7 +249,7 @@ public final class ReadApi {
             lookbackMillis,
             gaps,
             rolledUp,
-            replicas.atLevel(context.formats().level()));
+            replicas);
     unread.add(request.budget(), exchange, limits.client().rank(), export);
     try (request;
         var _ = running.add(exchange, request, export)) {

@@ -124,7 +124,6 @@ final class Request implements AutoCloseable {
   PushDown pushDown() {
     return new PushDown(
         true,
-        context.formats().level() >= PushDown.LEVEL,
         parameters.scope().alternatives().size() == 1 ? context.cluster().partitionBy() : List.of(),
         replicas.label());
   }

@@ -87,8 +87,7 @@ final class JoinPlanner {
 
   private boolean partnersShareARegion(Matching matching) {
     Grouping grouping = matching.grouping();
-    return pushDown.finalized()
-        && !pushDown.partitionBy().isEmpty()
+    return !pushDown.partitionBy().isEmpty()
         && pushDown.partitionBy().stream().allMatch(grouping::keeps)
         && !grouping.keeps(Labels.METRIC_NAME)
         && !matching.included().contains(Labels.METRIC_NAME);

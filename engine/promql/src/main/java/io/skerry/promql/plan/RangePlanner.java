@@ -88,11 +88,7 @@ final class RangePlanner {
     if (!ANCHORED_FUNCTIONS.contains(name)) {
       throw notAnchored(name);
     }
-    if (!planner.pushDown().finalized()) {
-      throw QueryException.badRequest(
-          "anchored needs format level %d; run 'skerry upgrade --finalize'"
-              .formatted(PushDown.LEVEL));
-    }
+
     return planner.lookbackMillis();
   }
 

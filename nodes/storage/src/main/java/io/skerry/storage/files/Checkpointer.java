@@ -308,7 +308,7 @@ public final class Checkpointer {
       storeTable(ready.getLast());
       return;
     }
-    PendingChanges.Draft draft = changes.draft(services.context().formats());
+    PendingChanges.Draft draft = changes.draft();
     Manifest next = draft.manifest();
     boolean sealed = next.sequence() >= sealedFrom;
     if (draft.changed() || objects.awaitManifest() || sealed != data.checkpoint().sealed()) {

@@ -2,7 +2,6 @@ package io.skerry.storage.files;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.lsm.Volume;
@@ -103,16 +102,15 @@ final class PendingChanges {
         .toList();
   }
 
-  Draft draft(FormatLevel formats) {
+  Draft draft() {
     Manifest current = data.manifest();
     boolean withRewrite = rewrite instanceof Rewrite.Finished || rewrite instanceof Rewrite.Indexed;
     Rewrite.Indexed index =
         rewrite instanceof Rewrite.Indexed made
             ? made
             : new Rewrite.Indexed(current.volumes(), current.list());
-    UnaryOperator<FileSet> upgrade =
-        formats.level() >= 4 ? FileSet::withLastingSerials : UnaryOperator.identity();
-    FileSet set = upgrade.apply(current.fileSet());
+
+    FileSet set = current.fileSet().withLastingSerials();
     if (rewrite instanceof Rewrite.Finished(UnaryOperator<FileSet> change)) {
       set = change.apply(set);
     }
@@ -128,7 +126,7 @@ final class PendingChanges {
       spellings = frozen.spellings();
       FileInfo file = flushed.get(sequence);
       if (file != null) {
-        set = upgrade.apply(set.withFlushed(file));
+        set = set.withFlushed(file).withLastingSerials();
       }
     }
     set = deletes.addTo(deletes.withMissed(set, current.marks()), sequence);

@@ -5,8 +5,6 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.Recipient;
 import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.Digests;
-import io.skerry.write.FrameParts;
-import io.skerry.write.FrameReader;
 import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.WriteMessage;
 import java.util.Objects;
@@ -16,10 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class Arrival {
   private static final int KEPT_BYTES = 2 << 20;
 
-  private final FrameReader spelled;
-  private final NumberedFrameReader numbered;
+  private final NumberedFrameReader parts;
   private final DeltaRowsWriter deltas = new DeltaRowsWriter();
-  private FrameParts parts;
+
   private ByteWriter definitions = new ByteWriter();
   private ByteWriter rows = new ByteWriter();
   private ByteWriter entry = new ByteWriter();
@@ -29,9 +26,7 @@ public final class Arrival {
   private boolean late;
 
   public Arrival(Digests hasher) {
-    spelled = new FrameReader(hasher);
-    numbered = new NumberedFrameReader(hasher);
-    parts = spelled;
+    parts = new NumberedFrameReader(hasher);
   }
 
   /**
@@ -41,16 +36,10 @@ public final class Arrival {
    */
   public void begin(
       WriteMessage.Frame next,
-      boolean isNumbered,
       Gateways.Session from,
       @Nullable Recipient receiptsTo,
       boolean pastDeadline) {
-    if (isNumbered) {
-      numbered.read(next);
-    } else {
-      spelled.read(next);
-    }
-    parts = isNumbered ? numbered : spelled;
+    parts.read(next);
     frame = next;
     session = from;
     recipient = receiptsTo;
@@ -68,7 +57,7 @@ public final class Arrival {
     }
   }
 
-  public FrameParts parts() {
+  public NumberedFrameReader parts() {
     return parts;
   }
 

@@ -6,7 +6,6 @@ import io.skerry.rows.Partitioner;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Matcher;
 import io.skerry.storage.services.Lineage;
-import io.skerry.write.NumberedFrameWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +13,6 @@ import java.util.stream.Collectors;
 
 /** Finds the partition key that most of a region's writes have, from one row in each 32 KiB. */
 public final class HotKey {
-  static final int BYTES_PER_SAMPLE = NumberedFrameWriter.BYTES_PER_SAMPLE;
 
   private static final int SAMPLES = 64;
   private static final int HOT_SAMPLES = SAMPLES * 3 / 4;

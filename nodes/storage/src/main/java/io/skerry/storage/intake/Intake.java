@@ -13,8 +13,6 @@ import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
-import io.skerry.write.FrameParts;
-import io.skerry.write.FrameReader;
 import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
@@ -77,7 +75,6 @@ public final class Intake {
   private long writtenBytes;
   private long inFlightBytes;
 
-  private int bytesUntilSample = HotKey.BYTES_PER_SAMPLE;
   private @Nullable HotKey hotKey;
   private @Nullable Runnable onAllCommitted;
 
@@ -187,11 +184,11 @@ public final class Intake {
    *
    * @return a sum of what was read, which the caller must keep so that the reads are not dropped
    */
-  public static long warm(@Nullable Intake[] byPart, FrameParts frame, int slot) {
+  public static long warm(@Nullable Intake[] byPart, NumberedFrameReader frame, int slot) {
     long sum = 0;
     @Nullable Numbers[] numbers = new Numbers[byPart.length];
     for (Intake intake : byPart) {
-      sum += intake == null ? 0 : intake.logged + intake.bytesUntilSample;
+      sum += intake == null ? 0 : intake.logged + intake.writtenBytes;
     }
     int stream = slot * LONGS_PER_SLOT;
     for (int part = 0; part < byPart.length; part++) {
@@ -306,10 +303,7 @@ public final class Intake {
       onDefining();
     }
     writtenBytes += arrival.parts().bytes(part);
-    switch (arrival.parts()) {
-      case FrameReader spelled -> sampleKeys(spelled, part);
-      case NumberedFrameReader numbered -> takeSample(numbered, part);
-    }
+    takeSample(arrival.parts(), part);
   }
 
   private void onDefining() {
@@ -332,18 +326,6 @@ public final class Intake {
   /** What this epoch's manifests are to say of themselves. */
   public Origin origin(long deletedThrough) {
     return new Origin(claim, inherited, deletedThrough);
-  }
-
-  private void sampleKeys(FrameReader frame, int part) {
-    long rows = (long) frame.endRow(part) - frame.firstRow(part);
-    int bytes = frame.bytes(part);
-    for (bytesUntilSample -= bytes; bytesUntilSample < 0; ) {
-      sample(
-          frame
-              .rows()
-              .key(frame.firstRow(part) + (int) ((bytes + bytesUntilSample) * rows / bytes)));
-      bytesUntilSample += HotKey.BYTES_PER_SAMPLE;
-    }
   }
 
   private void takeSample(NumberedFrameReader frame, int part) {

@@ -11,8 +11,6 @@ import io.skerry.rows.Numbering;
 import io.skerry.rows.Translation;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
-import io.skerry.write.FrameParts;
-import io.skerry.write.FrameReader;
 import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.PartEntry;
 import io.skerry.write.PartEntry.Start;
@@ -256,11 +254,11 @@ final class Numbers {
     return sum;
   }
 
-  /** Whether a part spells out its keys, stands alone, or builds on numbers that are known here. */
-  boolean canWrite(FrameParts frame, int part, int slot) {
-    if (frame instanceof NumberedFrameReader numbered && numbered.knownTexts(part) > 0) {
+  /** Whether a part stands alone, or builds on numbers that are known here. */
+  boolean canWrite(NumberedFrameReader frame, int part, int slot) {
+    if (frame.knownTexts(part) > 0) {
       Translation known = translationOf(slot);
-      return known != null && known.isAt(numbered.numbering(part), numbered.knownTexts(part));
+      return known != null && known.isAt(frame.numbering(part), frame.knownTexts(part));
     }
     return true;
   }
@@ -311,35 +309,22 @@ final class Numbers {
   /** Returns whether a translation's memory has changed. */
   private boolean writeRows(
       Numbering numbering, Arrival arrival, int part, ByteWriter definitions, ByteWriter rows) {
-    FrameParts frame = arrival.parts();
+    NumberedFrameReader frame = arrival.parts();
     int from = frame.firstRow(part);
     int to = frame.endRow(part);
     boolean grew = false;
-    switch (frame) {
-      case FrameReader spelled -> {
-        numbering.write(spelled.rows(), from, to, definitions, rows);
-        if (ofTable) {
-          arrival.deltas().addAll(rows.slice());
-        }
-      }
-      case NumberedFrameReader numbered -> {
-        Translation translation = translationFor(numbered, part, arrival.frame().slot());
-        if (numbered.endText(part) > numbered.firstText(part)) {
-          long bytesBefore = numbered.knownTexts(part) == 0 ? 0 : translation.heapBytes();
-          translation.define(
-              numbered.rows(),
-              numbered.firstText(part),
-              numbered.endText(part),
-              numbering,
-              definitions);
-          grew = translation.heapBytes() != bytesBefore;
-        }
-        if (ofTable) {
-          translation.write(numbered.rows(), from, to, arrival.deltas());
-        } else {
-          translation.write(numbered.rows(), from, to, rows);
-        }
-      }
+
+    Translation translation = translationFor(frame, part, arrival.frame().slot());
+    if (frame.endText(part) > frame.firstText(part)) {
+      long bytesBefore = frame.knownTexts(part) == 0 ? 0 : translation.heapBytes();
+      translation.define(
+          frame.rows(), frame.firstText(part), frame.endText(part), numbering, definitions);
+      grew = translation.heapBytes() != bytesBefore;
+    }
+    if (ofTable) {
+      translation.write(frame.rows(), from, to, arrival.deltas());
+    } else {
+      translation.write(frame.rows(), from, to, rows);
     }
     return grew;
   }

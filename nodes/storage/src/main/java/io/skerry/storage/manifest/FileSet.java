@@ -29,7 +29,7 @@ public record FileSet(
         0);
   }
 
-  /** The same set, whose serials stay as they are from now on. It needs format level 4. */
+  /** The same set, whose serials stay as they are from now on. */
   public FileSet withLastingSerials() {
     return new FileSet(files, tombstones, rules, serialsEnd());
   }

@@ -13,7 +13,7 @@ import io.skerry.storage.intake.Intake;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
-import io.skerry.write.FrameParts;
+import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.WriteMessage;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -72,10 +72,8 @@ public final class WriteService {
   }
 
   private void receive(Address from, WriteMessage message) {
-    if (message instanceof WriteMessage.Frame frame && validSlot(frame.slot())) {
-      takeApart(from, frame, false);
-    } else if (message instanceof WriteMessage.Numbered(var frame) && validSlot(frame.slot())) {
-      takeApart(from, frame, true);
+    if (message instanceof WriteMessage.Numbered(var frame) && validSlot(frame.slot())) {
+      takeApart(from, frame);
     } else if (message instanceof WriteMessage.Inquiry inquiry && validSlot(inquiry.slot())) {
       answer(heardFrom(from, inquiry.slot(), inquiry.generation()), inquiry.parts());
     } else if (message instanceof WriteMessage.Probe probe && validSlot(probe.slot())) {
@@ -120,16 +118,16 @@ public final class WriteService {
     return session;
   }
 
-  private void takeApart(Address from, WriteMessage.Frame frame, boolean numbered) {
+  private void takeApart(Address from, WriteMessage.Frame frame) {
     Gateways.Session session = heardFrom(from, frame.slot(), frame.generation());
     try {
       Recipient recipient = memory.mayHearLate() ? session.recipient() : null;
-      arrival.begin(frame, numbered, session, recipient, frame.deadline().hasPassed(context));
+      arrival.begin(frame, session, recipient, frame.deadline().hasPassed(context));
     } catch (MalformedException e) {
       LOG.warn("dropped a frame from {}: {}", from, e.getMessage());
       return;
     }
-    FrameParts parts = arrival.parts();
+    NumberedFrameReader parts = arrival.parts();
     @Nullable Intake[] byPart = new Intake[parts.parts()];
     for (int part = 0; part < byPart.length; part++) {
       byPart[part] = intakeOf(parts.region(part));

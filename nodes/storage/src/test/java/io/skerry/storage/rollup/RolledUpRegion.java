@@ -279,7 +279,7 @@ final class RolledUpRegion {
             text,
             new QueryTimes(start, end, step),
             LOOKBACK,
-            new PushDown(true, true, List.of(), ""),
+            new PushDown(true, List.of(), ""),
             budget);
     var task = ReadTask.Evaluate.of(query.fragments());
     var runner = new FragmentRunner(task.pipelines(), budget);

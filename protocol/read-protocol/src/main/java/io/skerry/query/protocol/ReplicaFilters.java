@@ -17,16 +17,10 @@ import java.util.stream.Stream;
  * @param label the replica label, or an empty text
  */
 public record ReplicaFilters(String label) {
-  /** A node of an earlier format level would take such a condition for an ordinary one. */
   public static final int LEVEL = 4;
 
   public static ReplicaFilters of(ClusterSettings settings) {
     return new ReplicaFilters(settings.get(ReplicaMarks.LABEL));
-  }
-
-  /** Below the {@link #LEVEL} it changes no condition. */
-  public ReplicaFilters atLevel(int formatLevel) {
-    return formatLevel < LEVEL ? new ReplicaFilters("") : this;
   }
 
   public boolean isNamedBy(List<Filter> filters) {

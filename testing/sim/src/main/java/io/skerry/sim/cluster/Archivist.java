@@ -247,7 +247,7 @@ public final class Archivist {
     QueryBudget budget = new QueryMemory(64 << 20).newBudget();
     var times = new QueryTimes(START + COARSE, START + BUCKETS * COARSE, COARSE);
     Query query =
-        Query.plan(question.text(), times, DAY, new PushDown(true, true, List.of(), ""), budget);
+        Query.plan(question.text(), times, DAY, new PushDown(true, List.of(), ""), budget);
     var request = ReadRequest.of(ReadTask.Evaluate.of(query.fragments()), world.cluster(), false);
     int changesBefore = changes;
     List<Slice> chunks = new ArrayList<>();
