@@ -115,8 +115,14 @@ groups:
         annotations:
           summary: Writes have ended with 504
 
+      # A new token or gateway can count before its first scrape, so all of a new counter is a rise.
       - alert: SkerryDataLeftOut
-        expr: sum by (token) (increase(skerry_gateway_left_out_total[15m])) > 0
+        expr: >
+          sum by (token) (
+            (skerry_gateway_left_out_total unless skerry_gateway_left_out_total offset 15m)
+              and ignoring (token) (process_start_time_seconds offset 15m or time() - process_start_time_seconds < 900)
+            or increase(skerry_gateway_left_out_total[15m])
+          ) > 0
         labels: {severity: warning}
         annotations:
           summary: "Data from the token {{ $labels.token }} is not stored; skerry status says why"
@@ -129,7 +135,12 @@ groups:
           summary: "The p99 wait for an acknowledgement is {{ $value | humanizeDuration }}"
 
       - alert: SkerrySeriesGrowing
-        expr: sum by (token) (increase(skerry_gateway_new_series_total[15m])) > 1e6
+        expr: >
+          sum by (token) (
+            (skerry_gateway_new_series_total unless skerry_gateway_new_series_total offset 15m)
+              and ignoring (token) (process_start_time_seconds offset 15m or time() - process_start_time_seconds < 900)
+            or increase(skerry_gateway_new_series_total[15m])
+          ) > 1e6
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.token }} began {{ $value | humanize }} series in 15 minutes; see skerry limits"

@@ -1,11 +1,13 @@
-# Open: failed credentials are not counted as failures of the store
+# Failed credentials were not counted as failures of the store
 
 Found by an independent test of alerts in 0.7.0.
 
-**How it showed.** While a `credential_process` failed, flushes failed and `skerry_store_failures_total` stayed 0.
+**How it showed.** While a `credential_process` failed, flushes failed and `skerry_store_failures_total` stayed 0. Log nodes and gateways logged nothing.
 
-**Cause.** The SDK throws an unchecked exception, and only `IOException` is counted. That is the finder's reading.
+**Cause.** The SDK throws `IllegalStateException` for that source. The store converted only the SDK's own exceptions, and only `IOException` is counted and logged.
 
-**Test.** The script `failed_credentials_not_counted`, which is expected to fail.
+**Fix.** Any failure to get credentials is an `IOException`. It is retried, counted, logged and handled as any other failure of a call.
 
-**Not yet tried.** It should be turned into one.
+**Test.** `S3FaultsTest.credentialsThatCannotBeRenewedFailACallAsTheStoreWould`, seen to fail without the fix.
+
+**Cost.** A failing `credential_process` is run up to three times for a call, where it was run once.

@@ -43,3 +43,16 @@ tests:
       - alertname: SkerryCertificateExpires
         eval_time: 3m
         exp_alerts: [{exp_labels: {severity: warning, instance: l1}, exp_annotations: {summary: The certificate that l1 uses expires within a week; renew it and reload the node}}]
+
+  - name: a new token loses lines before its first scrape, beside an old loss and a gap in the scrapes
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{instance="g1"}', values: -9000+0x60}
+      - {series: 'skerry_gateway_left_out_total{instance="g1", token="new"}', values: _x30 1000+0x30}
+      - {series: 'process_start_time_seconds{instance="g2"}', values: _x20 -9000+0x40}
+      - {series: 'skerry_gateway_left_out_total{instance="g2", token="old"}', values: _x20 5+0x40}
+    alert_rule_test:
+      - alertname: SkerryDataLeftOut
+        eval_time: 31m
+        exp_alerts: [{exp_labels: {severity: warning, token: new}, exp_annotations: {summary: Data from the token new is not stored; skerry status says why}}]
+      - {alertname: SkerryDataLeftOut, eval_time: 50m}

@@ -5,9 +5,6 @@ import io.skerry.base.env.Metrics;
 /** What operators see of writes. */
 final class WriteMeters {
 
-  private final Metrics.Counter stored;
-  private final Metrics.Counter refused;
-  private final Metrics.Counter inDoubt;
   private final Metrics.Counter points;
   private final Metrics.Durations waits;
   private final Metrics.Gauge waitingWrites;
@@ -16,9 +13,6 @@ final class WriteMeters {
   private final Metrics.Gauge numberBytes;
 
   WriteMeters(Metrics metrics) {
-    stored = writes(metrics, "stored");
-    refused = writes(metrics, "refused");
-    inDoubt = writes(metrics, "in_doubt");
     points = metrics.counter("skerry_gateway_points_total", "Points acknowledged");
     waits = metrics.durations("skerry_gateway_write_seconds", "From parsing to acknowledgement");
     waitingWrites = metrics.gauge("skerry_gateway_waiting_writes", "Writes waiting for admission");
@@ -28,14 +22,9 @@ final class WriteMeters {
   }
 
   void ended(Write write, WriteResult result, long nowNanos) {
-    switch (result) {
-      case WriteResult.Stored _ -> {
-        stored.increment();
-        points.add(write.rows.points());
-        waits.recordNanos(nowNanos - write.arrivedNanos);
-      }
-      case WriteResult.Refused _ -> refused.increment();
-      case WriteResult.InDoubt _ -> inDoubt.increment();
+    if (result instanceof WriteResult.Stored) {
+      points.add(write.rows.points());
+      waits.recordNanos(nowNanos - write.arrivedNanos);
     }
   }
 
@@ -44,11 +33,6 @@ final class WriteMeters {
     waitingWrites.set(admission.waitingWrites());
     waitingBytes.set((double) admission.waitingBytes());
     admittedBytes.set((double) admission.admittedBytes());
-  }
-
-  private static Metrics.Counter writes(Metrics metrics, String result) {
-    return metrics.counter(
-        "skerry_gateway_writes_total", "Writes by how they ended", "result", result);
   }
 
   private static Metrics.Gauge bytes(Metrics metrics, String state) {

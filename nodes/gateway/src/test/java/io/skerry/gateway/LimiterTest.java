@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Limits over simulated time, and under faults. These storage nodes never count series. */
@@ -72,21 +73,7 @@ class LimiterTest implements Sender {
     var use =
         new UsageMessage.Use(
             token(), 11, 0, List.of(new Growth(11, "m", "m{}", host())), 0, Optional.empty());
-    rig.world
-        .addHost(Role.GATEWAY, "g2")
-        .start(
-            other ->
-                other
-                    .loop()
-                    .after(
-                        ofMillis(10),
-                        () ->
-                            other
-                                .network()
-                                .open(UsageMessage.PROTOCOL, (_, _) -> {})
-                                .send(
-                                    rig.host.info().address(),
-                                    new UsageMessage.Report(List.of(use)))));
+    hear(use, List.of(Duration.ZERO));
     writeAndRun(ofSeconds(2));
     assertThat(endings).containsExactly("Refused");
     assertThat(rig.regions).allMatch(region -> region.timestamps.isEmpty());
@@ -108,6 +95,67 @@ class LimiterTest implements Sender {
         .containsOnlyOnce("outside the years");
     writeAndRun(Duration.ofMinutes(2));
     assertThat(limiter.problems()).isEmpty();
+  }
+
+  @Test
+  void reportsThatWaitedOutAPauseAreNoDebt() {
+    limit(Limit.POINTS_PER_SECOND, 10_000);
+    rig.world.runFor(ofSeconds(15));
+    hear(
+        points(900),
+        IntStream.range(0, 150).mapToObj(tenths -> ofMillis(100L * tenths)).toList().reversed());
+    rig.world.runFor(ofMillis(100));
+    writeAndRun(ofSeconds(1));
+    assertThat(limiter.usage(token()).pointsLastMinute()).isGreaterThanOrEqualTo(150 * 900);
+    assertThat(endings).containsExactly("Stored");
+  }
+
+  @Test
+  void aLateReportOfALargeWriteLeavesWhatIsStillOwed() {
+    limit(Limit.POINTS_PER_SECOND, 1000);
+    rig.world.runFor(ofSeconds(15));
+    hear(points(20_000), List.of(ofSeconds(15)));
+    rig.world.runFor(ofSeconds(3));
+    writeAndRun(ofSeconds(2));
+    writeAndRun(ofSeconds(1));
+    assertThat(endings).containsExactly("over", "Stored");
+  }
+
+  @Test
+  void aSlowClockElsewhereDoesNotRaiseTheLimitOfABusyToken() {
+    limit(Limit.POINTS_PER_SECOND, 1000);
+    for (int write = 0; write < 1000; write++) {
+      writeAndRun(ofMillis(10));
+    }
+    hear(points(3000), List.of(ofSeconds(5)));
+    rig.world.runFor(ofSeconds(2));
+    writeAndRun(ofSeconds(1));
+    assertThat(endings).endsWith("over");
+  }
+
+  private UsageMessage.Use points(long count) {
+    return new UsageMessage.Use(token(), count, 0, List.of(), 0, Optional.empty());
+  }
+
+  /** Has another gateway report a use, once for each of these ages. */
+  private void hear(UsageMessage.Use use, List<Duration> ages) {
+    rig.world
+        .addHost(Role.GATEWAY, "g2")
+        .start(
+            other ->
+                other
+                    .loop()
+                    .after(
+                        ofMillis(10),
+                        () -> {
+                          var channel = other.network().open(UsageMessage.PROTOCOL, (_, _) -> {});
+                          for (Duration age : ages) {
+                            long sentMillis = other.loop().wallMillis() - age.toMillis();
+                            channel.send(
+                                rig.host.info().address(),
+                                new UsageMessage.Report(List.of(use), sentMillis));
+                          }
+                        }));
   }
 
   private void limit(Limit limit, long value) {

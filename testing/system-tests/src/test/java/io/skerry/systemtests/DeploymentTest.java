@@ -228,6 +228,11 @@ class DeploymentTest {
     Files.copy(dir.resolve("new-cert.pem"), dir.resolve("cert.pem"), REPLACE_EXISTING);
     assertThat(curl(reload, "--data=", asAdmin, "--cacert=" + dir.resolve("both.pem")))
         .endsWith("200");
+    Await.until(
+        "the new token's counters are shown before it writes",
+        () ->
+            curl(gateway + "/metrics", asAdmin)
+                .contains("skerry_gateway_left_out_total{token=\"it\"} 0"));
     assertThat(write(gateway, WRITE)).endsWith("401");
     assertThat(write(gateway, second)).endsWith("204");
     assertThat(curl(gateway + "/admin/limits", "--data=name=it&points_per_second=5k", asAdmin))

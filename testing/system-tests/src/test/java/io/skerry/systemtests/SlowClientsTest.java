@@ -67,9 +67,11 @@ class SlowClientsTest {
       assertThat(report.statuses().keySet()).containsExactly("204");
       assertThat(report.peakResidentBytes().get("gateway"))
           .isLessThan((HEAP_MIB + OUTSIDE_HEAP_MIB) * MIB);
-      assertThat(slow.stream().map(SlowClientsTest::status).filter(status -> !status.isEmpty()))
-          .isNotEmpty()
-          .containsOnly("HTTP/1.1 503");
+      List<String> answers =
+          slow.stream().map(SlowClientsTest::status).filter(status -> !status.isEmpty()).toList();
+      assertThat(answers).isNotEmpty().containsOnly("HTTP/1.1 503");
+      assertThat(cluster.node("g1").metric("skerry_gateway_writes_total{result=\"refused\"}"))
+          .isGreaterThanOrEqualTo(answers.size());
       Load.requireIntact(bench);
       try (ExportReader stored = cluster.export("slow_f")) {
         assertThat(stored.next()).isFalse();

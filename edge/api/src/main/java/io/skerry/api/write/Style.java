@@ -92,6 +92,25 @@ sealed interface Style {
     }
   }
 
+  /** Counts each outcome where it is answered, since a write can be refused at any stage. */
+  record Counted(Style words, Outcomes outcomes) implements Style {
+    @Override
+    public void stored(HttpExchange exchange, int points, int rejected, String causes) {
+      outcomes.stored.increment();
+      words.stored(exchange, points, rejected, causes);
+    }
+
+    @Override
+    public void failed(HttpExchange exchange, int status, String cause) {
+      if (status == 503) {
+        outcomes.refused.increment();
+      } else if (status == 504) {
+        outcomes.inDoubt.increment();
+      }
+      words.failed(exchange, status, cause);
+    }
+  }
+
   record Otlp(OtlpEncoding encoding) implements Style {
     @Override
     public void stored(HttpExchange exchange, int points, int rejected, String causes) {

@@ -74,6 +74,7 @@ public final class WriteApi {
   private final IntSupplier formatLevel;
   private final GatewayLink link;
   private final ClusterExpiry expiry;
+  private final Outcomes outcomes;
   private final Metrics.Counter rejectedLines;
   private final Metrics.Counter rejectedBodies;
   private volatile ClusterSettings settings;
@@ -98,6 +99,7 @@ public final class WriteApi {
             handover,
             new LeaseWait(link.lease())::until);
     Metrics metrics = context.metrics();
+    outcomes = new Outcomes(metrics);
     rejectedLines =
         metrics.counter("skerry_gateway_bad_lines_total", "Lines and series left out as bad data");
     rejectedBodies =
@@ -141,9 +143,13 @@ public final class WriteApi {
         .withMaxBodyBytes(Limits.BODY_BYTES)
         .withRefusal(
             (exchange, status, cause) ->
-                fail(exchange, style.apply(new WriteParameters(exchange)), status, cause))
+                fail(exchange, counted(style.apply(new WriteParameters(exchange))), status, cause))
         .withBulk((exchange, start) -> startsAsBackFill(exchange, slice(start)))
         .withBatches(mailbox::nextTickNanos);
+  }
+
+  private Style counted(Style style) {
+    return new Style.Counted(style, outcomes);
   }
 
   /** A sender gives up after a 4xx, so its operator is told too. */
@@ -214,7 +220,7 @@ public final class WriteApi {
   }
 
   private void write(HttpExchange exchange, Decoder decoder, Style style) {
-    Request request = new Request(exchange, decoder, style);
+    Request request = new Request(exchange, decoder, counted(style));
     Slice body = slice(exchange.body());
     parsers.submit(request, body, expectedBytes(exchange, body), request.arrivedNanos);
   }

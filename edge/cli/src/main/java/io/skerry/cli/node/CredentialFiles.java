@@ -28,6 +28,7 @@ final class CredentialFiles implements Supplier<Credentials> {
   private final Metrics.Gauge failed;
   private final Semaphore calls = new Semaphore(CALLS_MAX);
   private volatile Credentials current;
+  private Runnable watcher = () -> {};
 
   CredentialFiles(SecurityOptions files, Address advertised, Metrics metrics) throws IOException {
     this.files = files;
@@ -51,6 +52,12 @@ final class CredentialFiles implements Supplier<Credentials> {
     return Route.postOrPutForm("/-/reload", Access.ADMIN, this::serve);
   }
 
+  /** Runs a brief action after each reload, and now for any that it has missed. */
+  synchronized void watch(Runnable action) {
+    watcher = action;
+    action.run();
+  }
+
   /** Returns why nothing was changed, if that is so. */
   synchronized Optional<String> reload() {
     try {
@@ -62,6 +69,7 @@ final class CredentialFiles implements Supplier<Credentials> {
       return Optional.of(cause);
     }
     failed.set(0);
+    watcher.run();
     LOG.info("reloaded tokens and certificates");
     return Optional.empty();
   }

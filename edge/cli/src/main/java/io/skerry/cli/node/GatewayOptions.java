@@ -124,8 +124,9 @@ public final class GatewayOptions implements RoleOptions {
         DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration());
     GatewayNode gateway = new GatewayNode(context, settings);
     List<Route> routes = new ArrayList<>();
-    Limiter limiter =
-        new Limiter(context, gateway, tokens.get().writers().stream().map(Caller::name).toList());
+    Supplier<List<String>> writers =
+        () -> tokens.get().writers().stream().map(Caller::name).toList();
+    Limiter limiter = new Limiter(context, gateway, writers.get());
     WriteApi writeApi = new WriteApi(context, gateway, limiter);
     routes.addAll(writeApi.routes());
     routes.addAll(new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens).routes());
@@ -143,6 +144,6 @@ public final class GatewayOptions implements RoleOptions {
     routes.addAll(new AdminApi(context, gateway.controlLink(), readApi, limiter).routes());
     routes.addAll(new UpgradeApi(context, gateway.controlLink()).routes());
     routes.addAll(ConsoleApi.routes());
-    return new Built(gateway, routes);
+    return new Built(gateway, routes, () -> limiter.expect(writers.get()));
   }
 }

@@ -198,7 +198,7 @@ public abstract class NodeCommand implements Callable<Integer> {
             formats,
             metrics,
             () -> credentials.get().certificateExpiryMillis()),
-        credentials.route());
+        credentials);
     return process;
   }
 

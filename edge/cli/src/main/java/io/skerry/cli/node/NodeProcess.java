@@ -75,7 +75,7 @@ public final class NodeProcess {
   }
 
   /** Builds the node on its loop and starts to serve. */
-  void start(NodeContext context, Route reload) throws IOException {
+  void start(NodeContext context, CredentialFiles credentials) throws IOException {
     RoleOptions.Built built;
     try {
       built =
@@ -86,7 +86,8 @@ public final class NodeProcess {
     }
     Node node = built.node();
     List<Route> routes = new ArrayList<>(built.routes());
-    routes.add(reload);
+    routes.add(credentials.route());
+    credentials.watch(() -> loop.post(built.afterReload()));
     for (String path : List.of("/ready", "/-/ready")) {
       routes.add(Route.get(path, Access.OPEN, call -> loop.post(() -> answerReady(node, call))));
     }

@@ -11,8 +11,16 @@ import java.util.function.Supplier;
 
 /** The options that belong to one role, and how they build its node. */
 public interface RoleOptions {
-  /** A node's logic, with the endpoints that it adds to {@code /metrics} and {@code /ready}. */
-  record Built(Node node, List<Route> routes) {}
+  /**
+   * A node's logic, with the endpoints that it adds to {@code /metrics} and {@code /ready}.
+   *
+   * @param afterReload runs on the node's loop once the tokens may have changed
+   */
+  record Built(Node node, List<Route> routes, Runnable afterReload) {
+    public Built(Node node, List<Route> routes) {
+      this(node, routes, () -> {});
+    }
+  }
 
   Role role();
 

@@ -1,9 +1,11 @@
 package io.skerry.runtime.store;
 
+import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.endpoint.DualstackEnabledProvider;
 import software.amazon.awssdk.awscore.endpoint.FipsEnabledProvider;
@@ -71,10 +73,10 @@ final class S3Bucket {
   }
 
   /** Signs the headers alone. They include a body's Content-MD5, so it is not hashed twice. */
-  SdkHttpRequest sign(SdkHttpRequest request) {
+  SdkHttpRequest sign(SdkHttpRequest request) throws IOException {
     return signer
         .sign(
-            SignRequest.builder(credentials.resolveCredentials())
+            SignRequest.builder(currentCredentials())
                 .request(request)
                 .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, scope.signingName())
                 .putProperty(AwsV4HttpSigner.REGION_NAME, scope.signingRegion())
@@ -84,6 +86,15 @@ final class S3Bucket {
                 .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, serviceClock)
                 .build())
         .request();
+  }
+
+  /** The SDK's sources fail with unchecked exceptions of several kinds. */
+  private AwsCredentials currentCredentials() throws IOException {
+    try {
+      return credentials.resolveCredentials();
+    } catch (RuntimeException failure) {
+      throw new IOException("cannot get credentials: " + failure.getMessage(), failure);
+    }
   }
 
   /** Dates later signatures by the service's clock, since it refuses those that are far off. */

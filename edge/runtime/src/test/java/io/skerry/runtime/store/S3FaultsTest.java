@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.ProcessCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -78,6 +79,22 @@ class S3FaultsTest {
           .hasSize(4)
           .allMatch(put -> put.body().equals("abc"))
           .allMatch(put -> MD5_OF_ABC.equals(put.headers().getFirst("Content-MD5")));
+    }
+  }
+
+  @Test
+  void credentialsThatCannotBeRenewedFailACallAsTheStoreWould() throws IOException {
+    try (MockAws s3 = new MockAws(_ -> Reply.OK)) {
+      ObjectStore store =
+          new S3Store(
+              "s3://bucket",
+              new S3Store.Service(s3.url(), "us-east-1", true),
+              ProcessCredentialsProvider.builder().command(List.of("false")).build(),
+              Duration.ofMinutes(1));
+      assertThatIOException()
+          .isThrownBy(() -> store.put("a/key", ABC))
+          .withMessageContainingAll("s3://bucket/a/key", "credentials");
+      assertThat(s3.requests).isEmpty();
     }
   }
 
@@ -187,7 +204,7 @@ class S3FaultsTest {
   }
 
   @Test
-  void signaturesAreDatedByAServiceWhoseClockIsFarOff() {
+  void signaturesAreDatedByAServiceWhoseClockIsFarOff() throws IOException {
     S3Bucket bucket =
         new S3Bucket(
             "bucket",

@@ -106,7 +106,8 @@ final class Account {
   /** A negative count gives back the points of a write that admission refused. */
   void usePoints(long count, long nowNanos) {
     untoldPoints += count;
-    addPoints(count, nowNanos);
+    points.charge(count, nowNanos);
+    pointsLastMinute.add(count, nowNanos);
   }
 
   /** Keeps room for the new series of a write on its way. A negative count frees it. */
@@ -183,9 +184,10 @@ final class Account {
     return use;
   }
 
-  void heard(Address from, UsageMessage.Use use, long nowNanos) {
+  void heard(Address from, UsageMessage.Use use, Duration age, long nowNanos) {
     reservedElsewhere.put(from, new Reserved(use.reservedSeries(), nowNanos));
-    addPoints(use.points(), nowNanos);
+    points.chargeLate(use.points(), age, nowNanos);
+    pointsLastMinute.add(use.points(), nowNanos);
     refusedLastHour.add(use.refusedWrites(), nowNanos);
     use.leftOut().ifPresent(more -> leftOut.add(more, nowNanos));
     use.growth().forEach(growth -> addGrowth(growth, nowNanos));
@@ -198,11 +200,6 @@ final class Account {
         newSeriesLastHour.sum(nowNanos),
         refusedLastHour.sum(nowNanos),
         largestFirst());
-  }
-
-  private void addPoints(long count, long nowNanos) {
-    points.charge(count, nowNanos);
-    pointsLastMinute.add(count, nowNanos);
   }
 
   private void addGrowth(Growth growth, long nowNanos) {

@@ -1,5 +1,7 @@
 package io.skerry.gateway.limits;
 
+import java.time.Duration;
+
 /** One limit of one token, as a leaky bucket. What is charged beyond the limit is a debt. */
 final class Allowance {
   private final long periodNanos;
@@ -7,8 +9,12 @@ final class Allowance {
   private double used;
   private long asOfNanos;
 
+  /** The latest moment at which nothing was used. */
+  private long emptyNanos;
+
   Allowance(Limit kind, long nowNanos) {
     periodNanos = kind.periodNanos;
+    emptyNanos = nowNanos;
     asOfNanos = nowNanos;
   }
 
@@ -34,6 +40,7 @@ final class Allowance {
       used = Math.max(0, used - (double) (nowNanos - asOfNanos) / periodNanos * limit);
     }
     asOfNanos = nowNanos;
+    emptyNanos = used == 0 ? nowNanos : emptyNanos;
     return used;
   }
 
@@ -42,6 +49,18 @@ final class Allowance {
     if (isSet()) {
       used = Math.max(0, used(nowNanos) + amount);
     }
+  }
+
+  /**
+   * Charges what was used some time ago, less what would have leaked of it by the time that the
+   * bucket was last empty. The first half period of age earns nothing, since ordinary delays and
+   * differences between clocks would otherwise raise the limit.
+   */
+  void chargeLate(long amount, Duration age, long nowNanos) {
+    used(nowNanos);
+    double periods = (age.toMillis() * 1e6 - (nowNanos - emptyNanos)) / periodNanos - 0.5;
+    long leaked = (long) (Math.max(0, periods) * limit);
+    charge(amount - Math.clamp(leaked, 0, Math.max(0, amount)), nowNanos);
   }
 
   /** Takes another gateway's word for what is used, unless more is known here. */

@@ -101,7 +101,9 @@ final class Ledger {
 
   private void report() {
     report = null;
-    var message = new UsageMessage.Report(untold.stream().map(Account::takeUntold).toList());
+    var message =
+        new UsageMessage.Report(
+            untold.stream().map(Account::takeUntold).toList(), loop.wallMillis());
     untold.clear();
     gateways.forEach(gateway -> channel.send(gateway, message));
   }
@@ -125,8 +127,10 @@ final class Ledger {
           account(level.token()).newSeries.raiseTo(level.newSeries(), now);
         }
       }
-      case UsageMessage.Report(List<UsageMessage.Use> uses) ->
-          uses.forEach(use -> account(use.token()).heard(from, use, now));
+      case UsageMessage.Report(List<UsageMessage.Use> uses, long sentMillis) -> {
+        Duration age = Duration.ofMillis(sentMillis == 0 ? 0 : loop.wallMillis() - sentMillis);
+        uses.forEach(use -> account(use.token()).heard(from, use, age, now));
+      }
     }
   }
 

@@ -35,17 +35,21 @@ public final class Limiter {
   private final Claims claims;
   private final GrowthSampler sampler;
 
-  /** The named tokens' metrics show 0 from the start, so that a monitor sees their first rise. */
   public Limiter(NodeContext context, GatewayNode gateway, List<String> tokens) {
     this.gateway = gateway;
     loop = context.loop();
     ledger = new Ledger(context, gateway.controlLink());
-    tokens.forEach(ledger::account);
+    expect(tokens);
     Network.Channel<SeriesMessage> channel =
         context.network().open(SeriesMessage.PROTOCOL, this::receive);
     checks = new SeriesChecks(context, gateway, channel);
     claims = new Claims(loop, channel);
     sampler = new GrowthSampler(loop, gateway, channel, this::grow);
+  }
+
+  /** Has these tokens' metrics show 0 until they write, so that a monitor sees their first rise. */
+  public void expect(List<String> tokens) {
+    tokens.forEach(ledger::account);
   }
 
   public TokenUsage usage(String token) {

@@ -20,9 +20,13 @@ public sealed interface UsageMessage {
   /** How much of a token's limits is used. */
   record Level(String token, double points, double newSeries) {}
 
-  /** What has gone through the sender since its last report. */
+  /**
+   * What has gone through the sender since its last report.
+   *
+   * @param sentMillis by the sender's clock; 0 from a gateway of 0.7.0
+   */
   @Tag(3)
-  record Report(List<Use> uses) implements UsageMessage {}
+  record Report(List<Use> uses, long sentMillis) implements UsageMessage {}
 
   /**
    * One token's share of a {@link Report}.
