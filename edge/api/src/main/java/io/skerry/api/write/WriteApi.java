@@ -25,7 +25,6 @@ import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.WriteParser;
-import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
@@ -295,10 +294,7 @@ public final class WriteApi {
     private void post(WriteParser parser, Slice body) {
       WriteParameters parameters = new WriteParameters(exchange);
       boolean acceptsPartial = parameters.acceptsPartial();
-      // Until reads can name a replica, no export has one's copy, and an import keeps the label.
-      boolean keepsLabel =
-          exchange.path().equals(IMPORT) && formatLevel.getAsInt() < ReplicaFilters.LEVEL;
-      String takenOff = keepsLabel ? "" : replicaLabel;
+      String takenOff = replicaLabel;
       parser.setExpiry(expiry.current(takenOff));
       parser.setReplicaLabel(takenOff);
       parser.setKnownLabels(countsSeries(exchange.caller().name()) ? null : knownLabels);

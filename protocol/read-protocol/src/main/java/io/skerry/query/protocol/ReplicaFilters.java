@@ -17,8 +17,6 @@ import java.util.stream.Stream;
  * @param label the replica label, or an empty text
  */
 public record ReplicaFilters(String label) {
-  public static final int LEVEL = 4;
-
   public static ReplicaFilters of(ClusterSettings settings) {
     return new ReplicaFilters(settings.get(ReplicaMarks.LABEL));
   }
