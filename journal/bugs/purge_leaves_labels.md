@@ -1,4 +1,4 @@
-# Open: a removed rule's labels outlive a purge
+# A removed rule's labels outlived a purge
 
 Found by an independent test of 0.7.0.
 
@@ -6,7 +6,14 @@ Found by an independent test of 0.7.0.
 
 **Cause.** The former rule is kept, to close its rolled-up times.
 
-**Test.** The script `purge_leaves_labels`, which is expected to fail. `RollupRulesTest.aPurgeForgetsNoFormerRuleWhateverWasDeleted` guards against the failed fix.
+**Fix.** From format level 5, each purge puts the audit's digests in place of the label values of every former rule that is no longer in force. It does not look at what was deleted, and it drops no rule.
+A masked rule matches the same series, so the same times stay closed. Metric names stay in clear.
+
+**Tests.** `ErasureTest.aRemovedRuleWithRollupsLosesItsLabelAndStillClosesItsTimes` fails without it. `LapsesTest.maskedFormerRulesCloseTheSameTimesAndGiveTheSameWarnings` compares seeded rules before and after.
+`RollupRulesTest.aPurgeForgetsNoFormerRuleWhateverWasDeleted` guards against the failed fix.
+
+**Cost.** A write of an old point hashes the labels that such a rule names. A query that lists no values of such a label cannot be ruled out by its pattern, and gets the warning about rollups.
+The digest [can be guessed](audit_digests_are_guessable.md), as the audit's can.
 
 **A fix that was undone.** In 2dcfb9de a purge forgot a former rule if a listed delete seemed to have emptied its series. An independent test found three faults:
 
@@ -15,5 +22,3 @@ Found by an independent test of 0.7.0.
 - `many_deletes_keep_rule_labels`: after 100 later deletes the label still stayed.
 
 The first is worse than the bug.
-
-**Not yet tried.** Keeping digests in place of the values would need no guess, but needs masked rules with rollups.

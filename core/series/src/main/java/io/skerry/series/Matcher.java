@@ -7,6 +7,7 @@ import io.skerry.series.regex.RequiredTexts;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,15 @@ public final class Matcher {
   public static Matcher anyOf(String name, List<String> values) {
     String regex = values.stream().map(Regex::quote).collect(Collectors.joining("|"));
     return new Matcher(Type.REGEX, name, regex, ValuePattern.anyOf(values));
+  }
+
+  /**
+   * Accepts the values that pass a test. It cannot be stored or sent.
+   *
+   * @param description tells it from other tests
+   */
+  public static Matcher testing(String name, String description, Predicate<String> test) {
+    return new Matcher(Type.REGEX, name, description, new ValuePattern.Tested(test));
   }
 
   public static Matcher equal(String name, String value) {

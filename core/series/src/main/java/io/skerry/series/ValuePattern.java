@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,14 @@ sealed interface ValuePattern {
     }
     alternatives.add(current.toString());
     return alternatives;
+  }
+
+  /** Whatever passes a test. */
+  record Tested(Predicate<String> test) implements ValuePattern {
+    @Override
+    public boolean matches(byte[] bytes, int from, int to) {
+      return test.test(new String(bytes, from, to - from, UTF_8));
+    }
   }
 
   /** One of a sorted list of values. */

@@ -4,6 +4,7 @@ import io.skerry.base.NameKeptApart;
 import io.skerry.base.codec.Codec;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Lapses.MaskedRule;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -121,12 +122,17 @@ public final class Cutoffs {
     return known;
   }
 
-  private CompiledPolicy compile(Policy policy, List<MaskedRule> itsMasked) {
+  private CompiledPolicy compile(Policy policy, List<MaskedRule> besides) {
+    List<Policy.Rule> clear = new ArrayList<>();
+    List<MaskedRule> itsMasked = new ArrayList<>(besides);
+    for (Policy.Rule rule : policy.rules()) {
+      MaskedRules.of(rule).ifPresentOrElse(itsMasked::add, () -> clear.add(rule));
+    }
     return new CompiledPolicy(
         nanosFor(policy.periodMillis()),
         new SelectorIndex(
-            policy.rules().stream().map(Policy.Rule::selector).toList(), VALUES_REMEMBERED_MAX),
-        policy.rules().stream().map(rule -> nanosFor(rule.periodMillis())).toList(),
+            clear.stream().map(Policy.Rule::selector).toList(), VALUES_REMEMBERED_MAX),
+        clear.stream().map(rule -> nanosFor(rule.periodMillis())).toList(),
         new MaskedRules(itsMasked),
         itsMasked.stream().map(rule -> nanosFor(rule.periodMillis())).toList());
   }

@@ -22,6 +22,8 @@ public record FormerRollups(List<Former> list) {
   /** A change that would need more is refused. */
   public static final int KEPT_MAX = Policy.RULES_MAX;
 
+  public static final int MASKED_LEVEL = 5;
+
   /** The cutoffs by which files were rolled up, until one change. */
   public record Former(List<Policy> policies, long clockMillis) {
     public RollupCutoffs cutoffs() {
@@ -47,6 +49,32 @@ public record FormerRollups(List<Former> list) {
       kept.add(new Former(old.policies(), old.clockMillis()));
     }
     return new FormerRollups(List.copyOf(kept));
+  }
+
+  /**
+   * Takes the label values out of the rules that are no longer in force. They close what they did.
+   */
+  public static ClusterSettings maskingRemovedRules(ClusterSettings settings, String salt) {
+    Policy inForce = settings.get(Retention.SETTING).policy();
+    List<Former> clear = settings.get(SETTING).list;
+    List<Former> masked = new ArrayList<>();
+    for (Former former : clear) {
+      List<Policy> policies =
+          former.policies.stream().map(each -> masking(each, inForce, salt)).toList();
+      masked.add(new Former(policies, former.clockMillis));
+    }
+    return masked.equals(clear) ? settings : settings.with(SETTING, new FormerRollups(masked));
+  }
+
+  private static Policy masking(Policy former, Policy inForce, String salt) {
+    List<Policy.Rule> rules = new ArrayList<>(former.rules());
+    rules.replaceAll(
+        rule ->
+            inForce.ruleOf(rule.selector()).isPresent()
+                ? rule
+                : new Policy.Rule(
+                    rule.selector().withValuesMasked(salt), rule.periodMillis(), rule.rollups()));
+    return new Policy(former.periodMillis(), rules, former.rollups());
   }
 
   /** How many some settings will have once the grace of their changes has passed. */

@@ -8,20 +8,23 @@ import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.AuditLine.MaskedCondition;
+import io.skerry.series.retention.AuditLine.MaskedSelector;
 import io.skerry.series.retention.Lapses.MaskedRule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds which {@link MaskedRule}s match a series, by hashing its label values. They match exactly
- * what they did in clear, and go by their positions in the list. Only 0.6.0 masked rules, so this
- * serves its clusters until their next purge, and its backups. Thread-safe.
+ * what they did in clear, and go by their positions in the list. A purge masks the removed rules of
+ * {@link FormerRollups}, and in 0.6.0 it masked those of lapses. Thread-safe.
  */
 final class MaskedRules {
   private static final int REMEMBERED_MAX = 4096;
@@ -64,6 +67,33 @@ final class MaskedRules {
             .toList();
     labels = names.stream().map(name -> name.getBytes(UTF_8)).toList();
     rules = masked.stream().map(rule -> compile(rule, names)).toList();
+  }
+
+  /** Empty if its selector is in clear. */
+  static Optional<MaskedRule> of(Policy.Rule rule) {
+    return rule.selector()
+        .masked()
+        .map(
+            masked -> {
+              var all = new ArrayList<>(masked.selector().conditions());
+              rule.selector()
+                  .conditions()
+                  .forEach(each -> all.add(MaskedCondition.of(each, masked.salt())));
+              return new MaskedRule(0, masked.salt(), new MaskedSelector(all), rule.periodMillis());
+            });
+  }
+
+  /** One for each condition. */
+  static Stream<Matcher> matchersOf(Selector.Masked masked) {
+    return masked.selector().conditions().stream().map(each -> matcherOf(each, masked.salt()));
+  }
+
+  private static Matcher matcherOf(MaskedCondition masked, String salt) {
+    var one =
+        new MaskedRules(List.of(new MaskedRule(0, salt, new MaskedSelector(List.of(masked)), 0)));
+    Test test = one.rules.getFirst().onLabels.getFirst();
+    return Matcher.testing(
+        test.blank.label(), masked.toString(), value -> one.accepts(test, value, new HashMap<>()));
   }
 
   private static Compiled compile(MaskedRule rule, List<String> names) {

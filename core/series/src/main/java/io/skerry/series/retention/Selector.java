@@ -1,15 +1,33 @@
 package io.skerry.series.retention;
 
+import io.skerry.base.format.Since;
 import io.skerry.series.Condition;
+import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
+import io.skerry.series.retention.AuditLine.MaskedSelector;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Matchers that must all hold, in a form that can be stored, sent and compared. */
-public record Selector(List<Condition> conditions) {
+/**
+ * Matchers that must all hold, in a form that can be stored, sent and compared.
+ *
+ * @param masked more of them, which only the rules of {@link FormerRollups} have
+ */
+public record Selector(
+    List<Condition> conditions, @Since(FormerRollups.MASKED_LEVEL) Optional<Masked> masked) {
   public static final Selector EVERYTHING = new Selector(List.of());
+
+  /** Conditions with the audit's digests in place of their label values. */
+  public record Masked(String salt, MaskedSelector selector) {}
+
+  public Selector(List<Condition> conditions) {
+    this(conditions, Optional.empty());
+  }
 
   /** The order of the matchers makes no difference. */
   public static Selector of(List<Matcher> matchers) {
@@ -23,7 +41,26 @@ public record Selector(List<Condition> conditions) {
 
   /** Every point of the matching series. */
   public Selection compile() {
-    return Selection.of(conditions.stream().map(Condition::compile).toArray(Matcher[]::new));
+    return Selection.of(matchers().toArray(Matcher[]::new));
+  }
+
+  private Stream<Matcher> matchers() {
+    return Stream.concat(
+        conditions.stream().map(Condition::compile),
+        masked.stream().flatMap(MaskedRules::matchersOf));
+  }
+
+  /** Selects the same series, and has no text of a label's value but the metric's name. */
+  Selector withValuesMasked(String salt) {
+    Map<Boolean, List<Condition>> onMetric =
+        conditions.stream()
+            .collect(Collectors.partitioningBy(each -> each.label().equals(Labels.METRIC_NAME)));
+    var onLabels = new Selector(onMetric.getOrDefault(false, List.of()));
+    return onLabels.conditions.isEmpty()
+        ? this
+        : new Selector(
+            onMetric.getOrDefault(true, List.of()),
+            Optional.of(new Masked(salt, MaskedSelector.of(onLabels, salt))));
   }
 
   /** False if one list asks a label for some values, all of which the other rules out. */
@@ -55,8 +92,6 @@ public record Selector(List<Condition> conditions) {
   /** As PromQL writes it. */
   @Override
   public String toString() {
-    return conditions.stream()
-        .map(condition -> condition.compile().toString())
-        .collect(Collectors.joining(",", "{", "}"));
+    return matchers().map(Matcher::toString).collect(Collectors.joining(",", "{", "}"));
   }
 }

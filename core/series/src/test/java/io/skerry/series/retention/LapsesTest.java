@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.series.Matcher;
+import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LapsesTest {
@@ -36,6 +38,52 @@ class LapsesTest {
   private ClusterSettings settings = ClusterSettings.NONE;
 
   private long wall = START;
+
+  @Test
+  void maskedFormerRulesCloseTheSameTimesAndGiveTheSameWarnings() {
+    SplittableRandom random = new SplittableRandom(1);
+    var hourly = new RollupPeriods(List.of(new RollupPeriods.Kept(HOUR, 700 * DAY)));
+    int closed = 0;
+    for (int round = 0; round < 100; round++) {
+      Policy policy =
+          Policy.KEEP_ALL.withPeriod(9 * DAY, random.nextBoolean() ? hourly : RollupPeriods.NONE);
+      for (int rule = 0; rule < 3; rule++) {
+        policy =
+            policy.withRule(
+                anySelector(random),
+                random.nextLong(1, 20) * DAY,
+                random.nextBoolean() ? hourly : RollupPeriods.NONE);
+      }
+      settings =
+          settings.with(
+              FormerRollups.SETTING,
+              new FormerRollups(List.of(new FormerRollups.Former(List.of(policy), START))));
+      var clear = new RolledUpTimes(settings);
+      settings = FormerRollups.maskingRemovedRules(settings, "salt");
+      assertThat(FormerRollups.maskingRemovedRules(settings, "another salt")).isSameAs(settings);
+      assertThat(new String(settings.values().get(FormerRollups.SETTING.name()), ISO_8859_1))
+          .doesNotContain("bill", "grid", "rich", "oslo");
+
+      var masked = new RolledUpTimes(settings);
+      for (SeriesKey key : keys) {
+        for (long day = 0; day < 20; day++) {
+          long nanos = (START - day * DAY - 1) * 1_000_000;
+          boolean wasClosed = clear.byFormerRules(key).contains(nanos);
+          assertThat(masked.byFormerRules(key).contains(nanos)).isEqualTo(wasClosed);
+          closed += wasClosed ? 1 : 0;
+        }
+        Selection one =
+            Selection.of(
+                Stream.of("__name__", "db", "site")
+                    .map(name -> Matcher.equal(name, key.toLabels().get(name)))
+                    .toArray(Matcher[]::new));
+        if (one.matchers().stream().noneMatch(Matcher::matchesEmpty)) {
+          assertThat(masked.within(one)).isEqualTo(clear.within(one));
+        }
+      }
+    }
+    assertThat(closed).isGreaterThan(1_000);
+  }
 
   @Test
   void theRulesThatAnEarlierReleaseMaskedLeaveEverySeriesItsCutoff() {

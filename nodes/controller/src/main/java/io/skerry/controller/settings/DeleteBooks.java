@@ -7,6 +7,7 @@ import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.FormerRollups;
 import io.skerry.series.retention.RetentionGaps;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +98,9 @@ final class DeleteBooks {
 
   private void forgetRemovedRules(long wallMillis) {
     stored = RetentionGaps.withoutRemovedRules(stored.with(Deletes.SETTING, deletes), wallMillis);
+    if (formats.level() >= FormerRollups.MASKED_LEVEL) {
+      stored = FormerRollups.maskingRemovedRules(stored, salt);
+    }
     deletes = stored.get(Deletes.SETTING);
     countOthers();
   }

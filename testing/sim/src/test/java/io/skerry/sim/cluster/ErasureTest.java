@@ -16,6 +16,10 @@ import io.skerry.series.Matcher;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.FormerRollups;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.RollupPeriods;
 import io.skerry.series.retention.Selector;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimHost;
@@ -24,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** An operator's purge ends, says what it waits for, and leaves no copy. */
@@ -199,6 +204,32 @@ final class ErasureTest {
       page = AuditLog.pageAt(world.store(), page.previous());
     }
     assertThat(chain).hasSize(3).isEqualTo(AuditLog.pages(world.store()));
+  }
+
+  @Test
+  void aRemovedRuleWithRollupsLosesItsLabelAndStillClosesItsTimes() throws Exception {
+    Optional<Selector> rule = Optional.of(delete(CUSTOMER).deletion().selectors().getFirst());
+    var hourly = new RollupPeriods(List.of(new RollupPeriods.Kept(3_600_000, Policy.FOREVER)));
+    var set =
+        new RetentionChange(
+            rule,
+            Optional.of(Duration.ofDays(3).toMillis()),
+            false,
+            Optional.of(1_000L),
+            false,
+            Optional.of(hourly));
+    var remove =
+        new RetentionChange(
+            rule, Optional.empty(), true, Optional.empty(), false, Optional.empty());
+    call(new AdminRequest.ChangeRetention(set, true, false));
+    world.runFor(Duration.ofSeconds(5));
+    call(new AdminRequest.ChangeRetention(remove, true, false));
+    assertThat(cluster.placesThatHold(CUSTOMER)).isNotEmpty();
+
+    call(delete(CUSTOMER));
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
+    assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
+    assertThat(SettingsStore.load(world.store()).get(FormerRollups.SETTING).list()).hasSize(1);
   }
 
   @Test
