@@ -85,6 +85,17 @@ class MoveTest {
   }
 
   @Test
+  void nobodyIsToldToStartANodeThatWasDrainedAndStopped() {
+    cluster.call(new AdminRequest.Drain("s1"));
+    cluster.world.host("s1").kill();
+    cluster.await("it is down", 46_000, () -> cluster.stateOf("s1").equals("down"));
+
+    assertThat(cluster.call(new AdminRequest.ListProblems()).toString())
+        .contains("was drained", "/admin/nodes/s1/forget")
+        .doesNotContain("Start s1 again");
+  }
+
+  @Test
   void aDrainLastsAcrossRestarts() {
     assertThat(cluster.call(new AdminRequest.Drain("s1"))).isEqualTo(new AdminReply.Done());
     assertThat(cluster.counts()).containsExactly(0, 6, 6);

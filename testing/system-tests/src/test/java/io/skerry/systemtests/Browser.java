@@ -69,13 +69,13 @@ final class Browser implements AutoCloseable {
     call("Runtime.enable", Map.of());
     call("Log.enable", Map.of());
     call("Network.enable", Map.of());
-    setHeight(1300);
+    setSize(1500, 1300);
   }
 
-  void setHeight(int pixels) {
+  void setSize(int width, int height) {
     call(
         "Emulation.setDeviceMetricsOverride",
-        Map.of("width", 1500, "height", pixels, "deviceScaleFactor", 1, "mobile", false));
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
   }
 
   void open(URI page) throws InterruptedException {
@@ -104,6 +104,20 @@ final class Browser implements AutoCloseable {
   int count(String selector) {
     return evaluate("document.querySelectorAll(" + JSON.writeValueAsString(selector) + ").length")
         .asInt();
+  }
+
+  /** Whether both ends of an element can be clicked, without scrolling sideways. */
+  boolean isUncovered(String selector) {
+    return evaluate(
+            """
+            (element => {
+              scrollBy(0, element.getBoundingClientRect().top - 300);
+              const { left, right, top, height } = element.getBoundingClientRect();
+              return [left + 2, right - 2].every(x => document.elementFromPoint(x, top + height / 2) === element);
+            })(%s)
+            """
+                .formatted(find(selector)))
+        .asBoolean(false);
   }
 
   String value(String selector) {

@@ -102,6 +102,25 @@ class ConsoleQueryTest {
     assertThat(browser.text("#metrics")).isEqualTo("zebra_v");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "vector(1), zebra_v",
+    "odd_v{way=\"nook\"}, zebra_v",
+    "vector(1) +, vector(1) +zebra_v"
+  })
+  void aFoundMetricReplacesAFinishedQueryAndContinuesAnother(String typed, String expected)
+      throws Exception {
+    open("vector(2)", 3600);
+    browser.fill(EDITOR, typed);
+    browser.click("#find-metric");
+    browser.awaitText("#metrics", "m0_v");
+    browser.fill("#metric-filter", "zebra");
+    browser.awaitText("#metric-note", "1 of 10,000");
+    browser.click("#metrics button");
+
+    assertThat(browser.text(EDITOR)).isEqualTo(expected);
+  }
+
   @Test
   void saysWhenThePointsLieBetweenTheSteps() throws Exception {
     open("zebra_v", 7 * 86_400);

@@ -21,6 +21,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +38,8 @@ class ConsoleStateTest {
   private final BlockingQueue<HttpExchange> searches = new LinkedBlockingQueue<>();
   private volatile Consumer<HttpExchange> problems = http -> answer(http, List.of());
   private volatile String nodeState = "up";
+  private volatile List<NodeView> otherNodes = List.of();
+  private final BlockingQueue<HttpExchange> queries = new LinkedBlockingQueue<>();
   private volatile int busiest = 0;
   private HttpServer server;
   private Browser browser;
@@ -50,7 +53,10 @@ class ConsoleStateTest {
   void openTheConsole(@TempDir Path dir) throws Exception {
     List<Route> routes = new ArrayList<>(ConsoleApi.routes());
     routes.add(admin("problems", http -> problems.accept(http)));
-    routes.add(admin("nodes", http -> answer(http, List.of(node()))));
+    routes.add(
+        admin(
+            "nodes",
+            http -> answer(http, Stream.concat(Stream.of(node()), otherNodes.stream()).toList())));
     routes.add(
         admin(
             "regions",
@@ -66,6 +72,15 @@ class ConsoleStateTest {
               nodeState = "drained";
               answer(http, Map.of());
             }));
+    routes.add(
+        Route.post(
+            "/admin/nodes/l1/drain",
+            Access.ADMIN,
+            http -> http.fail(401, "this needs an admin token")));
+    routes.add(Route.post("/api/v1/query_range", Access.READ, queries::add));
+    routes.add(
+        Route.post(
+            "/api/v1/parse_query", Access.READ, http -> answer(http, Map.of("data", Map.of()))));
     server = new HttpServer(HttpServer.Options.local(), routes);
     browser = new Browser(dir);
     browser.open(URI.create("http://127.0.0.1:" + server.port() + "/"));
@@ -135,6 +150,70 @@ class ConsoleStateTest {
     nodeState = "up";
     browser.awaitText("#storage", "s1up");
     assertThat(browser.text("#action-note")).isEmpty();
+  }
+
+  @Test
+  void aRefusedActionLeavesTheTokenFieldInView() throws Exception {
+    otherNodes = List.of(logNode("up", ""));
+    browser.awaitText("#others", "l1");
+    browser.click("#others [data-action=drain]");
+    browser.click("#confirm-yes");
+    browser.awaitText("#action-note", "admin token");
+
+    assertThat(browser.isUncovered("#token")).isTrue();
+  }
+
+  @Test
+  void aLogNodesDrainButtonFitsALaptopsScreen() throws Exception {
+    browser.setSize(1280, 800);
+    otherNodes = List.of(logNode("up", ""));
+    browser.awaitText("#others", "l1");
+
+    assertThat(browser.isUncovered("#others [data-action=drain]")).isTrue();
+  }
+
+  @Test
+  void aNodeThatWasDrainedAndStoppedDoesNotLookCrashed() throws Exception {
+    otherNodes = List.of(logNode("down", "drained"));
+    browser.awaitText("#others", "l1");
+
+    assertThat(browser.text("#others")).contains("drained and stopped");
+    assertThat(browser.count("#others .bad, #summary .bad")).isZero();
+  }
+
+  @Test
+  void anEmptyAnswerKeepsItsWarningsAndInfosBesideTheConsolesHint() throws Exception {
+    browser.evaluate("location.hash = 'query=kwh&range=604800'");
+    answer(
+        queries.take(),
+        Map.of(
+            "data",
+            Map.of("result", List.of()),
+            "warnings",
+            List.of("retention has removed points"),
+            "infos",
+            List.of("kwh might not be a counter")));
+    answer(queries.take(), Map.of("data", Map.of("result", List.of(Map.of()))));
+
+    browser.awaitText("#query-note", "between the graph's steps");
+    assertThat(browser.text("#query-note"))
+        .contains("retention has removed points", "kwh might not be a counter");
+  }
+
+  private static NodeView logNode(String state, String reason) {
+    return new NodeView(
+        "l1",
+        "log",
+        state,
+        "eu-north-1a",
+        "log-1.skerry.grid.example:9401",
+        12,
+        24,
+        0,
+        0,
+        0,
+        reason,
+        1500);
   }
 
   private NodeView node() {

@@ -300,7 +300,7 @@ class ConsoleTest {
       browser.type("#region-filter", "11999");
       assertThat(browser.text("#regions tbody")).startsWith("11999actives149");
 
-      browser.setHeight(700);
+      browser.setSize(1500, 700);
       browser.evaluate(
           "window.unreloaded = true; location.href = '/?again#query=vector(7)&range=600'");
       browser.await("!window.unreloaded && document.querySelector('#storage canvas') !== null");

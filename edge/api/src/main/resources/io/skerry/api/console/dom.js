@@ -52,7 +52,7 @@ export function state(name, reason = "") {
 
 /** Sorts what is wrong before what is changing, and that before what is well. */
 export function urgency(name) {
-  return BAD.has(name) ? 2 : GOOD.has(name) || name === "drained" ? 0 : 1;
+  return BAD.has(name) ? 2 : GOOD.has(name) || name.startsWith("drained") ? 0 : 1;
 }
 
 export function bytes(amount) {

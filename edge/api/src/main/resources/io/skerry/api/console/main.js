@@ -3,7 +3,7 @@
 import { drain, locate, move, reviewOutcome, showLocated, undrain } from "./actions.js";
 import { Refused, call, hasToken, setToken } from "./client.js";
 import { byId, note, onSubmit } from "./dom.js";
-import { showStorage } from "./nodes.js";
+import { showStorage, withStopsNamed } from "./nodes.js";
 import { showMoves, showOthers, showProblems, showRegions, showSummary, showTopics } from "./tables.js";
 
 const REFRESH_MILLIS = 2000;
@@ -59,7 +59,7 @@ async function refresh() {
       cluster.regions = await list("regions");
       [regionsAt, regionsAsOf] = [performance.now(), asOf];
     }
-    Object.assign(cluster, { nodes, topics, moves });
+    Object.assign(cluster, { nodes: nodes.map(withStopsNamed), topics, moves });
     freshAt = new Date();
     reviewOutcome(nodes, askedAt);
     report("");

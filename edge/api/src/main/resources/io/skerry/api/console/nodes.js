@@ -8,6 +8,9 @@ const COLORS = { active: "#3b82c4", changing: "#e8a02e", blocked: "#7d8793", hot
 
 export const fullness = (node) => (node.buffer_limit ? node.buffer_bytes / node.buffer_limit : 0);
 
+/** Tells a node that was stopped after its drain from one that has crashed. */
+export const withStopsNamed = (node) => (node.state === "down" && node.reason === "drained" ? { ...node, state: "drained and stopped" } : node);
+
 /** Drains a storage or log node, or takes the drain back. */
 export function drainButton({ id, role, state }) {
   if (role !== "storage" && role !== "log") return "";

@@ -60,14 +60,14 @@ async function run() {
     const steps = { start: start + ((end - start) % step), end, step };
     const began = performance.now();
     const body = new URLSearchParams({ query, ...steps });
-    const { data: { result }, warnings = [] } = await call("api/v1/query_range", { method: "POST", body, signal });
+    const { data: { result }, warnings = [], infos = [] } = await call("api/v1/query_range", { method: "POST", body, signal });
     const shown = result.length > SERIES_SHOWN ? `, the first ${SERIES_SHOWN} shown` : "";
     const drawn = result.slice(0, SERIES_SHOWN);
     const took = `${count(result.length)} series in ${Math.round(performance.now() - began)} ms${shown}`;
-    note("query-note", [took, ...undrawn(drawn), ...warnings].join(". "));
+    note("query-note", [took, ...undrawn(drawn), ...warnings, ...infos].join(". "));
     drawGraph(drawn, { ...steps, zone }, (from, to) => { setRange(from, to); run(); });
     const why = result.length ? "" : await explainNothing(query, { start, end, step });
-    if (why && !signal.aborted) note("query-note", `0 series. ${why}`, true);
+    if (why && !signal.aborted) note("query-note", ["0 series", ...warnings, ...infos, why].join(". "), true);
   } catch (error) {
     if (!signal.aborted) {
       clearGraph();

@@ -388,10 +388,25 @@ public final class Problems {
             .flatMap(topic -> topic.replicas().stream())
             .distinct()
             .toList();
+    List<String> drained =
+        select(nodes.values(), node -> node.reason().equals("drained"), NodeView::id);
+    if (!drained.isEmpty()) {
+      found.add(
+          new Problem(
+              false,
+              "The cluster still lists %s, which %s drained and stopped."
+                  .formatted(named("node", drained), drained.size() == 1 ? "was" : "were"),
+              "Purges wait for each listed node, since its disk may hold data.",
+              "If a node will not return, take it off the list with POST /admin/nodes/%s/forget."
+                  .formatted(drained.size() == 1 ? drained.getFirst() : "ID")));
+    }
     List<String> down =
         select(
             nodes.values(),
-            node -> node.state().equals("down") && !replicas.contains(node.id()),
+            node ->
+                node.state().equals("down")
+                    && !replicas.contains(node.id())
+                    && !drained.contains(node.id()),
             NodeView::id);
     if (!down.isEmpty()) {
       boolean one = down.size() == 1;

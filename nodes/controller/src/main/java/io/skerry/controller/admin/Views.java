@@ -415,7 +415,9 @@ public final class Views {
             : storage.bytesPerSecond(),
         storage.bufferBytes(),
         storage.bufferLimit(),
-        node.up() ? reasonOf(node) : "",
+        node.up()
+            ? reasonOf(node)
+            : node.down() && node.evacuating() && empty(node, topics) ? "drained" : "",
         waitMicros(node, topics));
   }
 

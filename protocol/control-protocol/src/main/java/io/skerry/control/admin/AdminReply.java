@@ -120,7 +120,7 @@ public sealed interface AdminReply {
    *     {@code drained}, {@code down} or {@code standby}
    * @param leads how many regions or topics it leads
    * @param follows how many more it has a copy of
-   * @param reason why it is sick or slow
+   * @param reason why it is sick or slow, or {@code drained} if it is down after a drain
    * @param waitMicros how long writes wait for it, or for the slowest topic that it leads
    */
   record NodeView(
