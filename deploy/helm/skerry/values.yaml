@@ -10,12 +10,16 @@ store: ""
 # Required: a Secret with the keys "secret" and "tokens".
 credentialsSecret: ""
 
-# A Secret with tls.crt, tls.key and ca.crt. The certificate must name *.RELEASE-nodes.NAMESPACE.svc.
+# A Secret with tls.crt, tls.key and ca.crt. The certificate must name *.RELEASE-nodes.NAMESPACE.svc,
+# and the name by which clients reach the Service, such as RELEASE or RELEASE.NAMESPACE.svc.
 tlsSecret: ""
 
 # For every container: AWS_ACCESS_KEY_ID, AWS_ENDPOINT_URL, HTTPS_PROXY and so on.
 env: []
 envFrom: []
+# For every pod, such as a ConfigMap with the file that AWS_CA_BUNDLE names.
+volumes: []
+volumeMounts: []
 serviceAccountAnnotations: {}
 podAnnotations: {}
 
@@ -51,7 +55,7 @@ storage:
 controller:
   replicas: 2
   cpu: 250m
-  memory: 1Gi
+  memory: 1280Mi
 gateway:
   replicas: 2
   cpu: 2

@@ -26,6 +26,12 @@ spec:
             limits: {memory: 768Mi}
           volumeMounts:
             - {name: tmp, mountPath: /tmp}
+            {{- range $.Values.volumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
       volumes:
         - {name: tmp, emptyDir: {}}
+        {{- range $.Values.volumes }}
+        - {{ toJson . }}
+        {{- end }}
 {{- end }}

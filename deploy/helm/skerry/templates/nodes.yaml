@@ -53,6 +53,9 @@ spec:
             limits: {memory: 64Mi}
           volumeMounts:
             - {name: tmp, mountPath: /tmp}
+            {{- range $.Values.volumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
       {{- end }}
       containers:
         - name: skerry
@@ -104,12 +107,18 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/skerry}
             - {name: tmp, mountPath: /tmp}
+            {{- range $.Values.volumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
             - {name: credentials, mountPath: /etc/skerry/credentials, readOnly: true}
             {{- if $.Values.tlsSecret }}
             - {name: tls, mountPath: /etc/skerry/tls, readOnly: true}
             {{- end }}
       volumes:
         - {name: tmp, emptyDir: {}}
+        {{- range $.Values.volumes }}
+        - {{ toJson . }}
+        {{- end }}
         - name: credentials
           secret: {secretName: {{ required "set credentialsSecret" $.Values.credentialsSecret | quote }}}
         {{- with $.Values.tlsSecret }}

@@ -67,7 +67,7 @@ class ReferenceTest {
             # Metrics
 
             Every node serves its own at `/metrics`. `ReferenceTest` generates this list, which shows a metric's first label where the code names it.
-            The [runbook](runbook.md#alerts) has alerts and a dashboard.
+            The [runbook](runbook.md#alerts) has alerts and a dashboard. Each node also has `process_cpu_seconds_total` and `process_start_time_seconds`.
 
             | Metric | Meaning |
             | --- | --- |

@@ -154,6 +154,10 @@ class ConsoleStateTest {
 
   @Test
   void aRefusedActionLeavesTheTokenFieldInView() throws Exception {
+    problems = http -> http.fail(401, "give a token");
+    browser.awaitText("#problem", "give a token");
+    problems = http -> answer(http, List.of());
+    browser.type("#token", "revoked-later");
     otherNodes = List.of(logNode("up", ""));
     browser.awaitText("#others", "l1");
     browser.click("#others [data-action=drain]");

@@ -5,8 +5,10 @@ import io.skerry.runtime.security.Authorities;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -19,6 +21,7 @@ import java.util.StringJoiner;
 import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -52,7 +55,15 @@ public final class ClusterClient {
     private static final long serialVersionUID = 1;
 
     NoAnswer(String url, Exception cause) {
-      super("no answer from " + url + ": " + cause.getMessage(), cause);
+      super("no answer from " + url + ": " + cause.getMessage() + hint(url, cause), cause);
+    }
+
+    private static String hint(String url, Exception cause) {
+      if (cause instanceof SSLHandshakeException) {
+        return "; check --tls-ca, and that the certificate names this host";
+      }
+      boolean hungUp = cause instanceof SocketException && !(cause instanceof ConnectException);
+      return hungUp && url.startsWith("http:") ? "; if it has TLS, use https://" : "";
     }
   }
 

@@ -8,11 +8,13 @@ import io.skerry.base.env.Address;
 import io.skerry.runtime.StartupException;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -45,10 +47,14 @@ public final class OwnCertificate {
       }
       return firstExpiry(dialler.engine().getSession().getPeerCertificates(), tls.authorities());
     } catch (DecoderException | SSLPeerUnverifiedException refusal) {
-      throw new StartupException(
+      String message =
           "other nodes would refuse this node's certificate: %s. It must name the host %s, be in date, match an RSA or ECDSA --tls-key, and be signed by an authority in --tls-ca"
-              .formatted(Tls.reason(refusal), advertised.host()),
-          refusal);
+              .formatted(Tls.reason(refusal), advertised.host());
+      // A clock may be wrong at boot, and then be set.
+      boolean early =
+          Stream.<Throwable>iterate(refusal, Objects::nonNull, Throwable::getCause)
+              .anyMatch(CertificateNotYetValidException.class::isInstance);
+      throw early ? StartupException.passing(message) : new StartupException(message, refusal);
     } finally {
       discard(client);
       discard(server);

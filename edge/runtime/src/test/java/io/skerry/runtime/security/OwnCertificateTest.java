@@ -85,6 +85,23 @@ class OwnCertificateTest {
   }
 
   @Test
+  void oneThatIsNotYetValidIsWorthARestart() throws Exception {
+    String script =
+        """
+        printf '[ca]\\ndefault_ca=c\\n[c]\\ndatabase=index\\nserial=serial\\npolicy=p\\n[p]\\ncommonName=supplied\\n' > ca.conf
+        touch index
+        openssl ca -batch -notext -config ca.conf -cert ca.pem -keyfile ca.key -md sha256 -rand_serial -outdir . \
+          -extfile names -startdate 20900101000000Z -enddate 20910101000000Z -in node.csr -out early.pem
+        """;
+    assertThat(new ProcessBuilder("sh", "-ec", script).directory(dir.toFile()).start().waitFor())
+        .isZero();
+
+    assertThatThrownBy(() -> check("early.pem", "node.key", "ca.pem", "127.0.0.1"))
+        .hasMessageContaining("NotBefore")
+        .isInstanceOfSatisfying(StartupException.class, e -> assertThat(e.mayPass()).isTrue());
+  }
+
+  @Test
   void itsOwnAuthorityCountsTowardItsExpiry() throws Exception {
     Files.writeString(
         dir.resolve("both.pem"),
