@@ -31,7 +31,7 @@ public final class NameKeptApart {
   /** Whether a region can rename a series to this. A name with one underscore has one spelling. */
   public static boolean mayBeMade(String stored) {
     String sent = asSent(stored);
-    return sent.length() < stored.length() && sent.indexOf('_') < sent.lastIndexOf('_');
+    return sent.length() < stored.length() && Spelling.mayDiffer(sent);
   }
 
   /** What follows the name {@link #asSent}, or an empty text. */

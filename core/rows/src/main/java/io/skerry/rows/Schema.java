@@ -116,13 +116,13 @@ public final class Schema {
     return in.readSized();
   }
 
-  /** What follows the names. Empty if they have no spelling. */
-  Slice spelling() {
+  /** The byte that follows the names, or zero. */
+  int kind() {
     ByteReader in = new ByteReader(bytes);
     for (int texts = 1 + in.readCount(); texts > 0; texts--) {
       in.skip(in.readVarInt());
     }
-    return new Slice(bytes.array(), in.position(), bytes.end() - in.position());
+    return in.hasRemaining() ? bytes.array()[in.position()] : 0;
   }
 
   /** Spells out one name at a time, since all together can be 200 times the schema's size. */
@@ -183,8 +183,7 @@ public final class Schema {
       }
     }
     Schema rest = of(prefix, suffixes);
-    Slice spelling = spelling();
-    return spelling.length() == 0 ? rest : rest.spelled(spelling.array()[spelling.offset()]);
+    return kind() == 0 ? rest : rest.spelled(kind());
   }
 
   @Override

@@ -3,33 +3,38 @@ package io.skerry.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.NameKeptApart;
+import io.skerry.base.Spelling;
+import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link Spellings} needs of a schema: the names that have other spellings, as hashes. */
 public final class SpelledNames {
   private static final int FIXED_BYTES = 256;
 
-  private final int kind;
+  private static final long FNV_PRIME = 0x100000001B3L;
+  private static final long FNV_BASIS = 0xCBF29CE484222325L;
+
+  /** Its names are as they were sent, also if they came {@linkplain #isKeptApart kept apart}. */
+  private final Schema schema;
+
   private final boolean keptApart;
   private final BitSet mayClash = new BitSet();
   private final long[] hashes;
-
-  /** The length of the line's measurement, and what a name gets if it is kept apart. */
-  private final int measurementLength;
-
+  private final String measurement;
+  private final int spelling;
   private final Slice suffix;
 
   private SpelledNames(Schema schema, boolean keptApart) {
+    this.schema = schema;
     this.keptApart = keptApart;
-    Slice spelling = schema.spelling();
-    kind = spelling.array()[spelling.offset()];
     Slice prefix = schema.prefix();
-    String measurement = new String(prefix.array(), prefix.offset(), prefix.length() - 1, UTF_8);
-    measurementLength = measurement.length();
+    measurement = new String(prefix.array(), prefix.offset(), prefix.length() - 1, UTF_8);
+    spelling = keptApart ? Spelling.NO_LINE : Spelling.of(measurement);
     suffix = Slice.of(NameKeptApart.of("", measurement).getBytes(UTF_8));
     boolean all = measurement.contains("_");
     hashes = new long[schema.size()];
@@ -44,11 +49,11 @@ public final class SpelledNames {
 
   /** Null if all of a schema's names are stored as they are, whatever else is written. */
   public static @Nullable SpelledNames of(Schema schema) {
-    Slice spelling = schema.spelling();
-    if (spelling.length() == 0) {
+    int kind = schema.kind();
+    if (kind == 0) {
       return null;
     }
-    boolean keptApart = spelling.array()[spelling.offset()] == Schema.KEPT_APART;
+    boolean keptApart = kind == Schema.KEPT_APART;
     if (keptApart) {
       String stored = schema.names().getFirst();
       String added = NameKeptApart.spellingOf(stored);
@@ -96,7 +101,7 @@ public final class SpelledNames {
   }
 
   public long heapBytes() {
-    return FIXED_BYTES + suffix.length() + 9L * hashes.length;
+    return FIXED_BYTES + 3L * suffix.length() + schema.bytes().array().length + 9L * hashes.length;
   }
 
   /** The first field from one on whose name has other spellings, or -1. */
@@ -108,17 +113,63 @@ public final class SpelledNames {
     return hashes[field];
   }
 
+  public int spelling() {
+    return spelling;
+  }
+
+  public String measurement() {
+    return measurement;
+  }
+
+  /** Gives the names as they were sent. */
+  public void forEachName(Schema.NameVisitor visitor) {
+    schema.forEachName(visitor);
+  }
+
+  /** The name that a field has if it is kept apart. */
+  public String keptApart(int field) {
+    return NameKeptApart.of(schema.name(field), measurement);
+  }
+
   /** A number in which the spellings of one name differ. */
-  int spelling() {
-    return measurementLength;
+  int measurementLength() {
+    return measurement.length();
+  }
+
+  long hashOfMeasurement() {
+    return new Start(FNV_BASIS, 0).and(schema.prefix(), _ -> 0).hash;
+  }
+
+  /** For each field, a sum over the {@linkplain #hashOfMeasurement hashes} that can give it. */
+  int[] sumOverMeasurements(LongToIntFunction term) {
+    ByteReader in = new ByteReader(schema.bytes());
+    int[] sums = new int[in.readCount()];
+    Start prefix = new Start(FNV_BASIS, 0).and(in.readSized(), term);
+    for (int field = 0; field < sums.length; field++) {
+      sums[field] = prefix.and(in.readSized(), term).sum;
+    }
+    return sums;
+  }
+
+  /** A name up to some byte. One pass gives the hash at each of its underscores. */
+  private record Start(long hash, int sum) {
+    Start and(Slice more, LongToIntFunction term) {
+      long next = hash;
+      int total = sum;
+      for (int at = more.offset(); at < more.end(); at++) {
+        next = (next ^ more.array()[at]) * FNV_PRIME;
+        total += more.array()[at] == '_' ? term.applyAsInt(next) : 0;
+      }
+      return new Start(next, total);
+    }
   }
 
   boolean isOfLevel4() {
-    return kind == Schema.OF_LINE_AT_LEVEL_4;
+    return schema.kind() == Schema.OF_LINE_AT_LEVEL_4;
   }
 
   /** See {@link Schema#ofKeptApart}. */
-  boolean isKeptApart() {
+  public boolean isKeptApart() {
     return keptApart;
   }
 }

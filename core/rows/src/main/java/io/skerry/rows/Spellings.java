@@ -2,58 +2,42 @@ package io.skerry.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import io.skerry.base.NameKeptApart;
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps apart the senders that give one series in two ways, as {@code grid_power max} and {@code
- * grid power_max} do with the same tags. A region remembers each series' first spelling, and stores
- * another as {@code grid_power_max::grid}. It sees rows in the order of its log, so every copy of
- * the region decides alike. Any thread may call it.
+ * Knows which names a region's lines may have given in two ways, as {@code grid_power max} and
+ * {@code grid power_max} do. Such a name is <em>in doubt</em>, and the stored series then say whose
+ * it is under each key. Every other name is stored without that look.
  *
- * <p>Its memory is bounded, and it renames nothing without having seen another spelling. Once it
- * has no room for series, all further series of one db and name count as one. Further names are
- * remembered while they are in use, and for good once they clash.
+ * <p>It lists names, and when it has no room for more, the measurements of the others. Once it has
+ * no room for those either, all the others are in doubt. So its bounds cost only time. It sees
+ * schemas in the order of the log. Any thread may call it.
  */
 public final class Spellings {
-  /** From this format level a spelling belongs to a series. Before, it belonged to a name. */
-  public static final int BY_SERIES_LEVEL = 5;
-
-  static final int LEVEL_4_NAMES_MAX = 16_384;
-
-  // The sizes up to which the lasting entries take a line's series, a db's name, and a clash.
-  static final int SERIES_END = 32_768;
-  static final int NAMES_END = SERIES_END + 16_384;
-  private static final int CLASHES_END = NAMES_END + 16_384;
-
-  /** An entry that is not lasting outlives at least so many others. */
-  static final int RECENT_MAX = 16_384;
-
-  private static final Hasher64 HASHER = Hashing.xxh3_64();
-
-  // What an entry is of. One that says "this spelling came renamed" has the spelling here instead.
-  private static final long SERIES = 1L << Integer.SIZE;
-  private static final long NAME_IN_DB = 2L << Integer.SIZE;
+  static final int NAMES_MAX = 16_384;
+  static final int MEASUREMENTS_MAX = 32_768;
 
   /**
    * All that is remembered. Level 4 saved the first part alone. From level 5 each part follows its
    * length, of four bytes, so that the whole is never a multiple of an entry's size.
+   *
+   * @param ofLevel4 the first spellings at level 4, when every other one was renamed
+   * @param names the first spellings since
+   * @param contested the names that have had another, and what has come renamed
    */
   private record Parts(
       FirstSpellings ofLevel4,
-      FirstSpellings lasting,
-      FirstSpellings recent,
-      FirstSpellings older) {
+      FirstSpellings names,
+      FirstSpellings measurements,
+      FirstSpellings contested) {
     static Parts of(Slice saved) {
       if (saved.length() % FirstSpellings.ENTRY_BYTES == 0) {
         return new Parts(new FirstSpellings(saved), none(), none(), none());
@@ -67,19 +51,20 @@ public final class Spellings {
       return new FirstSpellings(new Slice(saved.array(), in.skip(length), length));
     }
 
-    static FirstSpellings none() {
+    private static FirstSpellings none() {
       return new FirstSpellings(Slice.EMPTY);
     }
 
     boolean areOfLevel4() {
-      return lasting.size() + recent.size() == 0;
+      return names.size() == 0;
     }
 
     Slice save() {
       if (areOfLevel4()) {
         return ofLevel4.save();
       }
-      List<Slice> all = List.of(ofLevel4.save(), lasting.save(), recent.save(), older.save());
+      List<Slice> all =
+          List.of(ofLevel4.save(), names.save(), measurements.save(), contested.save());
       var out = new ByteWriter(all.stream().mapToInt(part -> Integer.BYTES + part.length()).sum());
       for (Slice part : all) {
         out.writeInt(part.length());
@@ -89,35 +74,9 @@ public final class Spellings {
     }
   }
 
-  /** The hashes of the entries that may be about a key's series. */
-  private static final class Entries {
-    private final Slice key;
-    private final long keyHash;
-    private @Nullable Long dbHash;
-
-    Entries(Slice marked) {
-      key = ReplicaMarks.seriesOf(marked);
-      keyHash = Partitioner.hash(key.array(), key.offset(), key.length());
-    }
-
-    long ofSeries(long name) {
-      return HASHER.hashLongLongLongToLong(keyHash, name, SERIES);
-    }
-
-    long ofRenamed(long name, int spelling) {
-      return HASHER.hashLongLongLongToLong(keyHash, name, spelling);
-    }
-
-    long ofName(long name) {
-      if (dbHash == null) {
-        dbHash = hash(Keys.decode(key).getOrDefault("db", ""));
-      }
-      return HASHER.hashLongLongLongToLong(dbHash, name, NAME_IN_DB);
-    }
-  }
-
   private final Consumer<String> onKeptApart;
   private Parts parts;
+  private int changes;
 
   /** Null if something has been added since. */
   private @Nullable Slice saved;
@@ -134,14 +93,6 @@ public final class Spellings {
     parts = Parts.of(saved);
   }
 
-  /**
-   * Whether two copies of a region had decided alike when they saved. What is in use shows once in
-   * each buffer, so copies whose buffers end at different entries may forget different things.
-   */
-  public static boolean agree(Slice saved, Slice other) {
-    return Parts.of(saved).lasting.save().equals(Parts.of(other).lasting.save());
-  }
-
   public synchronized Slice save() {
     if (saved == null) {
       saved = parts.save();
@@ -151,123 +102,98 @@ public final class Spellings {
     return saved;
   }
 
-  /** The fields to store with their spelling added, of a row that is the next in the log. */
-  public synchronized BitSet keptApart(SpelledNames names, Slice key) {
-    BitSet apart = new BitSet(0);
-    Entries entries = new Entries(key);
-    for (int field = names.next(0); field >= 0; field = names.next(field + 1)) {
-      if (needsSuffix(names, entries, names.hashOf(field), names.spelling())) {
-        apart.set(field);
-      }
-    }
-    return apart;
+  /** Whether no schema has shown that the cluster is at the {@link Spelling#LEVEL}. */
+  public synchronized boolean areOfLevel4() {
+    return parts.areOfLevel4();
   }
 
-  /** Tells of a name that {@link #keptApart} has led to. */
+  /** Takes in the schema of the next row in the log. Returns the fields that level 4 renames. */
+  public synchronized BitSet note(SpelledNames names) {
+    BitSet renamed = new BitSet(0);
+    boolean byName = names.isOfLevel4() && parts.areOfLevel4();
+    for (int field = names.next(0); field >= 0; field = names.next(field + 1)) {
+      long name = names.hashOf(field);
+      Integer early = parts.ofLevel4.get(name);
+      if (!byName) {
+        note(names, name, early);
+      } else if (early != null) {
+        renamed.set(field, early != names.measurementLength());
+      } else if (parts.ofLevel4.size() < NAMES_MAX) {
+        add(parts.ofLevel4, name, names);
+      }
+    }
+    return renamed;
+  }
+
+  private void note(SpelledNames names, long name, @Nullable Integer early) {
+    Integer first = early != null ? early : parts.names.get(name);
+    if (first != null || parts.names.size() < NAMES_MAX) {
+      add(parts.names, name, names);
+      if (names.isKeptApart() || (first != null && first != names.measurementLength())) {
+        add(parts.contested, name, names);
+      }
+    } else if (parts.measurements.size() < MEASUREMENTS_MAX) {
+      add(parts.measurements, names.hashOfMeasurement(), names);
+      if (names.isKeptApart()) {
+        add(parts.contested, names.hashOfMeasurement(), names);
+      }
+    }
+  }
+
+  private void add(FirstSpellings part, long entry, SpelledNames names) {
+    if (part.get(entry) == null) {
+      part.add(entry, names.measurementLength());
+      saved = null;
+      changes++;
+    }
+  }
+
+  public synchronized boolean mayHaveDoubts() {
+    return parts.contested.size() + parts.measurements.size() > 0;
+  }
+
+  /** While this stays the same, no further name is in doubt. */
+  public synchronized int changes() {
+    return changes;
+  }
+
+  /** The fields whose names are in doubt, of a schema that it has {@linkplain #note noted}. */
+  public synchronized BitSet inDoubt(SpelledNames names) {
+    BitSet doubted = new BitSet(0);
+    int[] senders = null;
+    for (int field = names.next(0); field >= 0; field = names.next(field + 1)) {
+      long name = names.hashOf(field);
+      if (parts.areOfLevel4() || parts.names.get(name) != null) {
+        doubted.set(field, parts.contested.get(name) != null);
+      } else if (parts.measurements.size() == MEASUREMENTS_MAX) {
+        doubted.set(field);
+      } else {
+        senders = senders == null ? names.sumOverMeasurements(this::sendersOf) : senders;
+        doubted.set(field, senders[field] > 1);
+      }
+    }
+    return doubted;
+  }
+
+  private int sendersOf(long measurement) {
+    if (parts.measurements.get(measurement) == null) {
+      return 0;
+    }
+    return parts.contested.get(measurement) == null ? 1 : 2;
+  }
+
+  /** A stored series' {@link Spelling}. If none is recorded, level 4 may know that of its name. */
+  public synchronized int of(String metric, int recorded) {
+    if (recorded != Spelling.UNRECORDED) {
+      return recorded;
+    }
+    byte[] name = metric.getBytes(UTF_8);
+    Integer length = parts.ofLevel4.get(Partitioner.hash(name, 0, name.length));
+    return length == null ? recorded : Spelling.of(metric.substring(0, length));
+  }
+
+  /** Tells of a name that a series is stored under with its spelling added. */
   public void report(String stored) {
     onKeptApart.accept(stored);
-  }
-
-  private boolean needsSuffix(SpelledNames names, Entries entries, long name, int spelling) {
-    long renamed = entries.ofRenamed(name, spelling);
-    if (names.isKeptApart()) {
-      // A spelling that has the plain name here keeps it.
-      boolean hasName = Objects.equals(measurementLength(entries, name), spelling);
-      if (!hasName && parts.lasting.size() < CLASHES_END && parts.lasting.get(renamed) == null) {
-        add(parts.lasting, renamed, spelling);
-      }
-      return false;
-    }
-    long series = entries.ofSeries(name);
-    Integer first = parts.lasting.get(series);
-    if (first != null) {
-      return first != spelling;
-    } else if (parts.lasting.get(renamed) != null) {
-      // An import has brought this spelling's history, under its new name.
-      return true;
-    }
-    first = parts.ofLevel4.get(name);
-    if (first != null) {
-      return first != spelling;
-    } else if (names.isOfLevel4() && parts.areOfLevel4()) {
-      if (parts.ofLevel4.size() < LEVEL_4_NAMES_MAX) {
-        add(parts.ofLevel4, name, spelling);
-      }
-      return false;
-    } else if (parts.lasting.size() < SERIES_END) {
-      add(parts.lasting, series, spelling);
-      return false;
-    }
-    long inDb = entries.ofName(name);
-    first = parts.lasting.get(inDb);
-    return (first == null ? use(inDb, spelling, NAMES_END) : first) != spelling;
-  }
-
-  /**
-   * Notes the use of an entry that is not lasting, and returns its first spelling.
-   *
-   * @param lastingEnd up to this many lasting entries, it becomes one without a clash
-   */
-  private int use(long entry, int spelling, int lastingEnd) {
-    Integer recent = parts.recent.get(entry);
-    Integer known = recent == null ? parts.older.get(entry) : recent;
-    int first = known == null ? spelling : known;
-    if (parts.lasting.size() < (first == spelling ? lastingEnd : CLASHES_END)) {
-      add(parts.lasting, entry, first);
-    } else if (recent == null) {
-      if (parts.recent.size() >= RECENT_MAX) {
-        parts = new Parts(parts.ofLevel4, parts.lasting, Parts.none(), parts.recent);
-      }
-      add(parts.recent, entry, first);
-    }
-    return first;
-  }
-
-  private void add(FirstSpellings part, long entry, int spelling) {
-    part.add(entry, spelling);
-    saved = null;
-  }
-
-  private @Nullable Integer find(long entry) {
-    Integer first = parts.lasting.get(entry);
-    first = first == null ? parts.recent.get(entry) : first;
-    return first == null ? parts.older.get(entry) : first;
-  }
-
-  /** The spelling that a stored series owes its name to, or an empty text if none is known. */
-  public synchronized String of(String metric, Slice key) {
-    String first = firstOf(NameKeptApart.asSent(metric), key);
-    String added = NameKeptApart.spellingOf(metric);
-    if (added.isEmpty()) {
-      return first;
-    }
-    return first.isEmpty() || first.equals(added) ? "" : added;
-  }
-
-  private String firstOf(String metric, Slice key) {
-    Integer length = measurementLength(new Entries(key), hash(metric));
-    return length == null ? "" : metric.substring(0, length);
-  }
-
-  /**
-   * Whether a stored series owes its name to lines of another measurement than this one, or may and
-   * that has been forgotten. The name must begin with the measurement.
-   */
-  public synchronized boolean mayBeOfAnother(String measurement, String metric, Slice key) {
-    Integer length = measurementLength(new Entries(key), hash(metric));
-    return length == null
-        ? parts.lasting.size() >= NAMES_END && parts.older.size() > 0
-        : length != measurement.length();
-  }
-
-  private @Nullable Integer measurementLength(Entries entries, long name) {
-    Integer length = parts.lasting.get(entries.ofSeries(name));
-    length = length == null ? parts.ofLevel4.get(name) : length;
-    return length == null ? find(entries.ofName(name)) : length;
-  }
-
-  private static long hash(String text) {
-    byte[] bytes = text.getBytes(UTF_8);
-    return Partitioner.hash(bytes, 0, bytes.length);
   }
 }

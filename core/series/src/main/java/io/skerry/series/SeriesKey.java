@@ -1,5 +1,6 @@
 package io.skerry.series;
 
+import io.skerry.base.Spelling;
 import java.util.Arrays;
 
 /**
@@ -10,6 +11,7 @@ public final class SeriesKey {
   private byte[] bytes = new byte[0];
   private int offset;
   private int length;
+  private int spelling;
 
   /**
    * Points this view at a series; nothing is copied. Passing the same {@code String} instance for
@@ -20,7 +22,17 @@ public final class SeriesKey {
     this.bytes = bytes;
     this.offset = offset;
     this.length = length;
+    return spelled(Spelling.UNRECORDED);
+  }
+
+  /** Adds the {@link Spelling} that the file or buffer at hand records, until the next series. */
+  public SeriesKey spelled(int recorded) {
+    spelling = recorded;
     return this;
+  }
+
+  public int spelling() {
+    return spelling;
   }
 
   public String metric() {

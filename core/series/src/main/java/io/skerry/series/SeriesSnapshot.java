@@ -24,10 +24,15 @@ public interface SeriesSnapshot extends AutoCloseable {
   }
 
   /**
-   * Whether lines of another measurement may have made a series whose name begins with this one.
+   * Reports the selected series with their {@linkplain SeriesKey#spelling spellings}, maybe
+   * repeatedly. Those whose points have expired but are still stored count too.
    */
-  default boolean mayBeOfAnother(String measurement, Labels series) {
-    return false;
+  default void spellings(Selection selection, ScanGuard guard, Consumer<SeriesKey> found) {
+    try (SeriesCursor series = open(selection, guard)) {
+      while (series.next()) {
+        found.accept(series.key());
+      }
+    }
   }
 
   /**

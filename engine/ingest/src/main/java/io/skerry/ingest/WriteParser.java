@@ -1,8 +1,8 @@
 package io.skerry.ingest;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Partitioner;
-import io.skerry.rows.Spellings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,7 @@ public final class WriteParser {
 
   /** Names series as a cluster at this format level does. It starts at the newest. */
   public void setFormatLevel(int level) {
-    spellsBySeries = level >= Spellings.BY_SERIES_LEVEL;
+    spellsBySeries = level >= Spelling.LEVEL;
   }
 
   /** See {@link Limits#repeatingRowsBytes}. */

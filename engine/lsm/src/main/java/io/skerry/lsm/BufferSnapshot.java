@@ -3,13 +3,16 @@ package io.skerry.lsm;
 import io.skerry.lsm.buffer.BufferContents;
 import io.skerry.lsm.buffer.Inbox;
 import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.lsm.scan.SpellingSearch;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Spellings;
 import io.skerry.series.ChangedTimes;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The whole batches that a {@link WriteBuffer} had at one moment. Immutable, safe for any thread,
@@ -57,7 +60,22 @@ public final class BufferSnapshot {
 
   /** For a reader outside a region. */
   public SeriesCursor scan(Selection selection) {
-    return MergingCursor.open(List.of(contents()), selection, ScanGuard.NONE);
+    return MergingCursor.open(List.of(named()), selection, ScanGuard.NONE);
+  }
+
+  /** Gives each of its series with its spelling, maybe repeatedly. */
+  public void spellings(Consumer<SeriesKey> found) {
+    SpellingSearch.list(named(), Selection.of(), ScanGuard.NONE, found);
+  }
+
+  /** Whether {@link FileStore#decideNames} may have something to do for it. */
+  public boolean hasNamesInDoubt() {
+    return contents().hasNamesInDoubt();
+  }
+
+  /** Names that are still open are decided as if nothing had been stored before. */
+  BufferContents named() {
+    return contents().named(_ -> {}, ScanGuard.NONE);
   }
 
   BufferContents contents() {

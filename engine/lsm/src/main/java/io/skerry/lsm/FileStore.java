@@ -1,5 +1,6 @@
 package io.skerry.lsm;
 
+import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
@@ -18,6 +19,7 @@ import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Erasure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,9 +114,45 @@ public final class FileStore {
     return metrics.gauge("skerry_file_cache_bytes", "Bytes of cached files.", "cache", cache);
   }
 
-  /** Writes a buffer as one file. Blocks. */
+  /**
+   * Blocks. Decides the names that are in doubt in the last of a region's buffers, as must be done
+   * before its flush. The lists are as for a {@link #view}. It passes over a damaged file, which
+   * would otherwise stop the region's writes for good.
+   *
+   * @param isCurrent whether the region still lists a file. If not, it has been replaced, not lost
+   */
+  public void decideNames(
+      List<FileInfo> regionFiles,
+      Volumes regionVolumes,
+      List<BufferSnapshot> buffers,
+      Erasures erasures,
+      Predicate<FileInfo> isCurrent) {
+    List<FileInfo> sound = new ArrayList<>(regionFiles);
+    var view =
+        new RegionView(
+            files, volumes, sound, regionVolumes, buffers, Long.MIN_VALUE, 0, erasures, () -> {});
+    while (true) {
+      try {
+        new StoredSpellings(view).named(buffers.size() - 1, ScanGuard.NONE);
+        return;
+      } catch (MalformedException | UncheckedIOException failure) {
+        String message = String.valueOf(failure.getMessage());
+        if (!FileCheck.isDamage(failure)
+            || !sound.removeIf(file -> message.contains(file.name()) && isCurrent.test(file))) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** Writes a buffer as one file, in the newest format. Blocks. */
   public FileInfo flush(BufferSnapshot buffer, String name) throws IOException {
-    FileImage image = buffer.contents().toFile();
+    return flush(buffer, name, true);
+  }
+
+  public FileInfo flush(BufferSnapshot buffer, String name, boolean withSpellings)
+      throws IOException {
+    FileImage image = buffer.named().toFile(withSpellings);
     store(name, image, flushed);
     return FileInfo.of(name, image, 0, true);
   }

@@ -118,7 +118,7 @@ record RegionView(
         part -> part.liesIn(range) || holdsExpired.test(part) ? range : Selection.of();
     for (Part part :
         DescribedParts.leftToOpen(
-            parts(range), indexes, each -> each.list(ranges, byIndex, guard))) {
+            parts(range, guard), indexes, each -> each.list(ranges, byIndex, guard))) {
       guard.check();
       try (ScanScope scope = new ScanScope(guard)) {
         if (holdsExpired.test(part)) {
@@ -134,7 +134,7 @@ record RegionView(
   private List<Source> sources(Selection selection, ScanGuard guard) {
     List<Source> sources = new ArrayList<>();
     DescribedParts.leftToOpen(
-            parts(selection),
+            parts(selection, guard),
             indexes,
             each -> {
               DescribedParts.Answer answer = each.ask(selection, guard);
@@ -152,7 +152,7 @@ record RegionView(
     Map<FileInfo, List<Selection>> wanted = new LinkedHashMap<>();
     for (Selection asked : selections) {
       Selection selection = CopiesApart.ofAllCopies(retained(asked));
-      for (DescribedParts described : DescribedParts.among(parts(selection), indexes)) {
+      for (DescribedParts described : DescribedParts.among(parts(selection, guard), indexes)) {
         DescribedParts.Answer answer =
             selection.need() == Selection.Need.LABELS && selection.matchers().isEmpty()
                 ? described.list(_ -> Selection.of(), (_, _) -> {}, guard)
@@ -185,7 +185,7 @@ record RegionView(
   }
 
   /** Those that may have a retained point in the selection's time range, oldest first. */
-  private List<Part> parts(Selection selection) {
+  private List<Part> parts(Selection selection, ScanGuard guard) {
     long from = Math.max(selection.minNanos(), retainFromNanos);
     long to = selection.maxNanos();
     // Labels may be listed on the strength of points outside the range, unless those are gone too.
@@ -194,23 +194,34 @@ record RegionView(
     long erasedTo = listsLabels ? Long.MAX_VALUE : to;
     List<Part> parts = new ArrayList<>();
     if (from <= to) {
-      Selection range = retained(selection);
-      for (FileInfo file : files) {
-        if (mayHave(file, range)) {
-          Volumes.Place place = volumes.placeOf(file);
-          Erasure erasure = erasures.of(file, erasedFrom, erasedTo);
-          Erasure inVolume =
-              erasure.foreign() == null || place == null || erasures.hasForeign(place.volume())
-                  ? erasure
-                  : erasure.withoutForeign();
-          parts.add(Part.of(file, place, opener.source(file), erasure, inVolume));
+      parts.addAll(fileParts(retained(selection), erasures, erasedFrom, erasedTo));
+      for (int buffer = 0; buffer < buffers.size(); buffer++) {
+        BufferContents stored = buffers.get(buffer).contents();
+        if (stored.overlaps(from, to)) {
+          parts.add(
+              Part.of(
+                  stored.wantsNames(selection)
+                      ? new StoredSpellings(this).named(buffer, guard)
+                      : stored,
+                  erasures.of(buffers.get(buffer), erasedFrom)));
         }
       }
-      for (BufferSnapshot buffer : buffers) {
-        BufferContents stored = buffer.contents();
-        if (stored.overlaps(from, to)) {
-          parts.add(Part.of(stored, erasures.of(buffer, erasedFrom)));
-        }
+    }
+    return parts;
+  }
+
+  /** The files that may have a point in a range, with what is gone of them between two times. */
+  List<Part> fileParts(Selection range, Erasures gone, long erasedFrom, long erasedTo) {
+    List<Part> parts = new ArrayList<>();
+    for (FileInfo file : files) {
+      if (mayHave(file, range)) {
+        Volumes.Place place = volumes.placeOf(file);
+        Erasure erasure = gone.of(file, erasedFrom, erasedTo);
+        Erasure inVolume =
+            erasure.foreign() == null || place == null || gone.hasForeign(place.volume())
+                ? erasure
+                : erasure.withoutForeign();
+        parts.add(Part.of(file, place, opener.source(file), erasure, inVolume));
       }
     }
     return parts;
@@ -226,6 +237,11 @@ record RegionView(
     return file.overlaps(
         selection.use() == Selection.Use.REMOVAL ? erasures.cutoffs().fromBucket(from) : from,
         selection.need() == Selection.Need.LABELS ? to : erasures.cutoffs().throughBucket(to));
+  }
+
+  @Override
+  public void spellings(Selection selection, ScanGuard guard, Consumer<SeriesKey> found) {
+    new StoredSpellings(this).list(selection, guard, found);
   }
 
   @Override

@@ -36,8 +36,8 @@ public final class WriteBuffer {
    *
    * @param paidBytes what the table takes beyond this counts as the buffer's, so that new keys fill
    *     it as rows do
-   * @param spellings gives the names to store rows under. It is called in the order of the rows, on
-   *     any thread, and for the last time by {@link #freeze}
+   * @param spellings hears of its schemas. It is called in the order of the rows, on any thread,
+   *     and for the last time by {@link #freeze}
    */
   public WriteBuffer(SeriesTable table, long paidBytes, Spellings spellings) {
     this.table = table;
@@ -120,6 +120,14 @@ public final class WriteBuffer {
       snapshot = new BufferSnapshot(inbox.mark(), memoryBytes);
     }
     return snapshot;
+  }
+
+  /** Has later snapshots decide anew the names that are {@linkplain Spellings in doubt}. */
+  public void reopenNames() {
+    if (inbox != null) {
+      inbox.reopenNames();
+      snapshot = null;
+    }
   }
 
   /** Ends the appending and returns the last snapshot. */

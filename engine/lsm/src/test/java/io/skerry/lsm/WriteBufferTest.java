@@ -128,8 +128,8 @@ final class WriteBufferTest {
     feed.append(
         new BatchBuilder()
             .point("m", Map.of("k", "a"), 0, 0)
-            .row(Schema.ofLine("x", List.of("y_z")), key, 0, 0L)
-            .row(Schema.ofLine("x_y", List.of("z")), key, 0, 0L)
+            .row(Schema.ofLineAtLevel4("x", List.of("y_z")), key, 0, 0L)
+            .row(Schema.ofLineAtLevel4("x_y", List.of("z")), key, 0, 0L)
             .build());
     BufferSnapshot first = buffer.snapshot();
     var reader = new FutureTask<>(first::textCount);

@@ -211,6 +211,9 @@ class TokenSightTest {
   @Test
   void anInfluxDeleteNeverTakesAnotherSpellingUnderOtherTags() throws Exception {
     post(WRITER, "apart", "/write", "x_y,at=meant z=1 1\nx,at=other y_z=2 1");
+    String line =
+        "{'metric':{'__name__':'x_y_z','at':'other','by':'import'},'values':[3],'timestamps':[1]}";
+    post(WRITER, "apart", "/api/v1/import", line.replace('\'', '"'));
     String delete = "/api/v2/delete?db=apart";
     String body =
         """
@@ -219,7 +222,9 @@ class TokenSightTest {
         """;
     var answer = post(ROOT, null, delete, body.formatted(""));
     assertThat(answer.statusCode()).isEqualTo(400);
-    assertThat(answer.body()).contains("at=\\\"other").doesNotContain("at=\\\"meant");
+    assertThat(answer.body())
+        .contains("{at=\\\"other\\\", db", "by=\\\"import")
+        .doesNotContain("at=\\\"meant");
     assertThat(post(ROOT, null, delete + "&dry_run=true", body.formatted(" AND at!=other")).body())
         .contains("\"points\":1");
   }

@@ -1,6 +1,7 @@
 package io.skerry.series.retention;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.Spelling;
 import io.skerry.base.format.Since;
 import io.skerry.series.Condition;
 import io.skerry.series.RollupMark;
@@ -16,26 +17,41 @@ import java.util.stream.Stream;
  *     takes what these hide
  * @param takesWholeBuckets false below format level 5. Such a delete takes nothing that rollups
  *     store before its start, and only those of their unsummed points that lie in its range
+ * @param spelling zero, or the {@link Spelling} that an InfluxDB delete names. It then spares the
+ *     series that a file records as of other lines
  */
 public record Deletion(
     List<Selector> selectors,
     long minNanos,
     long maxNanos,
     @Since(4) List<Lapses.Lapse> lapses,
-    @Since(5) boolean takesWholeBuckets) {
+    @Since(5) boolean takesWholeBuckets,
+    @Since(5) int spelling) {
   /** The most {@link #characters} of one request. */
   public static final int CHARACTERS_MAX = 128 << 10;
 
   public Deletion(List<Selector> selectors, long minNanos, long maxNanos) {
-    this(selectors, minNanos, maxNanos, List.of(), false);
+    this(selectors, minNanos, maxNanos, List.of(), false, 0);
   }
 
   public Deletion takingWholeBuckets(boolean whole) {
-    return new Deletion(selectors, minNanos, maxNanos, lapses, whole);
+    return new Deletion(selectors, minNanos, maxNanos, lapses, whole, spelling);
+  }
+
+  public Deletion ofSpelling(int meant) {
+    return new Deletion(selectors, minNanos, maxNanos, lapses, takesWholeBuckets, meant);
+  }
+
+  /** Whether a series that its selectors match is not one of its own. */
+  public boolean spares(SeriesKey stored) {
+    return spelling != 0 && Spelling.isOfLines(stored.spelling()) && stored.spelling() != spelling;
   }
 
   /** Adds the times that it takes under a stored key of one of its series. */
   public TimeRanges addTo(TimeRanges gone, SeriesKey stored) {
+    if (spares(stored)) {
+      return gone;
+    }
     long last = Rollup.throughBucket(stored, maxNanos);
     if (takesWholeBuckets) {
       return gone.with(Rollup.fromBucket(stored, minNanos), last);
@@ -49,7 +65,7 @@ public record Deletion(
   public static Deletion of(List<Lapses.Lapse> lapses) {
     long end = lapses.stream().mapToLong(each -> each.cutoffs().latestNanos()).max().orElseThrow();
     Invariant.check(end != Cutoffs.NEVER, "a lapse that is deleted hides something");
-    return new Deletion(List.of(), Long.MIN_VALUE, end - 1, lapses, false);
+    return new Deletion(List.of(), Long.MIN_VALUE, end - 1, lapses, false, 0);
   }
 
   /** Whether it names no points, as after its purge. */

@@ -5,6 +5,7 @@ import io.skerry.api.read.PointCount;
 import io.skerry.api.read.PointSelection;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.StoredPoints;
+import io.skerry.base.Spelling;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.NodeContext;
@@ -78,9 +79,9 @@ record DeleteApi(
     if (RemovalParameters.isDryRun(exchange)) {
       reads.inspect(exchange, true, points -> count(filters, points, exchange));
     } else if (isDoubtful(filters)) {
-      reads.inspect(exchange, false, points -> checkAndDelete(filters, points, exchange));
+      reads.inspect(exchange, false, points -> checkAndDelete(filters, 0, points, exchange));
     } else {
-      controller.accept(request(filters, exchange), exchange);
+      controller.accept(request(filters, 0, exchange), exchange);
     }
   }
 
@@ -90,9 +91,9 @@ record DeleteApi(
   }
 
   private void checkAndDelete(
-      List<ReadTask.Filter> filters, StoredPoints points, HttpExchange exchange)
+      List<ReadTask.Filter> filters, int spelling, StoredPoints points, HttpExchange exchange)
       throws IOException {
-    AdminRequest request = request(filters, exchange);
+    AdminRequest request = request(filters, spelling, exchange);
     if (isDoubtful(filters) && new LevelStore(context.store()).firstLevel() < LABELS_NOTED_LEVEL) {
       for (ReadTask.Filter filter : filters) {
         Optional<String> objection =
@@ -124,7 +125,7 @@ record DeleteApi(
           } else if (filters.isEmpty()) {
             exchange.respond(204);
           } else {
-            checkAndDelete(filters, points, exchange);
+            checkAndDelete(filters, delete.predicate().spelling(), points, exchange);
           }
         });
   }
@@ -158,7 +159,7 @@ record DeleteApi(
         exchange, filters.isEmpty() ? PointCount.NONE : points.count(filters, _ -> true));
   }
 
-  private AdminRequest request(List<ReadTask.Filter> asked, HttpExchange exchange) {
+  private AdminRequest request(List<ReadTask.Filter> asked, int spelling, HttpExchange exchange) {
     ClusterSettings inForce = settings.get();
     for (ReadTask.Filter filter : asked) {
       Optional<String> objection =
@@ -189,8 +190,11 @@ record DeleteApi(
       throw new HttpException(
           400, "the selectors are over " + Deletion.CHARACTERS_MAX + " characters");
     }
+    int level = context.formats().level();
     return new AdminRequest.Delete(
-        deletion.takingWholeBuckets(context.formats().level() >= WHOLE_BUCKETS_LEVEL),
+        deletion
+            .takingWholeBuckets(level >= WHOLE_BUCKETS_LEVEL)
+            .ofSpelling(level >= Spelling.LEVEL ? spelling : 0),
         Whereabouts.reachOf(filters, context.cluster()),
         requestKey(deletion, exchange));
   }

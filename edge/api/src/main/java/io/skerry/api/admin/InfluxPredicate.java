@@ -1,6 +1,7 @@
 package io.skerry.api.admin;
 
 import io.skerry.base.NameKeptApart;
+import io.skerry.base.Spelling;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.series.Condition;
 import io.skerry.series.Labels;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The predicate of an InfluxDB delete: comparisons joined by AND.
  *
- * <p>A metric is named {@code measurement_field}, and nothing records which underscore joins the
- * two. So a predicate that gives only one of them is sure of a name only if that has no other
+ * <p>A metric is named {@code measurement_field}, and the name does not show which underscore joins
+ * the two. So a predicate that gives only one of them is sure of a name only if that has no other
  * underscore: {@code net_response_time} may be of the measurement {@code net} or of {@code
  * net_response}.
  *
@@ -103,6 +104,11 @@ record InfluxPredicate(List<Condition> tags, @Nullable String measurement, @Null
   /** Whether it gives a whole name, which another measurement and field can give too. */
   boolean hasOtherSpellings() {
     return measurement != null && field != null && halfHasUnderscore();
+  }
+
+  /** See {@link io.skerry.series.retention.Deletion#spelling}. */
+  int spelling() {
+    return measurement != null && hasOtherSpellings() ? Spelling.of(measurement) : 0;
   }
 
   private boolean halfHasUnderscore() {

@@ -1,12 +1,12 @@
 package io.skerry.api.read;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.SeriesStreamReader;
-import io.skerry.rows.Spellings;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
@@ -105,7 +105,7 @@ public final class StoredPoints {
    */
   public SortedSet<String> spelledOtherwise(
       List<ReadTask.Filter> filters, String measurement, int limit) throws IOException {
-    if (request.formatLevel() < Spellings.BY_SERIES_LEVEL) {
+    if (request.formatLevel() < Spelling.LEVEL) {
       return new TreeSet<>();
     }
     var listing =

@@ -8,6 +8,7 @@ import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.Overwritten;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
+import io.skerry.lsm.scan.SpellingSearch;
 import io.skerry.rows.NumberedTexts;
 import io.skerry.series.ChangedTimes;
 import io.skerry.series.LabelSink;
@@ -17,9 +18,12 @@ import io.skerry.series.SeriesKey;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link RowTable} at one moment. The arrays are shared with the writer, and the counts and the
@@ -44,8 +48,16 @@ public final class BufferContents implements Source {
   final Schemas schemas;
   final LabelIndex labels;
   private final Object identity;
+  private final Naming naming;
   private final long minNanos;
   private final long maxNanos;
+  private final Naming.Decided decided;
+
+  /** The number of the first schema that is a variant. */
+  private final int variantsStart;
+
+  /** The same with all names decided, once that has been needed. */
+  private volatile @Nullable BufferContents named;
 
   BufferContents(
       RowLog rows,
@@ -55,6 +67,7 @@ public final class BufferContents implements Source {
       Schemas schemas,
       TableKeys keys,
       Object identity,
+      Naming naming,
       long minNanos,
       long maxNanos) {
     this.rows = rows;
@@ -72,8 +85,91 @@ public final class BufferContents implements Source {
     this.schemas = schemas;
     labels = keys.labels;
     this.identity = identity;
+    this.naming = naming;
     this.minNanos = minNanos;
     this.maxNanos = maxNanos;
+    decided = Naming.Decided.NOTHING;
+    variantsStart = schemas.count();
+  }
+
+  private BufferContents(BufferContents unnamed, Naming.Decided decided) {
+    rows = unnamed.rows;
+    rowLimit = unnamed.rowLimit;
+    rowCount = unnamed.rowCount;
+    texts = unnamed.texts;
+    order = unnamed.order;
+    table = unnamed.table;
+    keyCount = unnamed.keyCount;
+    keyLimit = unnamed.keyLimit;
+    firstOfKey = unnamed.firstOfKey;
+    nextOfStream = unnamed.nextOfStream;
+    records = unnamed.records;
+    streamCount = unnamed.streamCount;
+    labels = unnamed.labels;
+    identity = unnamed.identity;
+    naming = unnamed.naming;
+    minNanos = unnamed.minNanos;
+    maxNanos = unnamed.maxNanos;
+    this.decided = decided;
+    variantsStart = unnamed.variantsStart;
+    int variants = Arrays.stream(decided.variantOfStream()).limit(streamCount).max().orElse(0);
+    schemas = unnamed.schemas.and(decided.variants().subList(0, variants));
+  }
+
+  BufferContents with(Naming.Decided names) {
+    return new BufferContents(this, names);
+  }
+
+  public boolean hasNamesInDoubt() {
+    return schemas.anyInDoubt();
+  }
+
+  /** Whether a scan of this selection needs the {@link #named} contents, or has them for free. */
+  public boolean wantsNames(Selection selection) {
+    return naming.covers(streamCount) || schemas.anyInDoubt(selection);
+  }
+
+  /**
+   * The same, with each series under the name that {@link Naming} gives it. Blocks, unless no name
+   * is in doubt.
+   */
+  public BufferContents named(Consumer<SpellingSearch> older, ScanGuard guard) {
+    BufferContents known = schemas.anyInDoubt() ? named : this;
+    if (known == null) {
+      known = with(naming.decide(this, older, guard));
+      named = known;
+    }
+    return known;
+  }
+
+  /** All of a schema's streams may have gone to its variants. */
+  BitSet usedSchemas() {
+    BitSet used = new BitSet();
+    if (variantsStart == schemas.count()) {
+      used.set(0, variantsStart);
+    } else {
+      IntStream.range(0, streamCount).map(this::schemaOf).forEach(used::set);
+    }
+    return used;
+  }
+
+  int schemaOf(int stream) {
+    int[] variants = decided.variantOfStream();
+    return stream < variants.length && variants[stream] > 0
+        ? variantsStart + variants[stream] - 1
+        : Streams.schema(records, stream);
+  }
+
+  /** See {@link SourceScan#spelling}. */
+  int spellingOf(int stream, int field) {
+    int schema = schemaOf(stream);
+    Schemas.Spelled spelled = schemas.spelled(schema);
+    return hasNamesInDoubt()
+            && stream >= decided.streams()
+            && spelled != null
+            && spelled.isOpen(field)
+        ? SourceScan.UNNAMED
+        : schemas.spelling(schema);
   }
 
   public void addTimesTo(ChangedTimes times) {
@@ -95,8 +191,7 @@ public final class BufferContents implements Source {
   @Override
   public void metrics(ScanGuard guard, LabelSink names) {
     ByteWriter scratch = new ByteWriter();
-    for (int number = 0; number < schemas.count(); number++) {
-      int schema = number;
+    for (int schema : usedSchemas().stream().toArray()) {
       guard.check();
       schemas.forEachField(
           schema,
@@ -139,7 +234,7 @@ public final class BufferContents implements Source {
     ByteWriter keyScratch = new ByteWriter();
     SeriesKey key = new SeriesKey();
     for (int stream = first; stream < streamCount; stream++) {
-      int schema = Streams.schema(records, stream);
+      int schema = schemaOf(stream);
       Slice text = texts.text(Streams.key(records, stream), keyScratch);
       schemas.forEachField(
           schema,
@@ -154,8 +249,8 @@ public final class BufferContents implements Source {
   }
 
   /** Sorts and codes the rows. */
-  public FileImage toFile() {
-    FileImage image = new BufferFlush(this).write();
+  public FileImage toFile(boolean withSpellings) {
+    FileImage image = new BufferFlush(this, withSpellings).write();
     if (!texts.mayHaveCopies()) {
       return image;
     }

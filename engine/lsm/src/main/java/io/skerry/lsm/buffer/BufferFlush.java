@@ -1,5 +1,6 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
@@ -27,6 +28,7 @@ final class BufferFlush {
   private final FileWriter file = new FileWriter();
 
   private final FlushMetrics metrics;
+  private final int[] spellings;
 
   private final int[] firstPlaceOfRank;
   private final int[] schemaOfPlace;
@@ -42,7 +44,9 @@ final class BufferFlush {
   private long[] times = new long[16];
   private int warmedEnd;
 
-  BufferFlush(BufferContents contents) {
+  BufferFlush(BufferContents contents, boolean withSpellings) {
+    spellings = new int[contents.schemas.count()];
+    Arrays.setAll(spellings, withSpellings ? contents.schemas::spelling : _ -> Spelling.UNRECORDED);
     pages = contents.rows.pages();
     int[] keyAtRank =
         IntStream.range(0, contents.keyLimit)
@@ -58,7 +62,7 @@ final class BufferFlush {
       }
       file.addKey(contents.texts.text(keyAtRank[rank], scratch));
     }
-    metrics = new FlushMetrics(contents.schemas);
+    metrics = new FlushMetrics(contents.schemas, contents.usedSchemas());
 
     firstPlaceOfRank = new int[contents.keyCount + 1];
     int[] streams = new int[contents.streamCount];
@@ -71,7 +75,7 @@ final class BufferFlush {
       firstPlaceOfRank[rank + 1] = place;
     }
     schemaOfPlace = new int[streams.length];
-    Arrays.setAll(schemaOfPlace, at -> Streams.schema(contents.records, streams[at]));
+    Arrays.setAll(schemaOfPlace, at -> contents.schemaOf(streams[at]));
     RowsByStream rows = RowsByStream.of(contents, streams);
     addresses = rows.addresses();
     starts = rows.starts();
@@ -99,6 +103,11 @@ final class BufferFlush {
     for (int place = from; place < to; place++) {
       if (!metrics.mayBeIn(pass, schemaOfPlace[place])) {
         continue;
+      }
+      for (int metric : metrics.of(schemaOfPlace[place])) {
+        if (pass.has(metric)) {
+          pass.column(metric).spell(rank, spellings[schemaOfPlace[place]]);
+        }
       }
       if (shared) {
         interleaved.addStream(metrics.of(schemaOfPlace[place]), starts[place], starts[place + 1]);

@@ -161,7 +161,7 @@ final class BufferScan implements SourceScan {
       int key = keys[number];
       for (int stream = streams.first(key); stream >= 0; stream = streams.next(key, stream)) {
         if (mayOverlap(stream)) {
-          int schema = Streams.schema(contents.records, stream);
+          int schema = contents.schemaOf(stream);
           int streamCount = selected.size() / SELECTED_STRIDE + 1;
           if (lastSelectedOfSchema[schema] == 0 || streamCount > to - from) {
             fieldCount += lastSelectedOfSchema[schema] == 0 ? selectedFields.count(schema) : 0;
@@ -269,12 +269,23 @@ final class BufferScan implements SourceScan {
     for (int member = members.size() - MEMBER_STRIDE; member >= 0; member -= MEMBER_STRIDE) {
       int number = members.get(member);
       if (firstMemberOfKey[number - firstKey] == member) {
-        firstMemberOfKey[number - firstKey] = NO_MEMBER;
         boolean alone = members.get(member + NEXT) == NO_MEMBER;
         long latest = Streams.maxNanos(contents.records, members.get(member + STREAM));
         sink.accept(number, member, alone ? latest : Long.MAX_VALUE);
+        firstMemberOfKey[number - firstKey] = NO_MEMBER;
       }
     }
+  }
+
+  @Override
+  public int spelling(int number) {
+    int spelling = UNNAMED;
+    int member = firstMemberOfKey[number - firstKey];
+    for (; member != NO_MEMBER; member = members.get(member + NEXT)) {
+      int own = contents.spellingOf(members.get(member + STREAM), members.get(member + FIELD));
+      spelling = Math.max(spelling, own);
+    }
+    return spelling;
   }
 
   @Override
@@ -343,7 +354,7 @@ final class BufferScan implements SourceScan {
       return null;
     }
     int stream = contents.firstStream(keys[0]);
-    int width = contents.schemas.fieldCount(Streams.schema(contents.records, stream));
+    int width = contents.schemas.fieldCount(contents.schemaOf(stream));
     if (contents.nextStream(stream) >= 0 || 2 * fields.size() < width) {
       return null;
     }

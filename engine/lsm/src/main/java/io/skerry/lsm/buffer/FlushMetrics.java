@@ -3,6 +3,7 @@ package io.skerry.lsm.buffer;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.IntSummaryStatistics;
 
 /** Numbers the distinct metrics of a buffer in the order of their names. */
@@ -17,13 +18,13 @@ final class FlushMetrics {
   private int count;
   private int nextPlace;
 
-  FlushMetrics(Schemas schemas) {
+  FlushMetrics(Schemas schemas, BitSet used) {
     metricsOfSchema = new int[schemas.count()][];
-    Arrays.setAll(metricsOfSchema, schema -> new int[schemas.fieldCount(schema)]);
+    Arrays.setAll(
+        metricsOfSchema, schema -> new int[used.get(schema) ? schemas.fieldCount(schema) : 0]);
     fields =
         new SortedFields(schemas, Arrays.stream(metricsOfSchema).mapToInt(all -> all.length).sum());
-    for (int number = 0; number < schemas.count(); number++) {
-      int schema = number;
+    for (int schema : used.stream().toArray()) {
       schemas.forEachField(schema, (field, suffixAt) -> fields.add(schema, field, suffixAt));
     }
     fields.sort();

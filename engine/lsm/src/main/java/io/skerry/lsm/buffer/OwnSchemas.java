@@ -1,10 +1,8 @@
 package io.skerry.lsm.buffer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.buffer.Schemas.Renaming;
+import io.skerry.lsm.buffer.Schemas.Spelled;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.NumberedTexts;
 import io.skerry.rows.Schema;
@@ -13,39 +11,29 @@ import io.skerry.rows.Spellings;
 import io.skerry.series.ByteKeyTable;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The writer's side of a buffer's {@link Schemas}. A schema of the region's table becomes one of
- * the buffer's own for each set of its fields that {@link Spellings} keeps apart under some key.
- * The first of those is its <em>usual</em> one, and nearly always the only one.
- */
+/** The writer's side of a buffer's {@link Schemas}, which it takes from the region's table. */
 final class OwnSchemas {
   static final int NONE = -1;
 
-  /** An entry of a hash map, with its key and value. */
-  private static final int ENTRY_BYTES = 96;
-
-  /** A schema of the table whose names may clash, and the own ones that it has become. */
-  private record Spelled(
-      SpelledNames names,
-      int start,
-      Map<BitSet, Integer> byKeptApart,
-      Map<Integer, Integer> unusualByKey) {}
+  /** A {@link Spelled} with its sets and entries, but for their bits. */
+  private static final int SPELLED_BYTES = 192;
 
   private final NumberedTexts texts;
   private final Spellings spellings;
   private final ByteKeyTable bytes = new ByteKeyTable();
+  private final Int2IntHashMap byNumber = new Int2IntHashMap(NONE);
+
   private final IntList starts = new IntList();
 
-  // Both by a schema's number in the table.
-  private final Int2IntHashMap usual = new Int2IntHashMap(NONE);
-  private final Map<Integer, Spelled> spelled = new HashMap<>();
+  // All by the buffer's own number, and only for schemas with names that have other spellings.
+  private final Int2IntHashMap changesSeen = new Int2IntHashMap(NONE);
+  private final Int2IntHashMap variantsCharged = new Int2IntHashMap(0);
+  private @Nullable Spelled[] spelled = {};
 
-  private @Nullable Renaming[] renamings = {};
+  private boolean anyInDoubt;
   private long otherBytes;
 
   OwnSchemas(NumberedTexts texts, Spellings spellings) {
@@ -62,69 +50,71 @@ final class OwnSchemas {
   }
 
   Schemas now() {
-    return new Schemas(bytes.arena(), starts.array(), renamings, starts.size());
+    return new Schemas(bytes.arena(), starts.array(), spelled, starts.size(), anyInDoubt);
   }
 
   /** {@link #NONE} before the schema's first row. */
-  int usual(int number) {
-    return usual.get(number);
+  int find(int number) {
+    return byNumber.get(number);
   }
 
-  /** Finds or makes that of a row, unless its key has had a row under the usual one. */
-  int of(int key, int number) {
-    if (usual(number) == NONE) {
-      Slice text = texts.text(number, new ByteWriter());
-      int start = bytes.start(bytes.intern(text.array(), text.offset(), text.end()));
-      SpelledNames names = SpelledNames.of(new Schema(text));
-      usual.put(number, starts.size());
-      if (names == null) {
-        return add(start);
-      }
-      spelled.put(number, new Spelled(names, start, new HashMap<>(), new HashMap<>()));
-      otherBytes += names.heapBytes() + 3 * ENTRY_BYTES;
-    }
-    Spelled schema = spelled.isEmpty() ? null : spelled.get(number);
-    if (schema == null) {
-      return usual(number);
-    }
-    Integer own = schema.unusualByKey.get(key);
-    if (own == null) {
-      BitSet apart = spellings.keptApart(schema.names, texts.text(key, new ByteWriter()));
-      own = schema.byKeptApart.computeIfAbsent(apart, _ -> add(schema, apart));
-      if (own != usual(number)) {
-        schema.unusualByKey.put(key, own);
-        otherBytes += ENTRY_BYTES;
-      }
-    }
-    return own;
-  }
-
-  private int add(int start) {
-    int own = starts.size();
-    starts.add(start);
-    otherBytes += (long) BufferFlush.HEAP_PER_FIELD * now().fieldCount(own);
-    return own;
-  }
-
-  private int add(Spelled schema, BitSet apart) {
-    int own = add(schema.start);
-    otherBytes += 2 * ENTRY_BYTES + apart.size() / Byte.SIZE;
-    if (apart.isEmpty()) {
+  /** Finds or makes that of a new stream. */
+  int ofNewStream(int number) {
+    boolean isFirst = find(number) == NONE;
+    int own = isFirst ? add(number) : find(number);
+    Spelled known = own < spelled.length ? spelled[own] : null;
+    if (known == null) {
       return own;
     }
-    if (own >= renamings.length) {
-      renamings = Arrays.copyOf(renamings, 2 * own + 1);
+    int changes = spellings.changes();
+    if (changesSeen.get(own) != changes) {
+      changesSeen.put(own, changes);
+      known = new Spelled(known.names(), known.renamed(), spellings.inDoubt(known.names()));
+      spelled[own] = known;
     }
-    renamings[own] = new Renaming(schema.names, apart);
-    Schemas all = now();
-    all.forEachField(
-        own,
-        (field, suffixAt) -> {
-          if (field == apart.length() - 1) {
-            Slice name = all.name(own, field, suffixAt, new ByteWriter());
-            spellings.report(new String(name.toArray(), UTF_8));
-          }
-        });
+    if (!known.inDoubt().isEmpty()) {
+      anyInDoubt = true;
+      otherBytes += 2 * Integer.BYTES;
+      if (!isFirst) {
+        chargeVariant(own, known.inDoubt().cardinality());
+      }
+    }
+    return own;
+  }
+
+  /** {@link Naming} may make a schema for each set of the fields in doubt, and charges nothing. */
+  private void chargeVariant(int own, int fieldsInDoubt) {
+    int variants = variantsCharged.get(own) + 1;
+    if (fieldsInDoubt >= Integer.SIZE || variants < 1L << fieldsInDoubt) {
+      variantsCharged.put(own, variants);
+      otherBytes += SPELLED_BYTES + flushBytes(own);
+    }
+  }
+
+  private long flushBytes(int own) {
+    return (long) BufferFlush.HEAP_PER_FIELD * now().fieldCount(own);
+  }
+
+  private int add(int number) {
+    int own = starts.size();
+    Slice text = texts.text(number, new ByteWriter());
+    Schema schema = new Schema(text);
+    byNumber.put(number, own);
+    starts.add(bytes.start(bytes.intern(text.array(), text.offset(), text.end())));
+    otherBytes += flushBytes(own);
+
+    SpelledNames names = SpelledNames.of(schema);
+    if (names != null) {
+      if (own >= spelled.length) {
+        spelled = Arrays.copyOf(spelled, 2 * own + 1);
+      }
+      BitSet renamed = spellings.note(names);
+      spelled[own] = new Spelled(names, renamed, new BitSet(0));
+      otherBytes += names.heapBytes() + SPELLED_BYTES;
+      if (!renamed.isEmpty()) {
+        spellings.report(names.keptApart(renamed.length() - 1));
+      }
+    }
     return own;
   }
 }

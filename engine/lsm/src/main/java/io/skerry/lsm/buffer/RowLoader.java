@@ -82,7 +82,7 @@ final class RowLoader {
     }
     for (int row = 0; row < size; row++) {
       schemas[row] = numbers.applyAsInt(schemas[row]);
-      ownSchemas[row] = table.usualSchema(schemas[row]);
+      ownSchemas[row] = table.ownSchema(schemas[row]);
     }
     int sum = 0;
     for (int row = 0; row < size; row++) {

@@ -17,13 +17,17 @@ final class RowTable {
   private final OwnSchemas schemas;
   private final TableKeys keys;
   private final Object identity = new Object();
+  private final Spellings spellings;
 
+  private Naming naming;
   private int rowCount;
   private long minNanos = Long.MAX_VALUE;
   private long maxNanos = Long.MIN_VALUE;
 
   RowTable(TableKeys keys, Spellings spellings) {
     this.keys = keys;
+    this.spellings = spellings;
+    naming = new Naming(spellings);
     schemas = new OwnSchemas(keys.texts(), spellings);
   }
 
@@ -39,27 +43,35 @@ final class RowTable {
   /** What the table holds now, for any thread to read while rows keep coming. */
   BufferContents contents() {
     return new BufferContents(
-        rows, rows.limit(), rowCount, streams, schemas.now(), keys, identity, minNanos, maxNanos);
+        rows,
+        rows.limit(),
+        rowCount,
+        streams,
+        schemas.now(),
+        keys,
+        identity,
+        naming,
+        minNanos,
+        maxNanos);
+  }
+
+  void reopenNames() {
+    naming = new Naming(spellings);
   }
 
   StreamIndex streams() {
     return streams;
   }
 
-  /** See {@link OwnSchemas#usual}. */
-  int usualSchema(int number) {
-    return schemas.usual(number);
+  /** See {@link OwnSchemas#find}. */
+  int ownSchema(int number) {
+    return schemas.find(number);
   }
 
   /** Finds or makes the stream of a row, by its numbers in the region's table. */
   int stream(int key, int schema) {
-    int stream = streams.find(key, schemas.usual(schema), StreamIndex.NONE);
-    if (stream != StreamIndex.NONE) {
-      return stream;
-    }
-    int own = schemas.of(key, schema);
-    stream = streams.find(key, own, StreamIndex.NONE);
-    return stream == StreamIndex.NONE ? streams.make(key, own) : stream;
+    int stream = streams.find(key, schemas.find(schema), StreamIndex.NONE);
+    return stream == StreamIndex.NONE ? streams.make(key, schemas.ofNewStream(schema)) : stream;
   }
 
   /** Brings a stream's record into the cache. The caller must keep the result. */

@@ -1,11 +1,16 @@
 package io.skerry.lsm.buffer;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Keys;
 import io.skerry.rows.SpelledNames;
+import io.skerry.series.Selection;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +18,72 @@ import org.jspecify.annotations.Nullable;
  * share once, and so the names are never spelled out here: they can be 200 times its size.
  *
  * @param starts schema {@code n} begins at {@code bytes[starts[n]]}
- * @param renamings by schema, and perhaps too short. Schemas that differ only here share their
- *     bytes
+ * @param spelled by schema, and perhaps too short. The writer may put more fields in doubt later
  */
-record Schemas(byte[] bytes, int[] starts, @Nullable Renaming[] renamings, int count) {
-  /** The fields whose names have their spelling added. */
-  record Renaming(SpelledNames names, BitSet fields) {}
+record Schemas(
+    byte[] bytes, int[] starts, @Nullable Spelled[] spelled, int count, boolean anyInDoubt) {
+  /**
+   * Names that have other spellings.
+   *
+   * @param renamed the fields whose names have their spelling added
+   * @param inDoubt those of which {@link Naming} decides that for each stream
+   */
+  record Spelled(SpelledNames names, BitSet renamed, BitSet inDoubt) {
+    boolean isOpen(int field) {
+      return inDoubt.get(field) && !renamed.get(field);
+    }
+  }
+
+  /** A schema with further fields renamed. */
+  record Variant(int schema, BitSet renamed) {}
+
+  /** A copy that the writer does not change, with further schemas that share their bytes. */
+  Schemas and(List<Variant> variants) {
+    int all = count + variants.size();
+    var copy =
+        new Schemas(
+            bytes, Arrays.copyOf(starts, all), Arrays.copyOf(spelled, all), all, anyInDoubt);
+    for (int schema = count; schema < all; schema++) {
+      Variant variant = variants.get(schema - count);
+      Spelled original = Objects.requireNonNull(copy.spelled[variant.schema]);
+      BitSet renamed = new BitSet();
+      renamed.or(original.renamed);
+      renamed.or(variant.renamed);
+      copy.starts[schema] = starts[variant.schema];
+      copy.spelled[schema] = new Spelled(original.names, renamed, original.inDoubt);
+    }
+    return copy;
+  }
+
+  @Nullable Spelled spelled(int schema) {
+    return schema < spelled.length ? spelled[schema] : null;
+  }
+
+  /** The {@link Spelling} of the series that a schema's rows make, if it can matter. */
+  int spelling(int schema) {
+    Spelled known = spelled(schema);
+    return known == null ? Spelling.NO_LINE : known.names.spelling();
+  }
+
+  /** Whether a selection accepts either name of a field that is in doubt. */
+  boolean anyInDoubt(Selection selection) {
+    boolean[] found = {false};
+    for (int schema = 0; anyInDoubt && schema < count && !found[0]; schema++) {
+      Spelled each = spelled(schema);
+      if (each != null && !each.inDoubt.isEmpty()) {
+        each.names.forEachName(
+            (field, name) -> {
+              int sent = name.size();
+              name.write(each.names.suffix());
+              found[0] |=
+                  each.isOpen(field)
+                      && (selection.matchesMetric(name.array(), 0, sent)
+                          || selection.matchesMetric(name.array(), 0, name.size()));
+            });
+      }
+    }
+    return found[0];
+  }
 
   /** Receives a field of a schema, and where the rest of its name is. */
   @FunctionalInterface
@@ -44,20 +109,17 @@ record Schemas(byte[] bytes, int[] starts, @Nullable Renaming[] renamings, int c
     scratch.reset();
     scratch.write(text(prefixAt(schema)));
     scratch.write(text(suffixAt));
-    Renaming renaming = renamingOf(schema);
-    if (renaming != null && renaming.fields.get(field)) {
-      scratch.write(renaming.names.suffix());
+    Spelled names = spelled(schema);
+    if (names != null && names.renamed.get(field)) {
+      scratch.write(names.names.suffix());
     }
     return scratch.slice();
   }
 
   /** Whether each of a schema's names is just its prefix and a suffix. */
   boolean isPlain(int schema) {
-    return renamingOf(schema) == null;
-  }
-
-  private @Nullable Renaming renamingOf(int schema) {
-    return schema < renamings.length ? renamings[schema] : null;
+    Spelled names = spelled(schema);
+    return names == null || names.renamed.isEmpty();
   }
 
   /** A prefix or suffix. */

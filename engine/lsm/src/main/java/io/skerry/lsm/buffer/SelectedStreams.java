@@ -42,7 +42,7 @@ final class SelectedStreams {
     long[] records = contents.records;
     int count = 0;
     for (int stream = 0; stream < contents.streamCount; stream++) {
-      if (fields.count(Streams.schema(records, stream)) > 0) {
+      if (fields.count(contents.schemaOf(stream)) > 0) {
         int key = Streams.key(records, stream);
         if (keys != null && only[key] == 0) {
           keys[count++] = key;
@@ -70,7 +70,7 @@ final class SelectedStreams {
 
   private int selectedFrom(int first) {
     int stream = first;
-    while (stream != NONE && fields.count(Streams.schema(contents.records, stream)) == 0) {
+    while (stream != NONE && fields.count(contents.schemaOf(stream)) == 0) {
       stream = contents.nextStream(stream);
     }
     return stream;

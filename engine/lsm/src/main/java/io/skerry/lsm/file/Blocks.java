@@ -14,6 +14,7 @@ final class Blocks {
   private final int[] records;
 
   private final int endOffset;
+  private final SpellingRuns spellings;
 
   Blocks(Slice directory, int firstOffset) {
     BitReader in = new BitReader(directory);
@@ -33,6 +34,11 @@ final class Blocks {
       offset += in.readAtMost(Integer.MAX_VALUE - offset);
     }
     endOffset = offset;
+    spellings = SpellingRuns.read(in, 8L * directory.end());
+  }
+
+  int spellingOf(int key) {
+    return spellings.of(key);
   }
 
   int count() {
@@ -66,6 +72,6 @@ final class Blocks {
   }
 
   long heapBytes() {
-    return 40 + (long) Integer.BYTES * records.length;
+    return 40 + (long) Integer.BYTES * records.length + spellings.heapBytes();
   }
 }

@@ -33,6 +33,7 @@ public final class ColumnWriter {
   /** For each block: its first key, its first run and its length. */
   private final IntList directory = new IntList();
 
+  private final SpellingRuns spellings = new SpellingRuns();
   private int series;
   private int chunks;
   private int previousKey = -1;
@@ -41,6 +42,11 @@ public final class ColumnWriter {
 
   int series() {
     return series;
+  }
+
+  /** Records the {@link io.skerry.base.Spelling} of a part of a key's series. Keys ascend. */
+  public void spell(int key, int spelling) {
+    spellings.add(key, spelling);
   }
 
   /** Returns about how many bits the chunk takes. */
@@ -112,6 +118,7 @@ public final class ColumnWriter {
       pages.add(new Slice(blocks.array(), offset, length));
       offset += length;
     }
+    spellings.write(out);
     return out.slice();
   }
 }

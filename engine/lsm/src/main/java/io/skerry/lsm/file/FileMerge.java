@@ -1,5 +1,6 @@
 package io.skerry.lsm.file;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.Column;
@@ -113,6 +114,7 @@ public final class FileMerge {
   /** The current series, or {@link ChunkCursor#END} between series. */
   private int rank = ChunkCursor.END;
 
+  private int spelling;
   private long fromNanos;
 
   /** The series' points before {@link #fromNanos} that do not fill a chunk yet. */
@@ -217,6 +219,7 @@ public final class FileMerge {
     ColumnWriter column = new ColumnWriter();
     boolean full = false;
     while (!full && (rank != ChunkCursor.END || startSeries())) {
+      column.spell(rank, spelling);
       full = !output.isEmpty() && output.chunkHeapBytes() >= range.chunkHeapBytes();
       if (!full && !copyChunk(output, column)) {
         mergeSlice(output, column);
@@ -234,9 +237,11 @@ public final class FileMerge {
       if (input.rank() < rank) {
         rank = input.rank();
         activeCount = 0;
+        spelling = Spelling.NO_LINE;
       }
       if (input.rank() == rank && rank != ChunkCursor.END) {
         active[activeCount++] = input;
+        spelling = Spelling.join(spelling, input.spelling());
       }
     }
     pending.clear();

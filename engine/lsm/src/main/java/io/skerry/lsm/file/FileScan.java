@@ -226,7 +226,9 @@ public final class FileScan implements SourceScan {
     if (batchStart == batchEnd) {
       return null;
     }
-    SelectedMetrics metrics = readers().metrics();
+    Readers open = readers();
+    open.spelled = null;
+    SelectedMetrics metrics = open.metrics();
     if (!metrics.next()) {
       return null;
     }
@@ -268,6 +270,15 @@ public final class FileScan implements SourceScan {
     for (int number = batchStart; number < batchEnd; number++) {
       listTail(number, selection.minNanos(), sink);
     }
+  }
+
+  @Override
+  public int spelling(int number) {
+    Readers open = readers();
+    if (open.spelled == null) {
+      open.spelled = open.metrics().blocks();
+    }
+    return open.spelled.spellingOf(storedNumber(number));
   }
 
   private boolean hasShortSeries(Blocks blocks) {
@@ -383,6 +394,9 @@ public final class FileScan implements SourceScan {
 
     /** Those of the metric that was listed last. */
     @Nullable Blocks listed;
+
+    /** Those of the current metric, once a spelling has been asked for. */
+    @Nullable Blocks spelled;
 
     Readers(Opened file, KeyIndex keyIndex) {
       this.file = file;

@@ -60,6 +60,7 @@ final class MergeInput {
   private MetricCursor metrics;
 
   private boolean hasMetric;
+  private Blocks blocks = Blocks.NONE;
   private ChunkCursor cursor;
   private long nextNanos;
   private int rank = ChunkCursor.END;
@@ -89,8 +90,9 @@ final class MergeInput {
             && retainToNanos == Long.MAX_VALUE
             && index.runs().earliestEndNanos() >= retainFromNanos;
     while (metrics.next()) {
-      surviving.startMetric(metrics.name());
-      ChunkCursor all = chunks.cursor(metrics.blocks());
+      blocks = metrics.blocks();
+      surviving.startMetric(metrics.name(), blocks);
+      ChunkCursor all = chunks.cursor(blocks);
       for (all.next(); all.key() != ChunkCursor.END; all.next()) {
         int count = all.times().count();
         points += count;
@@ -174,12 +176,12 @@ final class MergeInput {
 
   /** Moves to the metric's first chunk in the range. Metrics come in ascending order. */
   void start(Slice metric) {
-    surviving.startMetric(metric);
-    Blocks blocks = Blocks.NONE;
+    blocks = Blocks.NONE;
     if (metric.equals(nextMetric())) {
       blocks = metrics.blocks();
       hasMetric = metrics.next();
     }
+    surviving.startMetric(metric, blocks);
     cursor = chunks.cursor(blocks);
 
     cursor.seek(firstKey, Long.MIN_VALUE);
@@ -205,6 +207,10 @@ final class MergeInput {
   /** The output's rank for the current chunk's key, or {@link ChunkCursor#END}. */
   int rank() {
     return rank;
+  }
+
+  int spelling() {
+    return blocks.spellingOf(cursor.key());
   }
 
   /**

@@ -20,6 +20,7 @@ final class SurvivingChunks {
   private final KeyIndex keys;
   private final SeriesKey series = new SeriesKey();
   private String metric = "";
+  private Blocks blocks = Blocks.NONE;
   private int lastKey = -1;
   private TimeRanges lastGone = TimeRanges.NONE;
 
@@ -36,7 +37,8 @@ final class SurvivingChunks {
     return !erasure.isEmpty();
   }
 
-  void startMetric(Slice name) {
+  void startMetric(Slice name, Blocks ofMetric) {
+    blocks = ofMetric;
     if (bySeries() || !overwritten.isEmpty()) {
       metric = new String(name.array(), name.offset(), name.length(), UTF_8);
       lastKey = -1;
@@ -48,7 +50,7 @@ final class SurvivingChunks {
     if (bySeries() && key != lastKey) {
       StringCursor bytes = keys.key(key);
       series.set(metric, bytes.bytes(), 0, bytes.length());
-      lastGone = erasure.of(series);
+      lastGone = erasure.of(series.spelled(blocks.spellingOf(key)));
       lastKey = key;
     }
     return lastGone;

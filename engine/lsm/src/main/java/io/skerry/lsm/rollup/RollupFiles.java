@@ -8,12 +8,17 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.file.ColumnWriter;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileWriter;
+import io.skerry.lsm.scan.SpellingSearch;
+import io.skerry.lsm.scan.SpellingSearch.Wanted;
 import io.skerry.lsm.scan.StoredSeries;
 import io.skerry.series.RollupMark.Readers;
+import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.RollupRange;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -114,6 +119,19 @@ public final class RollupFiles {
             });
   }
 
+  /** One for each column that is held, in their order. */
+  private List<Wanted> findSpellings() {
+    var search = new SpellingSearch(ScanGuard.NONE);
+    List<Wanted> all = new ArrayList<>();
+    held.forEach(
+        (metric, byKey) -> {
+          String name = new String(metric.toArray(), UTF_8);
+          byKey.keySet().forEach(key -> all.add(search.add(name, key)));
+        });
+    series.offerTo(search);
+    return all;
+  }
+
   private FileImage write() {
     List<Slice> keys =
         held.values().stream()
@@ -122,13 +140,16 @@ public final class RollupFiles {
             .sorted(Slice::compare)
             .toList();
     FileWriter file = FileWriter.of(keys, ChunkEncoder.dense());
+    Iterator<Wanted> spellings = findSpellings().iterator();
     held.forEach(
         (metric, byKey) -> {
           ColumnWriter chunks = new ColumnWriter();
           byKey.forEach(
-              (key, points) ->
-                  file.addPoints(
-                      chunks, Collections.binarySearch(keys, key, Slice::compare), points));
+              (key, points) -> {
+                int rank = Collections.binarySearch(keys, key, Slice::compare);
+                chunks.spell(rank, spellings.next().spelling());
+                file.addPoints(chunks, rank, points);
+              });
           file.endColumn(metric, chunks);
         });
     held.clear();

@@ -141,6 +141,11 @@ final class ErasingScan implements SourceScan {
     list(scan::listLikelyPieces, sink);
   }
 
+  @Override
+  public int spelling(int keyNumber) {
+    return scan.spelling(keyNumber);
+  }
+
   private void list(Consumer<PieceSink> stored, PieceSink sink) {
     partlyGone.clear();
     lastKeyNumber = -1;
@@ -221,7 +226,7 @@ final class ErasingScan implements SourceScan {
     if (keyNumber != lastKeyNumber) {
       lastKeyNumber = keyNumber;
       scan.key(keyNumber, metric, key);
-      lastGone = erasure.of(key);
+      lastGone = erasure.of(erasure.deleted() == null ? key : key.spelled(spelling(keyNumber)));
     }
     return lastGone;
   }

@@ -1,5 +1,6 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.rows.ReplicaMarks;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <em>piece</em> is some of one series' points, named by a handle that only this scan understands.
  */
 public interface SourceScan {
+  /** Stands for the spelling of a series whose name is not decided yet. Lower than all others. */
+  int UNNAMED = -1;
+
   int keyCount();
 
   /** Points {@code into} at a selected key. The bytes are valid until the next call. */
@@ -78,7 +82,15 @@ public interface SourceScan {
    */
   void listPieces(PieceSink sink);
 
-  /** The same, but it may add pieces of series that the source lacks, if that saves a look. */
+  /** The {@link Spelling} of a series of the current metric. A buffer knows it as it lists that. */
+  default int spelling(int keyNumber) {
+    return Spelling.UNRECORDED;
+  }
+
+  /**
+   * Like {@link #listPieces}, but it may add pieces of series that the source lacks, if that saves
+   * a look.
+   */
   default void listLikelyPieces(PieceSink sink) {
     listPieces(sink);
   }

@@ -25,19 +25,19 @@ public final class StoredSeries {
   private static final ScanGuard IN_PARTS = ScanGuard.inParts(Copies.WINDOW_POINTS);
 
   private final List<Integer> sourceOfScan = new ArrayList<>();
+  private final List<Source> sources;
+  private final Selection range;
   private final @Nullable MergingCursor cursor;
   private final Column column = new Column(false);
   private @Nullable Copies copies;
 
   /** The sources come oldest first. */
   public StoredSeries(List<Source> sources, long minNanos, long maxNanos, long pairReachNanos) {
+    this.sources = sources;
+    range = Selection.of().between(minNanos, maxNanos);
     List<SourceScan> scans = new ArrayList<>();
     for (int source = 0; source < sources.size() && minNanos <= maxNanos; source++) {
-      SourceScan scan =
-          sources
-              .get(source)
-              .scan(Selection.of().between(minNanos, maxNanos), IN_PARTS)
-              .orElse(null);
+      SourceScan scan = sources.get(source).scan(range, IN_PARTS).orElse(null);
       if (scan != null) {
         scans.add(scan);
         sourceOfScan.add(source);
@@ -53,6 +53,11 @@ public final class StoredSeries {
 
   public SeriesKey key() {
     return Objects.requireNonNull(cursor).key();
+  }
+
+  /** Blocks. Has a search read all that it goes through. */
+  public void offerTo(SpellingSearch search) {
+    sources.reversed().forEach(source -> search.read(source, range));
   }
 
   private Copies copies() {
@@ -77,11 +82,11 @@ public final class StoredSeries {
   }
 
   /** Sets the numbers of the sources that may hold something of it within a range. */
-  public void noteSources(long minNanos, long maxNanos, BitSet sources) {
+  public void noteSources(long minNanos, long maxNanos, BitSet numbers) {
     copies()
         .piecesAndRollups()
         .filter(piece -> !Stretch.within(piece.stretches(), minNanos, maxNanos).isEmpty())
-        .forEach(piece -> sources.set(sourceOfScan.get(piece.source())));
+        .forEach(piece -> numbers.set(sourceOfScan.get(piece.source())));
   }
 
   /**

@@ -114,7 +114,8 @@ public final class LookUp implements SourceScan {
         }
         Verdict verdict = asked.coding.judge(presences[at], asked.fromNanos, asked.toNanos, gone);
         listed = verdict == Verdict.YES;
-        filesInDoubt.set(file, verdict == Verdict.IN_DOUBT);
+        filesInDoubt.set(
+            file, verdict == Verdict.IN_DOUBT || (!listed && maySpare(asked.erasure, gone)));
       }
     }
     if (!bySeries && (listed || filesInDoubt.isEmpty())) {
@@ -122,6 +123,13 @@ public final class LookUp implements SourceScan {
       listedRuns.set(run, listed);
     }
     return listed;
+  }
+
+  /** Whether less is gone of the series at hand if it has some spelling, which only files know. */
+  private boolean maySpare(Erasure erasure, TimeRanges gone) {
+    return !gone.isEmpty()
+        && erasure.deleted() != null
+        && !gone.equals(erasure.of(key.spelled(Integer.MAX_VALUE)));
   }
 
   /** Gives each key that has a listed series. */

@@ -1,44 +1,25 @@
 package io.skerry.query.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.skerry.base.bytes.Slice;
-import io.skerry.series.Labels;
-import io.skerry.series.Matcher;
+import io.skerry.base.Spelling;
+import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
-import java.util.Objects;
-import java.util.stream.Stream;
+import io.skerry.series.SeriesSnapshot;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the series that lines of another measurement may have made. */
-final class SpellingCollector implements Collector {
-  private final String measurement;
-  private final LabelTexts texts;
-  private @Nullable BegunRegion entered;
-
-  SpellingCollector(String measurement, LabelTexts texts) {
-    this.measurement = measurement;
-    this.texts = texts;
-  }
-
+/** Lists the series that are not known to have lines of a measurement. */
+record SpellingCollector(String measurement, LabelTexts texts) implements Collector {
   @Override
-  public void enterRegion(BegunRegion region) {
-    entered = region;
-  }
-
-  @Override
-  public void accept(int filter, SeriesCursor series) {
-    BegunRegion region = Objects.requireNonNull(entered);
-    Labels shown = series.key().toLabels();
-    // A replica's copy shows with a label that its series does not have.
-    Stream<Labels> unmarked =
-        region.selections.get(filter).matchers().stream()
-            .filter(Matcher::onReplica)
-            .map(matcher -> shown.without(matcher.name()));
-    if (Stream.concat(Stream.of(shown), unmarked)
-        .anyMatch(each -> region.pinned.snapshot().mayBeOfAnother(measurement, each))) {
-      texts.accept(Slice.of(shown.toString().getBytes(UTF_8)));
-    }
+  public @Nullable SeriesCursor open(SeriesSnapshot region, Selection selection, ScanWorker guard) {
+    int meant = Spelling.of(measurement);
+    region.spellings(
+        selection,
+        guard,
+        series -> {
+          if (series.spelling() != meant) {
+            texts.accept(series.toString());
+          }
+        });
+    return null;
   }
 
   @Override

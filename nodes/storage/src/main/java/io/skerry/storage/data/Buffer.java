@@ -90,6 +90,10 @@ public final class Buffer {
     shown = null;
   }
 
+  void reopenNames() {
+    Objects.requireNonNull(writable).reopenNames();
+  }
+
   void freeze() {
     frozen = Objects.requireNonNull(writable).freeze();
     writable = null;

@@ -1,28 +1,36 @@
 package io.skerry.storage.data;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.BufferSnapshot;
+import io.skerry.lsm.Erasures;
+import io.skerry.lsm.FileStore;
 import io.skerry.lsm.SeriesTable;
+import io.skerry.lsm.Volumes;
 import io.skerry.lsm.WriteBuffer;
 import io.skerry.rows.Digests;
+import io.skerry.rows.Partitioner;
 import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.Cutoffs;
 import io.skerry.storage.manifest.KeptTables;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.StoredRegion;
 import io.skerry.storage.manifest.StoredTable;
 import io.skerry.write.PartEntry;
+import io.skerry.write.SeriesHashes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a region's log entries into points outside a storage node, for an export. */
@@ -37,7 +45,13 @@ public final class LoggedPoints {
   private final PartEntry part = new PartEntry();
   private final Marks marks;
   private final Consumer<BufferSnapshot> sink;
+  private final FileStore files;
+  private final Manifest latest;
   private final Spellings spellings;
+
+  /** Those of the last batch's series, by hash. */
+  private final Long2LongHashMap ofLines = new Long2LongHashMap(Spelling.NO_LINE);
+
   private final List<Lender> lenders = new ArrayList<>();
   private @Nullable WriteBuffer buffer;
   private long last;
@@ -63,7 +77,8 @@ public final class LoggedPoints {
             .newest(store)
             .map(ManifestKey::checkpoint)
             .orElse(checkpoint);
-    Manifest latest = Manifest.loadIfStored(store, region, newest);
+    files = FileStore.forOneJob(store);
+    latest = Manifest.loadIfStored(store, region, newest);
     spellings = new Spellings(latest.spellings(), _ -> {});
     Manifest manifest = Manifest.loadIfStored(store, region, checkpoint);
     marks = new Marks(manifest.marks());
@@ -103,10 +118,18 @@ public final class LoggedPoints {
     return false;
   }
 
-  /** See {@link Spellings#of}. The running region may have given the names otherwise. */
+  /**
+   * The measurement of the lines in a series of the last batch, or an empty text. The running
+   * region may have given the names otherwise.
+   */
   public String spellingOf(SeriesKey stored) {
-    return spellings.of(
-        stored.metric(), new Slice(stored.bytes(), stored.offset(), stored.length()));
+    return Spelling.measurement((int) ofLines.get(hashOf(stored)), stored.metric());
+  }
+
+  private static long hashOf(SeriesKey key) {
+    return SeriesHashes.ofSeries(
+        Partitioner.hash(key.bytes(), key.offset(), key.length()),
+        SeriesHashes.ofName(key.metric()));
   }
 
   /** Takes the next entry that is left. */
@@ -153,7 +176,17 @@ public final class LoggedPoints {
 
   private void flush() {
     if (buffer != null) {
-      sink.accept(buffer.freeze());
+      BufferSnapshot batch = buffer.freeze();
+      var erasures = new Erasures(Cutoffs.NONE, latest.tombstones());
+      files.decideNames(latest.files(), Volumes.NONE, List.of(batch), erasures, _ -> true);
+      ofLines.clear();
+      batch.spellings(
+          key -> {
+            if (Spelling.isOfLines(key.spelling()) && Spelling.mayDiffer(key.metric())) {
+              ofLines.put(hashOf(key), key.spelling());
+            }
+          });
+      sink.accept(batch);
       buffer = null;
     }
   }

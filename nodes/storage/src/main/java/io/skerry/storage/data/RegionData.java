@@ -3,6 +3,8 @@ package io.skerry.storage.data;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.Checkpoint;
+import io.skerry.lsm.BufferSnapshot;
+import io.skerry.lsm.Erasures;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.lsm.TombstoneIndex;
@@ -11,6 +13,7 @@ import io.skerry.lsm.Volumes;
 import io.skerry.rows.DeltaRows;
 import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
+import io.skerry.series.retention.Cutoffs;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.Mark;
 import io.skerry.storage.manifest.StoredTable;
@@ -71,7 +74,7 @@ public final class RegionData {
   private final Set<String> unsoundTableObjects = ConcurrentHashMap.newKeySet();
   private final EntryQueue queue;
   private Checkpoint checkpoint = Checkpoint.NONE;
-  private Manifest manifest;
+  private volatile Manifest manifest;
   private TombstoneIndex tombstones;
   private Volumes volumes = Volumes.NONE;
   private Tombstones held = Tombstones.NONE;
@@ -294,7 +297,7 @@ public final class RegionData {
     return lostAt > applied;
   }
 
-  Spellings spellings() {
+  public Spellings spellings() {
     return spellings;
   }
 
@@ -677,15 +680,16 @@ public final class RegionData {
         next.sequence() > applied,
         next.version() == checkpoint.version() + 1);
     boolean inherits = awaitsParent();
+    boolean flushes = next.sequence() > checkpoint.sequence();
+    boolean deletes =
+        nextManifest.tombstones().appliedThrough() > manifest.tombstones().appliedThrough();
     long covered = checkpoint.sequence();
     boolean sameState = true;
     while (!frozen.isEmpty() && frozen.getFirst().lastSequence <= next.sequence()) {
       Frozen flushed = frozen.removeFirst();
       covered = flushed.lastSequence;
-      // Two copies can differ in what a forced recovery gave up, or in a spelling that one forgot.
-      sameState =
-          flushed.tableState.equals(nextManifest.table().map(StoredTable::state))
-              && Spellings.agree(flushed.spellings, nextManifest.spellings());
+      // Two copies can differ in what a forced recovery gave up.
+      sameState = flushed.tableState.equals(nextManifest.table().map(StoredTable::state));
       frozenBytes -= flushed.bytes();
       if (flushed.buffer != null) {
         flushed.buffer.drop(table());
@@ -705,7 +709,31 @@ public final class RegionData {
             .sum();
     if (inherits || covered != next.sequence() || !sameState) {
       dropBuffers();
+    } else if (live != null && (deletes || flushes) && spellings.mayHaveDoubts()) {
+      // A delete frees names, and each copy may have decided before or after it.
+      live.reopenNames();
+      if (deletes) {
+        changes.onUnknownChange();
+      }
     }
+  }
+
+  /** A job for any thread, which must come before a buffer's flush. */
+  public Runnable decidingNames(Buffer buffer) {
+    if (!buffer.snapshot().hasNamesInDoubt()) {
+      return () -> {};
+    }
+    List<Buffer> all = buffers();
+    List<BufferSnapshot> upTo =
+        all.subList(0, all.indexOf(buffer) + 1).stream().map(Buffer::snapshot).toList();
+    List<FileInfo> files = manifest.files();
+    Volumes indexes = volumes;
+    var erasures =
+        new Erasures(Cutoffs.NONE, tombstones, services.lineage().ownership(manifest.region()));
+    return () ->
+        services
+            .files()
+            .decideNames(files, indexes, upTo, erasures, file -> manifest.files().contains(file));
   }
 
   /** Tells the node which deletes its index needs for this region. */

@@ -1,13 +1,11 @@
 package io.skerry.storage.data;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Spellings;
 import io.skerry.series.Bucket;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.Floats;
 import io.skerry.series.Grouper;
 import io.skerry.series.LabelSink;
-import io.skerry.series.Labels;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -60,8 +58,12 @@ final class RevocableSnapshot implements SeriesSnapshot {
   }
 
   @Override
-  public boolean mayBeOfAnother(String measurement, Labels series) {
-    return spellings.mayBeOfAnother(measurement, series.metric(), Slice.of(series.key()));
+  public void spellings(Selection selection, ScanGuard guard, Consumer<SeriesKey> found) {
+    valid(snapshot)
+        .spellings(
+            selection,
+            guard,
+            key -> found.accept(key.spelled(spellings.of(key.metric(), key.spelling()))));
   }
 
   @Override

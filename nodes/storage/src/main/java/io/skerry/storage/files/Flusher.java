@@ -1,5 +1,6 @@
 package io.skerry.storage.files;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.lsm.BufferSnapshot;
@@ -200,13 +201,19 @@ public final class Flusher {
     Loop loop = services.loop();
     long startNanos = loop.nowNanos();
     long settledAtStart = settledDoubts;
+    Runnable naming = region.data().decidingNames(buffer);
+    // Gateways may hear of the finalize before this node does.
+    boolean withSpellings =
+        services.context().formats().level() >= Spelling.LEVEL
+            || !region.data().spellings().areOfLevel4();
     region.upload(
         Loop.Pool.FLUSH,
         () -> {
+          naming.run();
           if (flag.isPresent()) {
             services.context().store().put(flag.get(), Slice.EMPTY);
           }
-          return services.files().flush(content, key).withTable(buffer.table().id());
+          return services.files().flush(content, key, withSpellings).withTable(buffer.table().id());
         },
         file -> {
           buffer.unpin();

@@ -127,8 +127,8 @@ public sealed interface ReadTask {
   record CountSeries(List<Filter> filters) implements ReadTask {}
 
   /**
-   * Returns as texts the series that lines of another measurement may have made. The filters select
-   * one metric, whose name begins with this measurement.
+   * Returns as texts the series that are not known to have lines of a measurement. The filters
+   * select one metric, whose name begins with this measurement.
    *
    * @param limit only this many of the lowest are needed
    */
