@@ -56,7 +56,7 @@ held with and without their controls once they answered the question. In the sim
 
 ## What a forced recovery still loses or repeats
 
-These follow damage on top of a lost quorum, and the runbook lists them.
+These follow damage on top of a lost quorum. [A later fix](bugs/forced_recovery_loses_sound_neighbours.md) removed the first two.
 
 - A damaged batch is lost whole. A damaged last batch looks like a torn write, so nothing reports it.
 - Only the entries behind one voter's damage are joined to the log. Another's can be exported before the start.

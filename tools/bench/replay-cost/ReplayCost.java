@@ -84,7 +84,9 @@ public final class ReplayCost implements Loop, LogStore.Listener {
         new NodeContext(
             null, 0, cluster, this, null, null, disk, null, formats, Metrics.NONE, () -> 0);
     LogSettings settings = LogSettings.defaults();
-    store = new LogStore(context, settings, DiskContents.load(disk, cluster, settings), this);
+    store =
+        new LogStore(
+            context, settings, DiskContents.load(disk, cluster, settings, context.formats()), this);
   }
 
   public static void main(String[] arguments) throws Exception {

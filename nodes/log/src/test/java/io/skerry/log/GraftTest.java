@@ -8,12 +8,14 @@ import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Graft;
+import io.skerry.log.state.Patchwork;
 import io.skerry.log.state.Snapshot;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.logclient.Owner;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Which records and checkpoints from behind a lost stretch of the log count. */
@@ -37,6 +39,27 @@ class GraftTest {
     assertThat(graft.snapshot(2).regions().getFirst().nextSequence()).isEqualTo(5);
   }
 
+  @Test
+  void aRecordThatWasRefusedForAGapDoesNotFollowTheNextOwners() {
+    Entry claim = new Entry(1, new Command.Claim(0, 1, Owner.NONE));
+    Graft graft = graft(record(1, 3, 1), record(1, 5, 1), claim, record(2, 4, 1));
+
+    assertThat(graft.snapshot(2).regions().getFirst().nextSequence()).isEqualTo(5);
+  }
+
+  @Test
+  void ofTwoCopiesThatConflictTheOneThatEndsLatestCounts() {
+    var winner = List.of(piece(2, 1), piece(5, 3));
+    var loser = List.of(piece(1, 1), piece(2, 2), piece(3, 2));
+
+    assertThat(new Patchwork(List.of(loser, winner)).pieces())
+        .containsExactly(piece(1, 1), piece(2, 1), piece(5, 3));
+  }
+
+  private static Patchwork.Piece piece(long index, long term) {
+    return new Patchwork.Piece(index, new Entry(term, new Command.Noop()));
+  }
+
   /** A lost claim may have fenced it. */
   @Test
   void noCheckpointCounts() {
@@ -46,7 +69,12 @@ class GraftTest {
   }
 
   private static Graft graft(Entry... entries) {
-    return new Graft(Snapshot.initial(CLUSTER, 0), List.of(0, 1), List.of(entries));
+    return new Graft(
+        Snapshot.initial(CLUSTER, 0),
+        List.of(0, 1),
+        IntStream.range(0, entries.length)
+            .mapToObj(at -> new Patchwork.Piece(at + 2, entries[at]))
+            .toList());
   }
 
   private static Entry record(long epoch, long sequence, int content) {

@@ -109,20 +109,62 @@ class SalvageTest {
     assertThat(exported("l2")).hasSize(10);
   }
 
-  /** A known limit: only a later batch tells damage from a write that a crash has torn. */
   @Test
-  void aDamagedLastBatchIsLostWithoutASign() throws IOException {
+  void damageToTheLastWriteIsNotTakenForATornOne() {
+    assertThat(cluster.host("l3").disk().corruptEvery(History.entry(1, 1, 10, 10).toArray()))
+        .isEqualTo(1);
+
+    cluster.start("l3");
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.host("l3").metrics().sum("skerry_log_damaged_total")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nothingIsLostThatAnySurvivorHasBehindItsDamage(boolean startedBefore) throws IOException {
+    damage("l1", 2);
+    damage("l1", 6);
+    damage("l1", 8);
+    damage("l2", 3);
+    damage("l2", 6);
+    damage("l2", 7);
+    damage("l3", 4);
+    damage("l3", 7);
+    damage("l3", 8);
+    if (startedBefore) {
+      cluster.ids().forEach(cluster::start);
+      world.runFor(Duration.ofSeconds(10));
+      cluster.ids().forEach(id -> cluster.host(id).losePower());
+    }
+
+    force(cluster.ids());
+    cluster.ids().forEach(cluster::start);
+
+    assertThat(client.takeOver(0).committed).isEqualTo(10);
+    assertThat(client.takeOver(1).committed).isEqualTo(10);
+    awaitNoRemnant();
+  }
+
+  @Test
+  void survivorsThatLackAnEarlierEntryStillTakeTheSalvagedLog() throws IOException {
     cluster.ids().forEach(cluster::start);
     Client.Lease lease = client.claim(0);
-    client.write(lease, 1, 10);
+    for (int write = 0; write < 3; write++) {
+      client.write(lease, 1, 10);
+    }
     world.runFor(Duration.ofSeconds(1));
-    cluster.ids().forEach(id -> cluster.host(id).losePower());
-    Slice last = History.entry(0, 2, 11, 10);
-    assertThat(cluster.host("l3").disk().corruptEvery(last.toArray())).isEqualTo(1);
-    force(List.of("l3"));
+    for (String id : cluster.ids()) {
+      cluster.host(id).losePower();
+      damage(id, 3);
+      assertThat(cluster.host(id).disk().corruptEvery(History.entry(0, 2, 12, 10).toArray()))
+          .isEqualTo(1);
+    }
+
+    force(cluster.ids());
     cluster.ids().forEach(cluster::start);
-    assertThat(new Client(cluster, new History(world), "s2").claim(0).committed).isEqualTo(10);
-    assertThat(world.store().list("log/lost/")).isEmpty();
+
+    assertThat(client.claim(0).committed).isEqualTo(13);
   }
 
   private List<Long> exported(String id) throws IOException {

@@ -8,6 +8,7 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteResult;
+import io.skerry.log.store.LogSettings;
 import io.skerry.logclient.LogMessage;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Digests;
@@ -39,10 +40,9 @@ class TickTest {
   private static final int KEYS = 100;
   private static final int KEY_BYTES = 300;
 
-  private final SimCluster cluster =
-      new SimCluster(1, new Shape(LOG_NODES, STORAGE_NODES, 1, 2, 24, 12, 0, 64 << 20, 0));
-  private final SimWorld world = cluster.world();
-  private final Clients clients = new Clients(cluster);
+  private SimCluster cluster;
+  private SimWorld world;
+  private Clients clients;
   private final List<Object> messages = new ArrayList<>();
   private final List<WriteResult> results = new ArrayList<>();
   private int writes;
@@ -50,6 +50,14 @@ class TickTest {
 
   @BeforeEach
   void warmUp() {
+    warmUpWith(LogSettings.tiny());
+  }
+
+  private void warmUpWith(LogSettings log) {
+    cluster =
+        new SimCluster(1, new Shape(LOG_NODES, STORAGE_NODES, 1, 2, 24, 12, 0, 64 << 20, 0), log);
+    world = cluster.world();
+    clients = new Clients(cluster);
     world.hosts().forEach(cluster::start);
     cluster.awaitReady(PATIENCE);
     clients.writeEveryRegion(PATIENCE);
@@ -110,8 +118,10 @@ class TickTest {
     assertThat(partsThatStandAlone).isPositive();
   }
 
+  /** A small log asks for flushes, and a flush gives the log only a second to answer. */
   @Test
   void aLogThatAnswersLateIsStillSentBatches() {
+    warmUpWith(LogSettings.defaults());
     for (SimHost log : world.hosts(Role.LOG)) {
       world.network().delay(log.id(), LogMessage.Committed.class, Duration.ofMillis(1_300));
     }

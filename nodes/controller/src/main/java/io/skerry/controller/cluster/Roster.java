@@ -296,7 +296,8 @@ public final class Roster {
   private Member enrol(NodeInfo node) {
     Member member = members.get(node.id());
     if (member == null) {
-      member = add(new NodeRecord(node, withRole(node.role()).size(), false, 0));
+      int last = withRole(node.role()).stream().mapToInt(it -> it.record.number()).max().orElse(-1);
+      member = add(new NodeRecord(node, last + 1, false, 0));
     } else if (member.record.info().equals(node) && !member.forgotten) {
       return member;
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The committed changes up to some sequence, and never anything more. */
@@ -69,10 +70,18 @@ public final class ControlState {
           forgotten.remove(node.info().id());
         }
         case Change.Forgotten(String node) -> forgotten.add(node);
+        case Placement placement when skippedThrough > 0 && !namesKnownNodes(placement) -> {}
         case Placement placement -> placements.put(placement.region(), placement);
       }
     }
     sequence = throughSequence;
+  }
+
+  /** A node's only record may have been in a lost entry. */
+  private boolean namesKnownNodes(Placement placement) {
+    return Stream.concat(
+            Stream.of(placement.leader(), placement.destination()), placement.followers().stream())
+        .allMatch(node -> node.isEmpty() || nodes.containsKey(node));
   }
 
   Changes snapshot() {

@@ -1,17 +1,19 @@
 package io.skerry.controller.state;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import io.skerry.logclient.WaiverCheck;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
  * Finds out whether a {@link StateFollower} waits for an entry that every replica lacks, and that a
- * forced recovery has given up. Later changes may name a node that only that entry recorded, so all
- * up to the recovery go with it, as if the lost disks alone had held them.
+ * forced recovery has given up.
  */
 final class GapWatch {
   private static final Duration PERIOD = Duration.ofSeconds(3);
@@ -21,11 +23,18 @@ final class GapWatch {
   private final ControlState state;
   private final WaiverCheck waiver;
   private final LongConsumer skipThrough;
+  private final Consumer<List<Slice>> apply;
   private final Loop.Timer timer;
   private Log.Call call = () -> {};
   private boolean progressed;
 
-  GapWatch(NodeContext context, Log log, ControlState state, LongConsumer skipThrough) {
+  GapWatch(
+      NodeContext context,
+      Log log,
+      ControlState state,
+      LongConsumer skipThrough,
+      Consumer<List<Slice>> apply) {
+    this.apply = apply;
     this.log = log;
     this.state = state;
     this.skipThrough = skipThrough;
@@ -55,7 +64,7 @@ final class GapWatch {
   private void probe(RegionState seen) {
     long next = state.sequence() + 1;
     if (next < seen.nextSequence()) {
-      call = log.replay(region, next, 1, seen.epoch(), new Probe(next));
+      call = log.replay(region, next, StateFollower.PAGE_BYTES, seen.epoch(), new Probe(next));
     }
   }
 
@@ -69,9 +78,15 @@ final class GapWatch {
     @Override
     public void onTurn() {}
 
-    /** The leader fetches it from that replica, and then answers the follower. */
+    /**
+     * The leader fetches what it lacks and then answers the follower, but not past a lost entry.
+     */
     @Override
-    public void onPage(Log.Page page) {}
+    public void onPage(Log.Page page) {
+      if (sequence <= waiver.through() && state.sequence() + 1 == sequence) {
+        apply.accept(page.entries());
+      }
+    }
 
     @Override
     public void onLost(long through) {
@@ -79,7 +94,7 @@ final class GapWatch {
           sequence,
           () -> {
             if (state.sequence() + 1 == sequence) {
-              skipThrough.accept(waiver.through());
+              skipThrough.accept(Math.min(through, waiver.through()));
             }
           });
     }

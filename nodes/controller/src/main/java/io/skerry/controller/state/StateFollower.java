@@ -8,13 +8,14 @@ import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps a {@link ControlState} up to date from the log, so that a standby is ready to act. */
 public final class StateFollower {
-  private static final int PAGE_BYTES = 1 << 20;
+  static final int PAGE_BYTES = 1 << 20;
   private static final Duration RETRY = Duration.ofMillis(500);
   private static final Logger LOG = LoggerFactory.getLogger(StateFollower.class);
 
@@ -38,7 +39,7 @@ public final class StateFollower {
     this.log = log;
     this.state = state;
     this.onCaughtUp = onCaughtUp;
-    gaps = new GapWatch(context, log, state, this::skipThrough);
+    gaps = new GapWatch(context, log, state, this::skipThrough, this::onEntriesBehindGap);
     refresh();
   }
 
@@ -59,12 +60,23 @@ public final class StateFollower {
   private void skipThrough(long last) {
     if (!stopped && !loading) {
       LOG.warn(
-          "after a forced recovery, gives up its entries {} to {}, since the first is lost",
+          "after a forced recovery, gives up its lost entries {} to {}",
           state.sequence() + 1,
           last);
       state.skipThrough(last);
       refresh();
     }
+  }
+
+  private void onEntriesBehindGap(List<Slice> entries) {
+    if (!stopped && !loading) {
+      apply(entries);
+      refresh();
+    }
+  }
+
+  private void apply(List<Slice> entries) {
+    entries.forEach(entry -> state.apply(ControlState.FORMAT.decode(entry), state.sequence() + 1));
   }
 
   private int region() {
@@ -73,9 +85,7 @@ public final class StateFollower {
 
   private void onPage(Log.Page page) {
     gaps.onProgress();
-    for (Slice entry : page.entries()) {
-      state.apply(ControlState.FORMAT.decode(entry), state.sequence() + 1);
-    }
+    apply(page.entries());
     RegionState seen = page.state();
     if (page.entries().isEmpty() && seen.checkpoint().sequence() > state.sequence()) {
       load(seen.checkpoint());

@@ -2,6 +2,7 @@ package io.skerry.log.raft;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.FetchBudget;
@@ -129,7 +130,7 @@ public final class Backfill {
    * <p>If it can, it installs the snapshot first and fetches the entries afterwards, so that the
    * replica acknowledges new entries meanwhile. Until it has them it is not ready, and no voter is
    * removed on its account. If installing would discard entries, or add gaps to those that it has,
-   * it fetches first.
+   * it fetches first. A forced recovery does not, since no peer may have what it lacks.
    *
    * <p>An earlier snapshot then replaces a later one. Peers serve only what they know to be
    * committed, and a new leader or a restarted peer may know less than was sent before, and may
@@ -143,7 +144,9 @@ public final class Backfill {
     log.learnFrom(snapshot);
     long index = snapshot.position().index();
     boolean discardsNothing = log.committed() == log.lastIndex() && log.committed() < index;
-    if (complete && target == null && discardsNothing) {
+    StoredMembership stored = replica.stored();
+    boolean forced = stored != null && stored.forced() && replica.phase() instanceof Recovery;
+    if (target == null && (forced ? !holds(snapshot.position()) : complete && discardsNothing)) {
       complete = false;
       source = sentBy;
       replica.take(snapshot);

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.env.Protocol;
 import io.skerry.log.state.Entry;
+import io.skerry.log.state.Patchwork;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.DiskReport;
@@ -149,6 +150,15 @@ public sealed interface PeerMessage {
       long lastIndex,
       List<Entry> entries)
       implements Termed {}
+
+  /** From the voter that makes a {@link Salvage}: send your remnant, but for so many pieces. */
+  @Tag(14)
+  record PullRemnant(int skipped) implements PeerMessage {}
+
+  /** The next pieces of the sender's remnant, or none at its end. */
+  @Tag(15)
+  record PullRemnantResponse(long incarnation, int skipped, List<Patchwork.Piece> pieces)
+      implements PeerMessage {}
 
   /** From a replica that is behind the entries that its peer still holds. */
   @Tag(20)

@@ -98,6 +98,7 @@ public final class Recovery implements Phase {
     if (ticks % TICKS_PER_COMPLAINT == TICKS_PER_COMPLAINT / 2) {
       LOG.warn("topic {} is {}", log.topic(), waiting());
     }
+    replica.salvage().tick();
     if (adoption != null) {
       adoption.tick();
       proceed();
@@ -201,7 +202,7 @@ public final class Recovery implements Phase {
     obstacle = holder + " has yet to copy the entries behind the damage in its journal";
     replica.onSameHistory();
     if (holder.equals(replica.id()) && source.equals(holder)) {
-      replica.salvage().begin();
+      replica.salvage().begin(responses);
     } else if (holder.equals(replica.id())) {
       salvagesNext = true;
       adopt(source);

@@ -141,6 +141,8 @@ public final class Replica {
     switch (message) {
       case PeerMessage.RecoveryRequest(long nonce) -> answerRecovery(from, nonce);
       case PeerMessage.PullEntries pull -> answerPull(from, pull);
+      case PeerMessage.PullRemnant(int skipped) -> salvage.serve(from, skipped);
+      case PeerMessage.PullRemnantResponse pulled -> salvage.onPulled(from, pulled);
       case PeerMessage.RequestSnapshot _ -> sendSnapshot(from);
       case PeerMessage.InstallSnapshot install -> onSnapshot(from, install);
       case PeerMessage.FetchRegion fetch -> backfill.serve(from, fetch);

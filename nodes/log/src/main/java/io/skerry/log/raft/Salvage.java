@@ -1,10 +1,13 @@
 package io.skerry.log.raft;
 
 import io.skerry.log.state.Graft;
+import io.skerry.log.state.Patchwork;
 import io.skerry.log.state.Position;
 import io.skerry.log.store.RegionIndex;
 import io.skerry.log.store.Remnant;
 import io.skerry.log.store.TopicLog;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,13 +17,29 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * In a forced {@link Recovery}, joins a {@link Remnant} to the best log. Only the voter whose
- * remnant reaches furthest does so, and the others wait. The result is in a new term, so they then
- * take it as the best log.
+ * In a forced {@link Recovery}, joins every voter's {@link Remnant} to the best log. Only the voter
+ * whose remnant reaches furthest does so, and the others wait. The result is in a new term, so they
+ * then take it as the best log.
  */
 final class Salvage {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
 
+  private static final int TICKS_PER_RESEND = 10;
+
+  /** What has come of the remnant of one run of a peer. */
+  private static final class Pull {
+    final long incarnation;
+    final Silence silence;
+    final List<Patchwork.Piece> pieces = new ArrayList<>();
+    boolean done;
+
+    Pull(long incarnation, Silence silence) {
+      this.incarnation = incarnation;
+      this.silence = silence;
+    }
+  }
+
+  private final Map<String, Pull> pulls = new TreeMap<>();
   private final Replica replica;
   private final TopicLog log;
   private @Nullable Graft graft;
@@ -59,11 +78,70 @@ final class Salvage {
   /** The copies are then cut off, like any that were fetched ahead. */
   void abandon() {
     graft = null;
+    pulls.clear();
   }
 
-  /** Copies the remnant's entries to files of their own. The log must be the best. */
-  void begin() {
-    Graft begun = log.remnant().orElseThrow().graftOn(log);
+  void tick() {
+    pulls.forEach(
+        (peer, pull) -> {
+          if (!pull.done && pull.silence.tick(peer) >= TICKS_PER_RESEND) {
+            ask(peer, pull);
+          }
+        });
+  }
+
+  private void ask(String peer, Pull pull) {
+    pull.silence.end();
+    replica.send(peer, new PeerMessage.PullRemnant(pull.pieces.size()));
+  }
+
+  void serve(String peer, int skipped) {
+    int pageBytes = replica.host().settings().pageBytes();
+    List<Patchwork.Piece> page =
+        log.remnant().map(it -> it.page(skipped, pageBytes)).orElse(List.of());
+    replica.send(peer, new PeerMessage.PullRemnantResponse(replica.incarnation(), skipped, page));
+  }
+
+  void onPulled(String peer, PeerMessage.PullRemnantResponse page) {
+    Pull pull = pulls.get(peer);
+    if (pull != null
+        && pull.incarnation == page.incarnation()
+        && pull.pieces.size() == page.skipped()) {
+      pull.pieces.addAll(page.pieces());
+      pull.done = page.pieces().isEmpty();
+      if (!pull.done) {
+        ask(peer, pull);
+      }
+    }
+  }
+
+  private Pull pullFrom(String peer, long incarnation) {
+    Pull pull = pulls.get(peer);
+    if (pull == null || pull.incarnation != incarnation) {
+      pull = new Pull(incarnation, new Silence(replica.host()));
+      pulls.put(peer, pull);
+      ask(peer, pull);
+    }
+    return pull;
+  }
+
+  /**
+   * Asks for the peers' remnants. Once it has them, copies the entries to files of their own. The
+   * log must be the best.
+   */
+  void begin(Map<String, PeerMessage.RecoveryResponse> responses) {
+    List<Pull> others =
+        responses.entrySet().stream()
+            .filter(peer -> peer.getValue().remnant().filter(log.last()::isBefore).isPresent())
+            .map(peer -> pullFrom(peer.getKey(), peer.getValue().incarnation()))
+            .toList();
+    if (others.stream().anyMatch(pull -> !pull.done)) {
+      return;
+    }
+    List<List<Patchwork.Piece>> copies = new ArrayList<>();
+    copies.add(log.remnant().orElseThrow().pieces());
+    others.forEach(pull -> copies.add(pull.pieces));
+    Graft begun = Remnant.of(copies).graftOn(log);
     graft = begun;
     for (Graft.Run run : begun.runs()) {
       RegionIndex region = Objects.requireNonNull(log.region(run.region()));
@@ -84,9 +162,9 @@ final class Salvage {
     if (graft != null && !copying()) {
       long remnantsTerm = log.remnant().orElseThrow().last().term();
       log.raiseTerm(Math.max(Math.max(peersTerm, remnantsTerm), log.term()) + 1);
-      log.commit(log.lastIndex(), TopicLog.Listener.NONE);
+      log.commit(graft.baseIndex(), TopicLog.Listener.NONE);
       log.install(graft.snapshot(log.term()));
-      graft = null;
+      abandon();
       replica.backfill().search();
       LOG.warn(
           "topic {} gives up the damaged part of its journal, and keeps the writes behind it",

@@ -25,11 +25,16 @@ public final class Graft {
   /** Consecutive entries of a region, each as a varint length and its bytes. */
   public record Run(int region, long from, ByteWriter entries) {}
 
+  private record Appended(long epoch, Slice entry) {}
+
   private static final class Region {
     final RegionState before;
-    final NavigableMap<Long, Slice> entries = new TreeMap<>();
+    final NavigableMap<Long, Appended> entries = new TreeMap<>();
     long epoch;
     Owner owner;
+
+    /** The first sequence that a lost claim may have fenced. */
+    long doubtfulFrom;
 
     Region(RegionState before) {
       this.before = before;
@@ -40,9 +45,21 @@ public final class Graft {
     /** If the claim of this epoch is lost, the earlier owner's records may have been fenced. */
     void reach(long later) {
       if (later > epoch) {
-        entries.clear();
+        entries.tailMap(doubtfulFrom).clear();
         epoch = later;
         owner = Owner.NONE;
+      }
+    }
+
+    /** A record that lies beyond a later owner's was refused, for the gap before it. */
+    void dropRefused() {
+      long latest = 0;
+      for (var each = entries.values().iterator(); each.hasNext(); ) {
+        long of = each.next().epoch;
+        if (of < latest) {
+          each.remove();
+        }
+        latest = Math.max(latest, of);
       }
     }
 
@@ -56,28 +73,41 @@ public final class Graft {
   private final Map<Integer, Region> regions = new LinkedHashMap<>();
 
   /** The ids are those of the snapshot's regions, in its order. */
-  public Graft(Snapshot base, List<Integer> ids, List<Entry> entries) {
+  public Graft(Snapshot base, List<Integer> ids, List<Patchwork.Piece> pieces) {
     this.base = base;
     for (int place = 0; place < ids.size(); place++) {
       regions.put(ids.get(place), new Region(base.regions().get(place)));
     }
-    for (Entry entry : entries) {
-      if (entry.command() instanceof Command.Records(Slice records)) {
-        append(records);
-      } else if (entry.command() instanceof Command.Claim claim) {
-        claim(claim);
+    long last = baseIndex();
+    boolean behindGap = false;
+    for (Patchwork.Piece piece : pieces) {
+      if (piece.index() > baseIndex() && piece.entry().term() >= base.position().term()) {
+        behindGap |= piece.index() > last + 1;
+        last = piece.index();
+        if (piece.entry().command() instanceof Command.Records(Slice records)) {
+          append(records, behindGap);
+        } else if (piece.entry().command() instanceof Command.Claim claim) {
+          claim(claim);
+        }
       }
     }
+    regions.values().forEach(Region::dropRefused);
   }
 
-  private void append(Slice records) {
+  /** The last of the log's own entries that it builds on. */
+  public long baseIndex() {
+    return base.position().index();
+  }
+
+  private void append(Slice records, boolean behindGap) {
     AppendRecords record = new AppendRecords();
     for (record.reset(records); record.next(); ) {
       Region region = regions.get(record.region());
       if (region != null && record.epoch() >= region.epoch && !isBlanked(record.entry())) {
         region.reach(record.epoch());
         if (record.sequence() >= region.before.nextSequence()) {
-          region.entries.put(record.sequence(), record.entry());
+          region.entries.put(record.sequence(), new Appended(record.epoch(), record.entry()));
+          region.doubtfulFrom = behindGap ? region.doubtfulFrom : region.entries.lastKey() + 1;
         }
       }
     }
@@ -102,11 +132,11 @@ public final class Graft {
     regions.forEach(
         (id, region) ->
             region.entries.forEach(
-                (sequence, entry) -> {
+                (sequence, appended) -> {
                   if (!region.entries.containsKey(sequence - 1)) {
                     runs.add(new Run(id, sequence, new ByteWriter()));
                   }
-                  runs.getLast().entries.writeSized(entry);
+                  runs.getLast().entries.writeSized(appended.entry);
                 }));
     return runs;
   }

@@ -6,6 +6,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.DiskFile;
 import java.io.IOException;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Steps through the {@link Chunks} that hold a piece's entries. */
@@ -66,7 +67,7 @@ final class ChunkCursor {
 
   /**
    * After a failed {@link #read}, the entries between {@link #from} and {@link #to}, with null for
-   * each that fails its own checksum. A damaged length takes the rest of the chunk with it.
+   * each that fails its own checksum. Those behind a damaged length are counted from the end.
    */
   @Nullable Slice[] salvage(DiskFile file, byte[] buffer) throws IOException {
     @Nullable Slice[] entries = new Slice[to() - from()];
@@ -77,20 +78,45 @@ final class ChunkCursor {
     }
     file.read(at, checksums, 0, checksums.length);
     Slots checker = new Slots();
-    ByteReader in = new ByteReader(new Slice(buffer, 0, length()));
-    try {
-      for (int entry = -skipped(); entry < entries.length; entry++) {
-        Slice bytes = in.readSized();
-        long sequence = piece.first() + from() + entry;
-        if (entry >= 0
-            && Bytes.getInt(checksums, Integer.BYTES * entry)
-                == checker.checksum(sequence, buffer, bytes.offset(), bytes.length())) {
-          entries[entry] = bytes;
-        }
-      }
-    } catch (MalformedException pastTheEnd) {
+    BiConsumer<Integer, Slice> offer =
+        (entry, bytes) -> {
+          if (entry >= 0
+              && entry < entries.length
+              && entries[entry] == null
+              && Bytes.getInt(checksums, Integer.BYTES * entry)
+                  == checker.checksum(
+                      piece.first() + from() + entry, buffer, bytes.offset(), bytes.length())) {
+            entries[entry] = bytes;
+          }
+        };
+    int entry = -skipped();
+    for (Slice next = entryAt(0, buffer); next != null; next = entryAt(next.end(), buffer)) {
+      offer.accept(entry++, next);
+    }
+    if (Chunks.count(chunks, chunk) == 1) {
       return entries;
     }
+    // By offset, how many entries lie from there to the end; 0 if no whole number does.
+    int[] toEnd = new int[length() + 1];
+    for (int offset = length() - 1; offset >= 0; offset--) {
+      Slice bytes = entryAt(offset, buffer);
+      if (bytes != null && (bytes.end() == length() || toEnd[bytes.end()] > 0)) {
+        toEnd[offset] = toEnd[bytes.end()] + 1;
+        offer.accept(Chunks.count(chunks, chunk) - skipped() - toEnd[offset], bytes);
+      }
+    }
     return entries;
+  }
+
+  private @Nullable Slice entryAt(int offset, byte[] buffer) {
+    try {
+      ByteReader in = new ByteReader(new Slice(buffer, offset, length() - offset));
+      int bytes = in.readVarInt();
+      return bytes < 0 || bytes > length() - in.position()
+          ? null
+          : new Slice(buffer, in.position(), bytes);
+    } catch (MalformedException noLength) {
+      return null;
+    }
   }
 }

@@ -112,6 +112,6 @@ final class CopyWriter {
       contents.add(
           new RunFile.Content(part.region.topic(), part.region.region(), part.from, blocks));
     }
-    return RunFile.write(context, settings, file.name(), contents);
+    return RunFile.write(context, settings, file, contents);
   }
 }

@@ -1,12 +1,14 @@
 package io.skerry.log.store;
 
 import io.skerry.base.bytes.ByteReader;
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
+import io.skerry.log.state.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,14 +48,15 @@ public final class DiskContents implements TopicLog.Recorder {
   private final NavigableMap<Long, StoredFile> segments = new TreeMap<>();
 
   private final List<Cuts.Cut> cuts = new ArrayList<>();
-  private final Remnants remnants = new Remnants();
+  private final Remnants remnants;
   private long nextBatch;
 
   /** Whether entries that may have been acknowledged are known to be gone. */
   private boolean damaged;
 
-  private DiskContents(Disk disk, ClusterSpec cluster, LogSettings settings) {
+  private DiskContents(Disk disk, ClusterSpec cluster, LogSettings settings, FormatLevel formats) {
     this.disk = disk;
+    remnants = new Remnants(disk, formats);
     floorFiles = new FloorFiles(disk);
     memory = new RunMemory(settings);
     this.cluster = cluster;
@@ -60,9 +64,10 @@ public final class DiskContents implements TopicLog.Recorder {
   }
 
   /** Blocks. All that is loaded is durable on return, even what a killed process left unsynced. */
-  public static DiskContents load(Disk disk, ClusterSpec cluster, LogSettings settings)
+  public static DiskContents load(
+      Disk disk, ClusterSpec cluster, LogSettings settings, FormatLevel formats)
       throws IOException {
-    DiskContents contents = new DiskContents(disk, cluster, settings);
+    DiskContents contents = new DiskContents(disk, cluster, settings, formats);
     List<Floors> floors = contents.floorFiles.load();
     contents.listFiles();
     contents.freeBytes = disk.freeBytes();
@@ -78,7 +83,7 @@ public final class DiskContents implements TopicLog.Recorder {
     if (contents.damaged) {
       contents.topics.values().forEach(log -> log.restore(log.term(), false));
     }
-    contents.remnants.settle(disk, contents.topics, contents::emptyLog);
+    contents.remnants.settle(contents.topics, contents::emptyLog);
     return contents;
   }
 
@@ -117,6 +122,19 @@ public final class DiskContents implements TopicLog.Recorder {
     }
   }
 
+  private Optional<Layout> layoutOf(StoredFile file) throws IOException {
+    return Layout.read(
+        disk,
+        file,
+        () -> {
+          if (!file.needsTrailer) {
+            LOG.warn("{} is damaged, and is read by its trailer", file.name());
+            file.needsTrailer = true;
+            damagedFiles++;
+          }
+        });
+  }
+
   private void loadImage() throws IOException {
     List<StoredFile> indexes =
         files.stream().filter(file -> file.kind == StoredFile.Kind.INDEX).toList();
@@ -124,7 +142,7 @@ public final class DiskContents implements TopicLog.Recorder {
       return;
     }
     StoredFile newest = indexes.getLast();
-    Optional<Layout> layout = Layout.read(disk, newest);
+    Optional<Layout> layout = layoutOf(newest);
     Optional<Image> found = layout.flatMap(Layout::image);
     if (found.isEmpty()) {
       LOG.warn("{} is damaged, so every topic will be fetched from its peers", newest.name());
@@ -147,19 +165,54 @@ public final class DiskContents implements TopicLog.Recorder {
         .filter(segment -> segmentsAwaited.contains(segment.generation))
         .filter(segment -> !withSlots.contains(segment.generation))
         .forEach(segment -> segment.regroupedIn = memory);
+    Map<Long, Map<Integer, Entry>> journalled = new HashMap<>();
     for (Image.Topic topic : image.topics()) {
       TopicLog log = new TopicLog(cluster, topic, this);
       topics.put(log.topic(), log);
       for (Image.Located located : topic.unapplied()) {
         StoredFile segment = segments.get(located.segment());
-        if (segment == null) {
+        Entry entry = segment == null ? null : entryOf(located, segment, journalled);
+        if (segment == null || entry == null) {
           damagedFiles++;
           damaged = true;
           break;
         }
-        log.put(log.lastIndex() + 1, located.entry(), segment, located.end(), 0);
+        log.put(log.lastIndex() + 1, entry, segment, located.end(), 0);
       }
     }
+  }
+
+  /** Null if only the segment had its appends, and they are damaged too. */
+  private @Nullable Entry entryOf(
+      Image.Located located, StoredFile segment, Map<Long, Map<Integer, Entry>> journalled)
+      throws IOException {
+    if (!located.lacksAppends()) {
+      return located.entry();
+    }
+    if (!journalled.containsKey(segment.generation)) {
+      journalled.put(segment.generation, entriesByEnd(segment));
+    }
+    return journalled.getOrDefault(segment.generation, Map.of()).get(located.end());
+  }
+
+  private Map<Integer, Entry> entriesByEnd(StoredFile segment) throws IOException {
+    Map<Integer, Entry> entries = new HashMap<>();
+    byte[] bytes = read(segment);
+    for (int at = 0; at < bytes.length; ) {
+      BatchHeader header = BatchHeader.at(bytes, at, segment.generation);
+      if (header == null || !header.recordsIntact(bytes, at)) {
+        at++;
+        continue;
+      }
+      ByteReader in = header.records(bytes, at);
+      while (in.hasRemaining()) {
+        if (JournalRecord.CODEC.read(in) instanceof JournalRecord.Logged logged) {
+          entries.put(in.position(), logged.entry());
+        }
+      }
+      at = in.position();
+    }
+    return entries;
   }
 
   private void replay() throws IOException {
@@ -189,14 +242,19 @@ public final class DiskContents implements TopicLog.Recorder {
   private boolean replay(StoredFile segment) throws IOException {
     byte[] bytes = read(segment);
     int at = 0;
+    int batchAt = 0;
     while (true) {
       BatchHeader header = BatchHeader.at(bytes, at, segment.generation);
       if (header == null || header.number() != nextBatch || !header.recordsIntact(bytes, at)) {
         // No writer's bytes lie at the very start.
         boolean misplaced = at == 0 && header != null && header.number() != nextBatch;
-        return !misplaced && !holdsLaterBatch(bytes, at, segment.generation);
+        if (misplaced || holdsLaterBatch(bytes, at, segment.generation)) {
+          return false;
+        }
+        remnants.scanLast(bytes, batchAt, segment.generation, nextBatch);
+        return true;
       }
-      ByteReader in = new ByteReader(new Slice(bytes, at + BatchHeader.BYTES, header.length()));
+      ByteReader in = header.records(bytes, at);
       while (in.hasRemaining()) {
         int start = in.position();
         JournalRecord record = JournalRecord.CODEC.read(in);
@@ -206,7 +264,8 @@ public final class DiskContents implements TopicLog.Recorder {
         }
       }
       at = in.position();
-      nextBatch++;
+      batchAt = header.endsBatch() ? at : batchAt;
+      nextBatch = header.nextNumber();
     }
   }
 
@@ -227,6 +286,7 @@ public final class DiskContents implements TopicLog.Recorder {
             record.topic(), topic -> TopicLog.empty(cluster, topic, segment.generation, this));
     switch (record) {
       case JournalRecord.HardState hard -> log.restore(hard.term(), hard.whole());
+      case JournalRecord.Checksums _ -> {}
       case JournalRecord.Installed installed -> {
         if (installed.committed() > log.lastIndex()) {
           return false;
@@ -257,7 +317,7 @@ public final class DiskContents implements TopicLog.Recorder {
       if (file.kind == StoredFile.Kind.JOURNAL) {
         continue;
       }
-      Optional<Layout> layout = Layout.read(disk, file);
+      Optional<Layout> layout = layoutOf(file);
       if (layout.isEmpty()) {
         LOG.warn("{} is damaged; its entries will be fetched from a peer", file.name());
         damagedFiles++;

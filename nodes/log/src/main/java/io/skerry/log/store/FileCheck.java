@@ -18,10 +18,12 @@ final class FileCheck {
   /**
    * What the job found.
    *
-   * @param framingIntact whether a start could parse the file
+   * @param framingIntact whether its headers are sound
+   * @param trailerIntact if they are not, whether a start would find its entries all the same
    * @param damaged for each piece, its damaged entries, counted from the piece's first
    */
-  record Result(boolean framingIntact, List<BitSet> damaged, long bytesRead) {}
+  record Result(
+      boolean framingIntact, boolean trailerIntact, List<BitSet> damaged, long bytesRead) {}
 
   /** How far the check of one piece has come. */
   private static final class Cursor {
@@ -62,6 +64,7 @@ final class FileCheck {
     pieces.forEach(piece -> cursors.add(open(piece)));
     window = new byte[(int) Math.min(WINDOW_BYTES, syncedBytes)];
     boolean framingIntact = false;
+    boolean trailerIntact = false;
     try (DiskFile file = disk.open(stored.name())) {
       ReadAhead runs = new ReadAhead(disk, stored.name(), WINDOW_BYTES / 4);
       boolean anySlots = false;
@@ -80,11 +83,18 @@ final class FileCheck {
         }
       }
       framingIntact = !withFraming || framingIntact(file);
+      trailerIntact =
+          !framingIntact
+              && stored.kind != StoredFile.Kind.JOURNAL
+              && Trailer.read(file, stored.generation).isPresent();
     } catch (IOException unreadable) {
       cursors.forEach(Cursor::giveUp);
     }
     return new Result(
-        framingIntact, cursors.stream().map(cursor -> cursor.damaged).toList(), bytesRead);
+        framingIntact,
+        trailerIntact,
+        cursors.stream().map(cursor -> cursor.damaged).toList(),
+        bytesRead);
   }
 
   private Cursor open(DiskRead.Piece piece) {

@@ -98,17 +98,29 @@ final class Framed {
   /** The same for a value that may be {@linkplain #bind bound} to this generation. */
   static Optional<byte[]> read(DiskFile file, List<StoredFormat<?>> formats, long generation)
       throws IOException {
+    return readFrom(false, file, formats, generation);
+  }
+
+  /** The same for a value that ends the file, and has its length behind it. */
+  static Optional<byte[]> readAtEnd(DiskFile file, StoredFormat<?> format, long generation)
+      throws IOException {
+    return readFrom(true, file, List.of(format), generation);
+  }
+
+  private static Optional<byte[]> readFrom(
+      boolean end, DiskFile file, List<StoredFormat<?>> formats, long generation)
+      throws IOException {
     byte[] prefix = new byte[Integer.BYTES];
     if (file.size() < prefix.length) {
       return Optional.empty();
     }
-    file.read(0, prefix, 0, prefix.length);
+    file.read(end ? file.size() - prefix.length : 0, prefix, 0, prefix.length);
     int length = Bytes.getInt(prefix, 0);
     if (length <= Integer.BYTES || length > file.size() - prefix.length) {
       return Optional.empty();
     }
     byte[] encoded = new byte[length];
-    file.read(prefix.length, encoded, 0, length);
+    file.read(end ? file.size() - prefix.length - length : prefix.length, encoded, 0, length);
     int checked = length - Integer.BYTES;
     int checksum = Bytes.crc32c(encoded, 0, checked);
     int difference = checksum ^ Bytes.getInt(encoded, checked);

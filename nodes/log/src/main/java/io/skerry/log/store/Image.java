@@ -1,5 +1,7 @@
 package io.skerry.log.store;
 
+import io.skerry.base.bytes.Slice;
+import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Snapshot;
 import java.util.List;
@@ -22,10 +24,32 @@ record Image(long nextBatch, List<Topic> topics) {
     Topic withFloors(Floors higher) {
       return new Topic(higher, term, whole, snapshot, unapplied);
     }
+
+    private Topic withoutAppends() {
+      return new Topic(
+          floors, term, whole, snapshot, unapplied.stream().map(Located::withoutAppends).toList());
+    }
   }
 
   /** An entry, and the offset at which its record ends in its segment. */
-  record Located(long segment, int end, Entry entry) {}
+  record Located(long segment, int end, Entry entry) {
+    private static final Command LEFT_OUT = new Command.Records(Slice.EMPTY);
+
+    private Located withoutAppends() {
+      return entry.command() instanceof Command.Records
+          ? new Located(segment, end, new Entry(entry.term(), LEFT_OUT))
+          : this;
+    }
+
+    boolean lacksAppends() {
+      return entry.command().equals(LEFT_OUT);
+    }
+  }
+
+  /** A start from this one reads the unapplied entries' appends from their segments. */
+  Image withoutAppends() {
+    return new Image(nextBatch, topics.stream().map(Topic::withoutAppends).toList());
+  }
 
   /** About how much the unapplied entries add to the index file. */
   long unappliedBytes() {

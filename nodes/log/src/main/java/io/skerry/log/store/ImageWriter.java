@@ -151,7 +151,7 @@ final class ImageWriter {
             Loop.Pool.FLUSH,
             () -> {
               Optional<Layout> runs = write(task.regrouped);
-              Layout index = IndexFile.write(context, task.file, header, slots);
+              Layout index = IndexFile.write(context, settings, task.file, header, slots);
               return new Written(index, runs);
             },
             written -> finish(task, written),
@@ -201,7 +201,7 @@ final class ImageWriter {
     List<RunFile.Content> contents = regrouped.extents.stream().map(MemoryExtent::content).toList();
     return contents.isEmpty()
         ? Optional.empty()
-        : Optional.of(RunFile.write(context, settings, regrouped.file.name(), contents));
+        : Optional.of(RunFile.write(context, settings, regrouped.file, contents));
   }
 
   private void finish(Regrouped regrouped, Layout layout) {

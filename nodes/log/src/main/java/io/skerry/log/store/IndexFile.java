@@ -41,11 +41,17 @@ final class IndexFile {
 
   private IndexFile() {}
 
-  static Layout write(NodeContext context, StoredFile file, Header header, List<Slice> body)
+  static Layout write(
+      NodeContext context, LogSettings settings, StoredFile file, Header header, List<Slice> slots)
       throws IOException {
     long entryBytes = header.image.map(Image::unappliedBytes).orElse(0L);
     Slice encoded = FORMAT.encode(header, Math.toIntExact(entryBytes + entryBytes / 8));
     Framed.bind(encoded, file.generation);
+    List<Slice> body = slots;
+    if (context.formats().allows(Trailer.class)) {
+      Slice copy = FORMAT.encode(new Header(header.image.map(Image::withoutAppends), header.runs));
+      body = Trailer.afterSlots(copy, Framed.sizeOf(encoded), slots, file.generation, settings);
+    }
     long size = Framed.write(context.disk(), file.name(), encoded, body);
     return layoutOf(header, Framed.sizeOf(encoded), size);
   }

@@ -2,6 +2,7 @@ package io.skerry.log.store;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
@@ -43,6 +44,7 @@ final class Journal {
   private record Batch(long number, StoredFile segment, long position, Slice bytes, long image) {}
 
   private final Loop loop;
+  private final FormatLevel formats;
   private final SegmentWriter writer;
   private final WriteTimes times;
   private final int chunkBytes;
@@ -68,6 +70,7 @@ final class Journal {
   Journal(
       NodeContext context, int chunkBytes, StoredFile segment, long nextBatch, Runnable onDurable) {
     loop = context.loop();
+    formats = context.formats();
     writer = new SegmentWriter(context.disk());
     times = new WriteTimes(loop);
     this.chunkBytes = chunkBytes;
@@ -117,7 +120,13 @@ final class Journal {
 
   /** Adds a record, which ends at what is now the segment's size. */
   void append(JournalRecord record) {
-    int weight = record instanceof JournalRecord.Logged logged ? logged.entry().weight() : 0;
+    boolean apart = formats.allows(JournalRecord.Checksums.class);
+    JournalRecord.Checksums checksums = null;
+    int weight = 0;
+    if (record instanceof JournalRecord.Logged logged) {
+      checksums = apart ? AppendChecksums.of(logged) : null;
+      weight = logged.entry().weight() + (checksums == null ? 0 : checksums.appends().length());
+    }
     if (openAt >= 0 && chunks.getLast().bytes.size() + weight > MAX_CHUNK_BYTES) {
       closeBatch();
     }
@@ -127,15 +136,26 @@ final class Journal {
     if (openAt < 0) {
       openAt = before;
       chunk.lastBatch = nextBatch;
-      chunk.bytes.reserve(BatchHeader.BYTES);
-      chunk.bytes.setSize(before + BatchHeader.BYTES);
     }
-    JournalRecord.CODEC.write(record, chunk.bytes);
+    if (checksums != null) {
+      encode(checksums, chunk.bytes, before);
+    }
+    encode(record, chunk.bytes, apart ? chunk.bytes.size() : openAt);
     int added = chunk.bytes.size() - before;
     segment.size += added;
     segment.unsyncedBytes += added;
     segment.charge(record.topic(), added);
     pendingBytes += added;
+  }
+
+  /** Adds a record to those of the header at an offset, which is a new one if that is the end. */
+  private static void encode(JournalRecord record, ByteWriter out, int headerAt) {
+    if (headerAt == out.size()) {
+      out.reserve(BatchHeader.BYTES);
+      out.setSize(headerAt + BatchHeader.BYTES);
+    }
+    JournalRecord.CODEC.write(record, out);
+    BatchHeader.cover(out.array(), headerAt, out.size());
   }
 
   private Chunk chunkForNewBatch() {

@@ -1,5 +1,6 @@
 package io.skerry.log.store;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Codec;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.codec.positional.PositionalCodec;
@@ -37,4 +38,14 @@ sealed interface JournalRecord {
   @Tag(4)
   @Since(5)
   record Committed(int topic, long index) implements JournalRecord {}
+
+  /**
+   * Comes just before a {@link Logged} with several appends, and is read only if that is damaged.
+   *
+   * @param appends each one's varint length and checksum
+   */
+  @Tag(5)
+  @Since(5)
+  record Checksums(int topic, long index, long committed, long term, Slice appends)
+      implements JournalRecord {}
 }

@@ -27,18 +27,27 @@ record Layout(Optional<Image> image, List<Placed> runs, long size) {
     }
   }
 
-  /** Reads a header, unless it is damaged. Blocks. */
-  static Optional<Layout> read(Disk disk, StoredFile stored) throws IOException {
+  /** Reads a header, unless it is damaged and no {@link Trailer} makes up for that. Blocks. */
+  static Optional<Layout> read(Disk disk, StoredFile stored, Runnable onMadeUpFor)
+      throws IOException {
     try (DiskFile file = disk.open(stored.name())) {
       long size = file.size();
-      return Framed.read(file, FORMATS, stored.generation)
-          .map(header -> decode(Slice.of(header), size));
+      Optional<Slice> header = Framed.read(file, FORMATS, stored.generation).map(Slice::of);
+      Trailer trailer = Trailer.read(file, stored.generation).orElse(null);
+      if (trailer == null) {
+        return header.map(only -> decode(only, Framed.sizeOf(only), size));
+      }
+      long bodyStart = trailer.soundBodyStart(file);
+      if (header.isEmpty() || bodyStart != trailer.bodyStart()) {
+        onMadeUpFor.run();
+      }
+      return Optional.of(decode(header.orElse(trailer.header()), bodyStart, size));
     }
   }
 
-  private static Layout decode(Slice header, long size) {
+  private static Layout decode(Slice header, long bodyStart, long size) {
     return RunFile.FORMAT.isNamedBy(header)
-        ? RunFile.layoutOf(RunFile.FORMAT.decode(header), Framed.sizeOf(header), size)
-        : IndexFile.layoutOf(IndexFile.FORMAT.decode(header), Framed.sizeOf(header), size);
+        ? RunFile.layoutOf(RunFile.FORMAT.decode(header), bodyStart, size)
+        : IndexFile.layoutOf(IndexFile.FORMAT.decode(header), bodyStart, size);
   }
 }

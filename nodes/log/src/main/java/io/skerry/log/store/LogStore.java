@@ -264,7 +264,7 @@ public final class LogStore {
       if ((ticks + log.topic()) % TICKS_PER_SORT == 0) {
         log.sortOutIndex();
         if (context.formats().allows(JournalRecord.Committed.class)) {
-          log.recordCommitsOver(room().earlyRollBytes());
+          log.recordCommits();
         }
       }
     }

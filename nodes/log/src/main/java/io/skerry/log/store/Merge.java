@@ -78,7 +78,7 @@ final class Merge {
         each.remove();
       }
     }
-    return RunFile.write(context, settings, file.name(), contents);
+    return RunFile.write(context, settings, file, contents);
   }
 
   /** Has the index point at what was written. */

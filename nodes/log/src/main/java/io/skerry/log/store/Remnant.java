@@ -1,13 +1,16 @@
 package io.skerry.log.store;
 
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import io.skerry.base.format.Since;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Graft;
+import io.skerry.log.state.Patchwork;
 import io.skerry.log.state.Position;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,9 +22,12 @@ import java.util.Optional;
  * <p>Its file is named like an unfinished side file. No other has generation 0 and these kinds.
  *
  * @param last where the log would have ended
+ * @param indexes those of the entries; without them, the entries are taken to have no gap
  */
 @Since(3)
-public record Remnant(Position last, List<Entry> entries) {
+public record Remnant(
+    Position last, List<Entry> entries, @Since(INDEXED_LEVEL) List<Long> indexes) {
+  static final int INDEXED_LEVEL = 5;
   static final String PREFIX = "side-0-";
 
   private static final String DRAFT_PREFIX = "copy-0-";
@@ -29,10 +35,43 @@ public record Remnant(Position last, List<Entry> entries) {
   private static final StoredFormat<Remnant> FORMAT =
       StoredFormat.of("skerry-log-remnant", 1, Remnant.class);
 
-  /** The state that a log comes to with these entries, once all its own are committed. */
+  /** All that these copies have, of which one at least is not empty. */
+  public static Remnant of(List<List<Patchwork.Piece>> copies) {
+    List<Patchwork.Piece> pieces = new Patchwork(copies).pieces();
+    return new Remnant(
+        pieces.getLast().position(),
+        pieces.stream().map(Patchwork.Piece::entry).toList(),
+        pieces.stream().map(Patchwork.Piece::index).toList());
+  }
+
+  public List<Patchwork.Piece> pieces() {
+    return page(0, Long.MAX_VALUE);
+  }
+
+  /** The pieces after so many, up to a weight but at least one if there is one. */
+  public List<Patchwork.Piece> page(int skipped, long maxWeight) {
+    List<Patchwork.Piece> page = new ArrayList<>();
+    long weight = 0;
+    for (int at = skipped; at < entries.size(); at++) {
+      weight += entries.get(at).weight();
+      if (!page.isEmpty() && weight > maxWeight) {
+        break;
+      }
+      long index = indexes.isEmpty() ? last.index() - entries.size() + 1 + at : indexes.get(at);
+      page.add(new Patchwork.Piece(index, entries.get(at)));
+    }
+    return page;
+  }
+
+  /** The state that a log comes to with these entries, after its own that they do not replace. */
   public Graft graftOn(TopicLog log) {
+    Patchwork patchwork = new Patchwork(List.of(pieces()));
+    long agreed = log.committed();
+    while (agreed < log.lastIndex() && patchwork.admits(log.positionAt(agreed + 1))) {
+      agreed++;
+    }
     List<Integer> ids = log.regions().stream().map(RegionIndex::region).toList();
-    return new Graft(log.projected().snapshot(), ids, entries);
+    return new Graft(log.projectedTo(agreed).snapshot(), ids, patchwork.pieces());
   }
 
   static String nameOf(int topic) {
@@ -45,8 +84,10 @@ public record Remnant(Position last, List<Entry> entries) {
     }
   }
 
-  void write(Disk disk, int topic) throws IOException {
+  void write(Disk disk, int topic, FormatLevel formats) throws IOException {
+    Remnant stored =
+        formats.level() >= INDEXED_LEVEL ? this : new Remnant(last, entries, List.of());
     String draft = DRAFT_PREFIX + topic + Framed.UNFINISHED;
-    var _ = Framed.write(disk, draft, nameOf(topic), FORMAT.encode(this), List.of());
+    var _ = Framed.write(disk, draft, nameOf(topic), FORMAT.encode(stored), List.of());
   }
 }

@@ -1,12 +1,12 @@
 package io.skerry.log.store;
 
 import io.skerry.base.bytes.ByteReader;
-import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.Loop;
 import io.skerry.log.state.Entry;
-import io.skerry.log.state.Position;
+import io.skerry.log.state.Patchwork;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -27,45 +27,74 @@ public final class Remnants {
 
   private final Map<Integer, NavigableMap<Long, Entry>> found = new TreeMap<>();
 
-  Remnants() {}
+  private final Disk disk;
+  private final FormatLevel formats;
 
-  /** Takes in a segment's sound batches from a number on, and returns the number after them. */
+  Remnants(Disk disk, FormatLevel formats) {
+    this.disk = disk;
+    this.formats = formats;
+  }
+
+  /** Takes in a segment's sound records from a batch on, and returns the number after them. */
   long scan(byte[] bytes, long generation, long firstBatch) {
+    return scanFrom(bytes, 0, generation, firstBatch, MAX_LOST_BATCHES);
+  }
+
+  /** The same for a last batch that begins at an offset. It may be torn, or damaged. */
+  void scanLast(byte[] bytes, int from, long generation, long batch) {
+    var _ = scanFrom(bytes, from, generation, batch, 0);
+  }
+
+  private long scanFrom(byte[] bytes, int from, long generation, long firstBatch, long maxLost) {
     long next = firstBatch;
-    int at = 0;
+    int at = from;
+    JournalRecord.Checksums announced = null;
     while (at < bytes.length) {
       BatchHeader header = BatchHeader.at(bytes, at, generation);
       if (header == null
           || header.number() < next
-          || header.number() > next + MAX_LOST_BATCHES
+          || header.number() > next + maxLost
           || !header.recordsIntact(bytes, at)) {
+        if (announced != null) {
+          Entry rest = AppendChecksums.salvage(announced, bytes, at + BatchHeader.BYTES);
+          put(announced.topic(), announced.index(), rest);
+          announced = null;
+        }
         at++;
         continue;
       }
-      ByteReader in = new ByteReader(new Slice(bytes, at + BatchHeader.BYTES, header.length()));
+      ByteReader in = header.records(bytes, at);
       while (in.hasRemaining()) {
-        if (JournalRecord.CODEC.read(in) instanceof JournalRecord.Logged logged) {
-          var entries = found.computeIfAbsent(logged.topic(), _ -> new TreeMap<>());
-          entries.tailMap(logged.index()).clear();
-          entries.put(logged.index(), logged.entry());
+        JournalRecord record = JournalRecord.CODEC.read(in);
+        announced = record instanceof JournalRecord.Checksums checksums ? checksums : null;
+        if (record instanceof JournalRecord.Logged logged) {
+          put(logged.topic(), logged.index(), logged.entry());
         }
       }
       at = in.position();
-      next = header.number() + 1;
+      next = header.nextNumber();
     }
     return next;
   }
 
+  /** An earlier entry of a later term was replaced too, by one that is lost. */
+  private void put(int topic, long index, Entry entry) {
+    var entries = found.computeIfAbsent(topic, _ -> new TreeMap<>());
+    entries.tailMap(index).clear();
+    while (!entries.isEmpty() && entries.lastEntry().getValue().term() > entry.term()) {
+      entries.pollLastEntry();
+    }
+    entries.put(index, entry);
+  }
+
   /**
-   * Gives each log that is not whole the later of what was found and what a file has. A topic that
-   * began behind the damage gets an empty log, in the term that it had reached. Blocks.
+   * Gives each log what was found, and what an earlier start has put in a file. A topic that began
+   * behind the damage gets an empty log, in the term that it had reached. Blocks.
    */
-  void settle(Disk disk, Map<Integer, TopicLog> topics, IntFunction<TopicLog> emptyLog)
-      throws IOException {
+  void settle(Map<Integer, TopicLog> topics, IntFunction<TopicLog> emptyLog) throws IOException {
     List<String> files = disk.list().stream().filter(it -> it.startsWith(Remnant.PREFIX)).toList();
     Map<String, TopicLog> wanting =
         topics.values().stream()
-            .filter(log -> !log.whole())
             .collect(Collectors.toMap(log -> Remnant.nameOf(log.topic()), log -> log));
     for (String file : files) {
       TopicLog log = wanting.get(file);
@@ -83,17 +112,21 @@ public final class Remnants {
             log.restore(entries.lastEntry().getValue().term(), false);
             topics.put(topic, log);
           }
-          keep(disk, log, entries);
+          keep(log, entries);
         });
   }
 
-  private static void keep(Disk disk, TopicLog log, NavigableMap<Long, Entry> entries) {
-    Position last = new Position(entries.lastEntry().getValue().term(), entries.lastKey());
-    if (log.remnant.map(Remnant::last).orElse(log.last()).isBefore(last)) {
-      Remnant remnant = new Remnant(last, List.copyOf(entries.values()));
+  private void keep(TopicLog log, NavigableMap<Long, Entry> entries) {
+    List<Patchwork.Piece> pieces =
+        entries.entrySet().stream()
+            .map(it -> new Patchwork.Piece(it.getKey(), it.getValue()))
+            .toList();
+    Remnant remnant =
+        Remnant.of(List.of(pieces, log.remnant().map(Remnant::pieces).orElse(List.of())));
+    if (log.last().isBefore(remnant.last())) {
       log.remnant = Optional.of(remnant);
       try {
-        remnant.write(disk, log.topic());
+        remnant.write(disk, log.topic(), formats);
       } catch (IOException failure) {
         LOG.warn(
             "topic {} has its entries from behind the damage only until this node stops: {}",

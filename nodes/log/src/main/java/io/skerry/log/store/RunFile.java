@@ -32,7 +32,7 @@ final class RunFile {
 
   /** Blocks. The layout has one run for each content, in order. */
   static Layout write(
-      NodeContext context, LogSettings settings, String name, List<Content> contents)
+      NodeContext context, LogSettings settings, StoredFile file, List<Content> contents)
       throws IOException {
     List<Slice> body = new ArrayList<>();
     int entries = 0;
@@ -52,7 +52,11 @@ final class RunFile {
     body.add(checksums.slice());
     Header header = new Header(runs);
     Slice encoded = FORMAT.encode(header);
-    long size = Framed.write(context.disk(), name, encoded, body);
+    List<Slice> parts =
+        context.formats().allows(Trailer.class)
+            ? Trailer.afterRuns(encoded, body, file.generation)
+            : body;
+    long size = Framed.write(context.disk(), file.name(), encoded, parts);
     return layoutOf(header, Framed.sizeOf(encoded), size);
   }
 

@@ -154,7 +154,7 @@ final class Scrubber {
               for (int i = 0; i < extents.size(); i++) {
                 news |= mark(extents.get(i), pieces.get(i).skipped(), result.damaged().get(i));
               }
-              finish(file, news, result.framingIntact());
+              finish(file, news, result);
               then.run();
               proceed();
             },
@@ -163,10 +163,10 @@ final class Scrubber {
             });
   }
 
-  private void finish(StoredFile file, boolean entriesDamaged, boolean framingIntact) {
+  private void finish(StoredFile file, boolean entriesDamaged, FileCheck.Result result) {
     boolean news = entriesDamaged;
-    if (!framingIntact) {
-      news |= distrustFraming(file);
+    if (!result.framingIntact()) {
+      news |= distrustFraming(file, result.trailerIntact());
     }
     if (news) {
       damaged.increment();
@@ -185,9 +185,12 @@ final class Scrubber {
   }
 
   /** Gives up what a start would fail to load from the file, and says whether that is news. */
-  private boolean distrustFraming(StoredFile file) {
+  private boolean distrustFraming(StoredFile file, boolean trailerIntact) {
     boolean news = false;
-    if (file.kind != StoredFile.Kind.JOURNAL) {
+    if (trailerIntact) {
+      news = !file.needsTrailer;
+      file.needsTrailer = true;
+    } else if (file.kind != StoredFile.Kind.JOURNAL) {
       for (Extent extent : file.extents) {
         BitSet all = new BitSet();
         all.set(0, extent.count);

@@ -52,6 +52,9 @@ final class StoredFile {
   /** Read jobs that may still open the file. */
   int readers;
 
+  /** Whether damage has been found that its {@link Trailer} makes up for. */
+  boolean needsTrailer;
+
   /** For how many ticks the file has been over the budget. */
   int overdueTicks;
 

@@ -56,7 +56,7 @@ public final class TopicLog {
   private boolean whole;
   private boolean dropped;
   private long termBatch;
-  private long unrecordedBytes;
+  private boolean commitUnrecorded;
   private long wholeBatch;
   private long durableIndex;
 
@@ -86,8 +86,9 @@ public final class TopicLog {
     return topic;
   }
 
+  /** Empty unless it reaches beyond the log. */
   public Optional<Remnant> remnant() {
-    return remnant;
+    return remnant.filter(it -> last().isBefore(it.last()));
   }
 
   public TopicState state() {
@@ -98,13 +99,18 @@ public final class TopicLog {
   public TopicState projected() {
     TopicState whole = projected;
     if (whole == null || !whole.applied().equals(last())) {
-      whole = new TopicState(regions, state.snapshot());
-      for (Entry entry : entriesAfter(committed(), Long.MAX_VALUE)) {
-        whole.apply(entry, TopicState.Effects.NONE);
-      }
+      whole = projectedTo(lastIndex());
       projected = whole;
     }
     return whole;
+  }
+
+  TopicState projectedTo(long last) {
+    TopicState then = new TopicState(regions, state.snapshot());
+    for (long at = committed() + 1; at <= last; at++) {
+      then.apply(tail.at(at).entry(), TopicState.Effects.NONE);
+    }
+    return then;
   }
 
   /** The latest membership in the log, committed or not. */
@@ -214,18 +220,18 @@ public final class TopicLog {
   }
 
   /**
-   * Records how far the log is committed, if so much has been since it last did. A start would take
-   * those entries for uncommitted, and copy them to its index file.
+   * Records how far the log is committed, unless an entry has. A start would take those entries for
+   * uncommitted, copy them to its index file, and take damage to them for a torn write.
    */
-  void recordCommitsOver(long bytes) {
-    if (unrecordedBytes > bytes) {
-      unrecordedBytes = 0;
+  void recordCommits() {
+    if (commitUnrecorded) {
+      commitUnrecorded = false;
       recorder.record(new JournalRecord.Committed(topic, committed()), false);
     }
   }
 
   private void write(long at, Entry entry, boolean proposal) {
-    unrecordedBytes = 0;
+    commitUnrecorded = false;
     long batch = recorder.record(new JournalRecord.Logged(topic, at, committed(), entry), proposal);
     put(at, entry, recorder.segment(), Math.toIntExact(recorder.segment().size), batch);
   }
@@ -273,7 +279,7 @@ public final class TopicLog {
     while (committed() < upTo) {
       Tail.Item item = tail.at(committed() + 1);
       index.locate(item);
-      unrecordedBytes += item.entry().weight();
+      commitUnrecorded = true;
       listener.onApplied(item.entry(), state.apply(item.entry(), index));
     }
   }
@@ -343,7 +349,7 @@ public final class TopicLog {
 
   void recordTo(Recorder live) {
     recorder = live;
-    unrecordedBytes = 0;
+    commitUnrecorded = false;
   }
 
   /** Those whose unflushed entries take more than this, as of a moment ago. */

@@ -3,12 +3,15 @@ package io.skerry.log.store;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.env.Disk;
+import io.skerry.base.format.Levels;
 import io.skerry.log.state.Graft;
 import io.skerry.logclient.RegionState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 
 /** One region's unflushed entries on the disk of a stopped log node. Calls block. */
@@ -34,9 +37,12 @@ public final class UnflushedEntries {
    */
   public static List<UnflushedEntries> load(Disk disk, ClusterSpec cluster) throws IOException {
     List<UnflushedEntries> regions = new ArrayList<>();
-    for (TopicLog log : DiskContents.load(disk, cluster, LogSettings.defaults()).topics.values()) {
-      log.commit(log.lastIndex(), TopicLog.Listener.NONE);
-      List<Graft.Run> runs = log.remnant().map(it -> it.graftOn(log).runs()).orElse(List.of());
+    FormatLevel formats = new FormatLevel(Levels.OF_THIS_RELEASE.oldest());
+    for (TopicLog log :
+        DiskContents.load(disk, cluster, LogSettings.defaults(), formats).topics.values()) {
+      Optional<Graft> graft = log.remnant().map(it -> it.graftOn(log));
+      log.commit(graft.map(Graft::baseIndex).orElse(log.lastIndex()), TopicLog.Listener.NONE);
+      List<Graft.Run> runs = graft.map(Graft::runs).orElse(List.of());
       for (RegionIndex index : log.regions()) {
         regions.add(new UnflushedEntries(disk, index, log.state().region(index.region()), runs));
       }

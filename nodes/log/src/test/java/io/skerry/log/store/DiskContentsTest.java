@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.Disk;
@@ -52,7 +53,7 @@ class DiskContentsTest implements LogStore.Listener {
 
   private DiskContents load() {
     try {
-      return DiskContents.load(disk, world.cluster(), LogSettings.tiny());
+      return DiskContents.load(disk, world.cluster(), LogSettings.tiny(), new FormatLevel(5));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -82,6 +83,7 @@ class DiskContentsTest implements LogStore.Listener {
     ByteWriter forged = new ByteWriter();
     forged.write(new byte[BatchHeader.BYTES], 0, BatchHeader.BYTES);
     JournalRecord.CODEC.write(new JournalRecord.HardState(0, 99, true), forged);
+    BatchHeader.cover(forged.array(), 0, forged.size());
     BatchHeader.stamp(forged.array(), 0, forged.size(), number, 1);
     write("journal-1", bytesOf("journal-1").length, forged);
     assertAsWritten();
@@ -117,6 +119,11 @@ class DiskContentsTest implements LogStore.Listener {
   @Test
   void aHeaderOfFloorsInAnIndexFileIsDamage() throws IOException {
     write("index-1", 0, floorsOfVersion(1));
+
+    assertThat(load().damagedFiles).isEqualTo(1);
+    assertAsWritten();
+
+    write("index-1", bytesOf("index-1").length - Integer.BYTES, floorsOfVersion(1));
     assertThat(load().topics).isEmpty();
   }
 

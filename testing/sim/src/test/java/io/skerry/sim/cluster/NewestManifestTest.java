@@ -1,5 +1,6 @@
 package io.skerry.sim.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +24,7 @@ import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
+import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
@@ -209,6 +211,42 @@ final class NewestManifestTest {
     new Readers(cluster, new Fleet(cluster), "kw", history).read(new int[] {0}, true, _ -> {});
     world.await("a read", PATIENCE, () -> !history.reads().isEmpty());
     assertThat(history.reads().getFirst().points().values()).containsExactlyInAnyOrder(0, 2, 3);
+  }
+
+  @Test
+  void aLostEntryOfTheControllerSparesALaterDrain() throws IOException {
+    for (String id : List.of("late-comer", "s2")) {
+      cluster.start(world.addHost(Role.STORAGE, id));
+      world.runFor(Duration.ofSeconds(2));
+    }
+    assertThat(call(new AdminRequest.Drain("s2"))).isEqualTo(new AdminReply.Done());
+    assertThat(call(new AdminRequest.Drain("s1"))).isEqualTo(new AdminReply.Done());
+    world.runFor(Duration.ofSeconds(1));
+    stop();
+    world.hosts(Role.LOG).forEach(log -> damageFirst("late-comer", log));
+
+    force();
+    start();
+
+    assertThat(((AdminReply.Nodes) call(new AdminRequest.ListNodes())).nodes())
+        .filteredOn(node -> node.state().startsWith("drain"))
+        .map(AdminReply.NodeView::id)
+        .containsExactlyInAnyOrder("s1", "s2");
+    write(1, 1);
+  }
+
+  private static void damageFirst(String text, SimHost log) {
+    SimDisk.Image image = log.disk().image();
+    byte[] journal = image.files().get("journal-1");
+    journal[new String(journal, ISO_8859_1).indexOf(text)] ^= 1;
+    log.disk().restore(image);
+  }
+
+  private AdminReply call(AdminRequest request) {
+    List<AdminReply> replies = new ArrayList<>();
+    new Operator(cluster).call(request, replies::add);
+    world.await("a reply", PATIENCE, () -> !replies.isEmpty());
+    return replies.getFirst();
   }
 
   private void assertLossOfNewestIsNamed() throws IOException {
