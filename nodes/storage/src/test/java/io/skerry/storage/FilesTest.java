@@ -196,7 +196,7 @@ class FilesTest {
     ObjectKeys.delete(new WatchedStore(rig.world.store(), deleted::add), filesFirst);
     assertThat(deleted)
         .map(key -> key.substring(key.lastIndexOf('.')))
-        .containsExactly(".manifest", ".manifest", ".data", ".data");
+        .containsExactly(".proof", ".proof", ".manifest", ".manifest", ".data", ".data");
   }
 
   @Test

@@ -8,7 +8,6 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.logclient.Baseline;
-import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.LostEntry;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.logclient.Origin;
@@ -22,6 +21,7 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.manifest.KeptTables;
 import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.ManifestProofs;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
 import java.io.IOException;
@@ -147,7 +147,7 @@ public final class RecoveryBaseline {
         lost.put(key.region(), List.of(key.checkpoint().key()));
       }
     }
-    for (ManifestKey key : CheckpointNote.committed(store, topic, Baseline.load(store, topic))) {
+    for (ManifestKey key : ManifestProofs.known(store, topic)) {
       if (layout.isLive(key.region())
           && StoredRegion.of(cluster, key)
               .newest(store)

@@ -10,11 +10,11 @@ import io.skerry.base.cluster.Splits;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
-import io.skerry.logclient.CheckpointNote;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
+import io.skerry.storage.manifest.ManifestProofs;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.manifest.StoredRegion;
@@ -207,7 +207,7 @@ public final class Restore {
     List<ManifestKey> committed = new ArrayList<>();
     int topics = RegionLayout.load(original, source).topics();
     for (int topic = 0; topic < topics; topic++) {
-      committed.addAll(CheckpointNote.committed(source, topic, Baseline.load(source, topic)));
+      committed.addAll(ManifestProofs.known(source, topic));
     }
     return committed;
   }
@@ -228,7 +228,7 @@ public final class Restore {
       giveUp(
           lost.getKey(),
           new DataLossException(
-              "the newest manifest of region %d is missing or unusable: the log had committed %s"
+              "the newest manifest of region %d is missing or unusable: it was %s"
                   .formatted(lost.getKey(), lost.getValue().checkpoint().key())));
     }
   }

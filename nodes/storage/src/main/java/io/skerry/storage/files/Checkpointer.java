@@ -1,5 +1,6 @@
 package io.skerry.storage.files;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
@@ -15,6 +16,7 @@ import io.skerry.storage.intake.Intake;
 import io.skerry.storage.manifest.FileList;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.ManifestProofs;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.services.Backoff;
@@ -356,19 +358,49 @@ public final class Checkpointer {
         },
         left -> {
           left.forEach(workers.janitor()::deleteLater);
-          backoff.reset();
-          if (closed) {
-            stopPublishing();
-            return;
-          }
-          Checkpoint next = data.checkpoint().next(manifest.sequence(), name);
-          lifecycle.onStored(
-              sealed, () -> writer.publish(next, () -> onCommitted(next, manifest, withRewrite)));
+          prove(
+              key,
+              () -> {
+                Checkpoint next = data.checkpoint().next(manifest.sequence(), name);
+                lifecycle.onStored(
+                    sealed,
+                    () -> writer.publish(next, () -> onCommitted(next, manifest, withRewrite)));
+              });
         },
         failure -> {
           putInDoubt = true;
           workers.janitor().deleteLater(key);
           onFailure(List.of(key), failure);
+        });
+  }
+
+  /** A proof that fails may yet land, so its manifest is not given up. */
+  private void prove(String manifest, Runnable publish) {
+    Runnable onProven =
+        () -> {
+          backoff.reset();
+          if (closed) {
+            stopPublishing();
+          } else {
+            publish.run();
+          }
+        };
+    if (closed || !services.context().formats().allows(ManifestProofs.class)) {
+      onProven.run();
+      return;
+    }
+    String key = ManifestProofs.keyOf(manifest);
+    upload(
+        Loop.Pool.IO,
+        () -> {
+          services.context().store().put(key, Slice.EMPTY);
+          return key;
+        },
+        _ -> onProven.run(),
+        failure -> {
+          putInDoubt = true;
+          report(List.of(key), failure);
+          services.loop().after(backoff.next(), () -> prove(manifest, publish));
         });
   }
 
@@ -387,12 +419,16 @@ public final class Checkpointer {
     }
   }
 
-  private void onFailure(List<String> keys, Exception failure) {
+  private void report(List<String> keys, Exception failure) {
     services.metrics().storeFailures.increment();
     if (!backoff.failing()) {
       LOG.warn(
           "region {}: cannot store {}: {}", region, String.join(" or ", keys), failure.toString());
     }
+  }
+
+  private void onFailure(List<String> keys, Exception failure) {
+    report(keys, failure);
     keys.forEach(this::abandon);
     services.loop().after(backoff.next(), this::stopPublishing);
   }

@@ -6,12 +6,12 @@ import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Names the objects that one epoch of one region writes: files are {@code
@@ -54,17 +54,27 @@ public final class ObjectKeys {
 
   /**
    * All of a region's objects. Blocks. Manifests come first, as they are deleted first: one that is
-   * in the store should find its files there.
+   * in the store should find its files there. A manifest's key stands for its proof too.
    */
   public static List<String> list(ObjectStore store, ClusterSpec cluster, int region)
       throws IOException {
-    List<String> keys = new ArrayList<>(store.list(ManifestKey.regionPrefix(cluster, region)));
-    keys.addAll(store.list(prefix(region)));
-    return keys;
+    Stream<String> manifests =
+        store.list(ManifestKey.regionPrefix(cluster, region)).stream()
+            .map(ManifestProofs::subjectOf)
+            .distinct();
+    return Stream.concat(manifests, store.list(prefix(region)).stream()).toList();
   }
 
-  /** Deletes objects: the manifests among them first, and a file's flag after the file. Blocks. */
+  /**
+   * Deletes objects: the manifests' proofs first, then those, and a file's flag after the file.
+   * Blocks.
+   */
   public static void delete(ObjectStore store, List<String> keys) throws IOException {
+    List<String> proofs =
+        ManifestKey.among(keys).stream().map(it -> ManifestProofs.keyOf(it.key())).toList();
+    if (!proofs.isEmpty()) {
+      store.deleteAll(proofs);
+    }
     for (int turn : new int[] {0, 1, 2}) {
       List<String> batch = keys.stream().filter(key -> turnToDelete(key) == turn).toList();
       if (!batch.isEmpty()) {

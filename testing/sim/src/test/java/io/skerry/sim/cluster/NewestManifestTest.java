@@ -15,6 +15,7 @@ import io.skerry.log.state.ReplayQuestion;
 import io.skerry.log.store.LogSettings;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.CheckpointNote;
+import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.sim.history.History;
@@ -71,6 +72,21 @@ final class NewestManifestTest {
     write(1, 1);
     world.await("a flush", Duration.ofMinutes(3), () -> manifests().size() == 2);
     world.runFor(Duration.ofSeconds(1));
+    assertLossOfNewestIsNamed();
+  }
+
+  @Test
+  void soIsThatOfAFlushThatTheLogHasYetToNote() throws IOException {
+    write(1, 1);
+    List<Object> checkpoints = new ArrayList<>();
+    world
+        .network()
+        .addFilter(
+            (from, _, message) ->
+                !(from.equals("s1")
+                    && message instanceof LogMessage.Publish
+                    && checkpoints.add(message)));
+    world.await("a checkpoint", Duration.ofMinutes(3), () -> !checkpoints.isEmpty());
     assertLossOfNewestIsNamed();
   }
 
