@@ -13,6 +13,7 @@ import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.LogClient;
 import io.skerry.logclient.Receipts;
+import io.skerry.logclient.WitnessFile;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
@@ -62,6 +63,7 @@ public final class GatewayNode implements Node {
   private final GatewayLink link;
   private final Network.Channel<WriteMessage> channel;
   private final LogClient log;
+  private final WitnessFile commits;
   private final UnconfirmedRoutes unconfirmedRoutes;
   private final MissingRoutes missingRoutes;
   private final List<Runnable> beforeTick = new ArrayList<>();
@@ -106,6 +108,7 @@ public final class GatewayNode implements Node {
     channel = context.network().open(WriteMessage.PROTOCOL, new Replies());
     context.network().open(Receipts.PROTOCOL, (_, receipts) -> onReceipts(receipts));
     log = new LogClient(context);
+    commits = new WitnessFile(context, log);
     unconfirmedRoutes = new UnconfirmedRoutes(loop, routes(), this::probe);
     missingRoutes = new MissingRoutes(link);
     link.routes().onChange(this::rerouted);
@@ -309,7 +312,11 @@ public final class GatewayNode implements Node {
   private void endAdmitted(Write write) {
     Invariant.check(write.openRows == 0, "a sent write ends with its last row");
     admission.release(write, loop.nowNanos());
-    end(write, write.doubt == null ? STORED : new WriteResult.InDoubt(write.doubt));
+    if (write.doubt == null) {
+      commits.whenWritten(() -> end(write, STORED));
+    } else {
+      end(write, new WriteResult.InDoubt(write.doubt));
+    }
   }
 
   private void end(Write write, WriteResult result) {
@@ -414,7 +421,7 @@ public final class GatewayNode implements Node {
     if (current != null
         && receipts.recipient()
             == WriteMessage.recipientId(current.identity.slot(), current.identity.generation())) {
-      log.witness(receipts.points());
+      commits.witness(receipts.points());
       current.retransmitter.acknowledge(receipts.parts());
       retryWaiting();
     }
@@ -427,7 +434,7 @@ public final class GatewayNode implements Node {
       // keeps breaking, each resend would draw replies that each cause another.
       destinations.forEachRegionOf(peer, retransmitter::pause);
     }
-    log.witness(reply.points());
+    commits.witness(reply.points());
     retransmitter.acknowledge(reply.done());
     reply.notices().forEach(notice -> onNotice(from, notice, retransmitter));
     // After the notices, since this room no longer closes the regions that they send elsewhere.

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogClient implements Log {
 
   private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration TIME_TO_COME_FORWARD = Duration.ofSeconds(10);
   private static final Duration LAZY_TICK = LogMessage.Committed.DELAY;
 
   /** A follower whose request or answer is lost falls behind by this and the time to a resend. */
@@ -197,6 +198,18 @@ public final class LogClient implements Log {
    */
   public void witness(List<CommitPoint> points) {
     commits.addAll(points);
+  }
+
+  /** Calls on a topic's leader, which then asks for this process's testimony without delay. */
+  void comeForward(int topic) {
+    Call call =
+        link(topic)
+            .call(
+                new LogMessage.Confirm(topic, nodes.nextRequestId(), new int[0]),
+                LogMessage.Confirmed.class,
+                _ -> {});
+    // A split may have ended the topic.
+    loop.after(TIME_TO_COME_FORWARD, call::cancel);
   }
 
   private LogMessage.Testimony testimony(int topic) {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -76,6 +77,30 @@ class GatewayWitnessTest {
     world.hosts(Role.CONTROLLER).forEach(cluster::start);
     cluster.awaitReady(PATIENCE);
     clients.readEveryRegion(PATIENCE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void aGatewayThatWasKilledStopsItAsItStarts(int secondsLater) {
+    var old = writeAndStop(true);
+    world.hosts(Role.GATEWAY).forEach(SimHost::kill);
+    startOn(old);
+    world.runFor(Duration.ofSeconds(secondsLater));
+
+    world.hosts(Role.GATEWAY).forEach(cluster::start);
+
+    assertThat(world.runUntil(Duration.ofSeconds(5), this::stopped)).isTrue();
+  }
+
+  @Test
+  void aGatewayWhoseDiskHangsStillAcknowledges() {
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    clients.writeEveryRegion(PATIENCE);
+    world.hosts(Role.GATEWAY).forEach(host -> host.disk().setWriteCost(Duration.ofHours(1)));
+
+    clients.writeEveryRegion(Duration.ofMillis(200));
+    clients.writeEveryRegion(Duration.ofMillis(200));
   }
 
   @ParameterizedTest
