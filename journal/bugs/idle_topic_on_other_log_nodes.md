@@ -1,12 +1,18 @@
-Still open. [A later record](../forced-recovery-asks.md#two-cases-that-cannot-be-mended) has what was done about it.
+# An idle topic on other log nodes went on from old disks
 
-# Open: `idle_topic_on_other_log_nodes`
+**Found by.** Suspected in [an earlier fix](known_idle_topic_serves_from_old_disks.md), and then shown on real processes by an independent test.
 
-Suspected in [an earlier fix](known_idle_topic_serves_from_old_disks.md), and since shown on real processes. No fix has been built.
+**How it showed.** Six log nodes started on old directories. The busy topic stopped. An idle one, on the other three nodes, took a write. When the operator put back the latest directories of all six, that topic was blocked until it was forced, which gives up the write.
 
-**How it shows.** Six log nodes start on old directories. The busy topic stops. An idle one, on the other three nodes, takes a write. When the operator puts back the latest directories of all six, that topic is blocked until it is forced, which gives up the write.
+**Cause.** The idle topic's log is the same on both disks. Only the busy topic showed the mistake, and no node had both.
 
-**Cause.** The idle topic's log is the same on the old disks as on the latest, so nothing that its nodes hold is wrong, and it is right to serve. The write is lost only when all three of its disks are swapped afterwards. That is noticed, and nothing is read short.
+**Fix.** After all its voters have started, a topic's first leader asks the other topics' nodes how they stand. It logs nothing while one is rolled back. It goes on after 5 s without word of a topic, and at once beside one whose disks are empty or damaged.
+So a dead group of three does not stop the others, which was the earlier objection.
 
-**Why it is open.** For the idle topic's nodes, this run looks just like one in which only the busy topic's disks are old, or in which its nodes are simply down. To be safe here a topic would have to wait at each whole start until every other topic had been judged,
-and stop while any is behind. One lost or dead group of three would then stop all the others, against P8. A mark in the store at each clean start would make such a copy detectably old, but not one taken from a node that keeps running.
+**Test.** `OtherTopicsTest`.
+
+**Cost.** A healthy topic whose voters all restart waits while another is rolled back, until that is mended or forced. If another topic's nodes are down or run 0.7.0, such a start takes 5 s longer.
+
+**Not chosen.** Noting each term in the store would expose the copy of a stopped node. But to the idle topic that run is the same as a start on a live snapshot followed by the latest disks, [which must serve](idle_topic_blocked_without_a_write.md).
+
+**What is left** (`idle_topic_starts_first`). If the busy topic's nodes stay down, the idle one sees only a dead group, and must serve. To swap all three of its disks afterwards removes every copy of what it took. That is noticed, and the writes can be exported. No fix exists within P8.

@@ -23,3 +23,6 @@ One of these must be given up. Neither way was built:
 | --- | --- |
 | A lease, renewed through the store or by all three voters | Writes stop when a log node is down during an outage of the store, and what is committed depends on a clock |
 | A second voter that moves from a silent address waits for an operator | A cluster whose addresses change after a loss of power does not come back by itself. Silence is no proof |
+
+Neither would mend this script, whose operator is asked and answers wrongly, unless a lease overrode the answer. The new side would then wait out the lease, and the old side stop when it ended.
+But the old side cannot tell its cut from an outage of the store beside one dead voter, so every such outage would stop writes, and a paused clock would still let both sides acknowledge.

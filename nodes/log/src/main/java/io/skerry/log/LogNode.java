@@ -249,7 +249,9 @@ public final class LogNode implements Node {
       directory.learn(envelope.from(), from);
       directory.onPeerVersion(envelope.topic(), envelope.storedVersion());
       Replica replica = replicas.of(envelope.topic());
-      if (replica != null) {
+      if (envelope.body() instanceof PeerMessage.StandingsRequest) {
+        answer(from, envelope, replicas.standings());
+      } else if (replica != null) {
         replica.onPeerMessage(envelope.from(), envelope.body());
       } else if (!(envelope.body() instanceof PeerMessage.SpareRequest)) {
         directory.refresh();

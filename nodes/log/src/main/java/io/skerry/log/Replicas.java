@@ -4,7 +4,9 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.control.wire.TopicCommit;
 import io.skerry.log.members.StoredMembership;
 import io.skerry.log.raft.Host;
+import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.raft.Replica;
+import io.skerry.log.rollback.RollbackGuard;
 import io.skerry.log.service.Clients;
 import io.skerry.log.service.Topic;
 import io.skerry.log.store.LogStore;
@@ -14,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +51,18 @@ final class Replicas implements LogStore.Listener {
   @Nullable Replica of(int topic) {
     Topic held = topic(topic);
     return held == null ? null : held.replica();
+  }
+
+  PeerMessage.Standings standings() {
+    return new PeerMessage.Standings(
+        topicsThatAre(RollbackGuard::sound), topicsThatAre(RollbackGuard::rolledBack));
+  }
+
+  private List<Integer> topicsThatAre(Predicate<RollbackGuard> judged) {
+    return byTopic.values().stream()
+        .filter(topic -> judged.test(topic.guard()))
+        .map(topic -> topic.replica().log().topic())
+        .toList();
   }
 
   boolean ready() {

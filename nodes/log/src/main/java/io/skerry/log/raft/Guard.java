@@ -15,6 +15,8 @@ public interface Guard {
 
   void onLeaderKnown();
 
+  void onStandings(PeerMessage.Standings standings);
+
   /** This replica has become the leader. */
   void onElected();
 

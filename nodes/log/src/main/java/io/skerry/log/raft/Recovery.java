@@ -214,6 +214,12 @@ public final class Recovery implements Phase {
     return disksTooOld;
   }
 
+  /** Whether that is since they are empty or damaged. */
+  public boolean disksLost() {
+    return responses.values().stream().filter(peer -> !peer.whole()).count()
+        > (log.whole() ? 1 : 0);
+  }
+
   public boolean awaitsWitness() {
     return responses.size() < witnesses.size();
   }

@@ -150,6 +150,7 @@ public final class Replica {
       case PeerMessage.FetchQueued(int region) -> backfill.onQueued(region);
       case PeerMessage.LinkTrial trial -> send(from, new PeerMessage.LinkTrialResponse(trial.id()));
       case PeerMessage.LinkTrialResponse(long id) -> host.links().onTrialAnswered(from, id);
+      case PeerMessage.Standings standings -> guard.onStandings(standings);
       case PeerMessage.MembershipChanged _ -> host.directory().refresh();
       case PeerMessage.PreVote request when !(phase instanceof Recovery) ->
           answerPreVote(from, request);
@@ -433,7 +434,7 @@ public final class Replica {
     }
   }
 
-  void send(String to, PeerMessage message) {
+  public void send(String to, PeerMessage message) {
     Address address = host.directory().addressOf(to);
     if (address == null) {
       host.directory().refresh();

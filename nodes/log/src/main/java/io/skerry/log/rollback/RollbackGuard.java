@@ -4,14 +4,17 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
+import io.skerry.log.members.Directory;
 import io.skerry.log.members.StoredMembership;
 import io.skerry.log.raft.Guard;
 import io.skerry.log.raft.Leader;
+import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.raft.Recovery;
 import io.skerry.log.raft.Replica;
 import io.skerry.log.rollback.Neighbours.Standing;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.HighWaterMark;
+import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.TopicState;
 import io.skerry.log.state.WitnessedCommits;
@@ -29,8 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a replica from serving clients until it has seen its state reach the store's {@link
- * HighWaterMark}, and all that its {@link Witnesses} have seen, and while its {@link Neighbours}
- * show its disks to be old.
+ * HighWaterMark}, and all that its {@link Witnesses} have seen, and while its {@link Neighbours} or
+ * the {@link OtherTopics} show its disks to be old.
  *
  * <p>Peers cannot tell that they were all rolled back together, but a rollback restarts them all.
  * So the mark is read once at each start and forced recovery, and neither elections nor flushes
@@ -68,6 +71,7 @@ public final class RollbackGuard implements Guard {
   private final ProgressNotes checkpointNotes;
   private final BaselineAdvance baselineAdvance;
   private LossNotes losses;
+  private OtherTopics others;
 
   /** Those that have restarted since the topic last had a leader. */
   private final Set<String> restartedPeers = new HashSet<>();
@@ -116,6 +120,7 @@ public final class RollbackGuard implements Guard {
     this.replica = replica;
     witnesses = new Witnesses(replica, clients);
     neighbours = new Neighbours(replica, guards);
+    others = new OtherTopics(replica);
     notes = ProgressNotes.ofEntries(replica);
     checkpointNotes = ProgressNotes.ofCheckpoints(replica);
     baselineAdvance = new BaselineAdvance(replica);
@@ -135,6 +140,7 @@ public final class RollbackGuard implements Guard {
     standing = null;
     witnesses.restart();
     neighbours.restart();
+    others = new OtherTopics(replica);
     complaint = "";
     askedInTerm = -1;
     read();
@@ -152,6 +158,11 @@ public final class RollbackGuard implements Guard {
   @Override
   public void onLeaderKnown() {
     restartedPeers.clear();
+  }
+
+  @Override
+  public void onStandings(PeerMessage.Standings standings) {
+    others.onStandings(standings);
   }
 
   @Override
@@ -183,6 +194,9 @@ public final class RollbackGuard implements Guard {
   public void tick() {
     standing = null;
     neighbours.tick();
+    if (heedsNeighbours()) {
+      others.tick();
+    }
     witnesses.tick(!reached);
     if (ticksUntilReading > 0 && --ticksUntilReading == 0 && !markReached) {
       read();
@@ -202,9 +216,9 @@ public final class RollbackGuard implements Guard {
     }
     Proof proof =
         markReached && leader.established() ? witnesses.against(baselineEpoch) : beyondTheLog;
-    Optional<Replica> neighbour =
+    Optional<String> neighbour =
         proof.isEmpty() && heedsNeighbours() && standing() != Standing.BEHIND
-            ? neighbours.with(Standing.BEHIND)
+            ? complaintOfAnother()
             : Optional.empty();
     ticksContradicted = proof.isEmpty() && neighbour.isEmpty() ? 0 : ticksContradicted + 1;
     if (!proof.isEmpty()) {
@@ -214,11 +228,25 @@ public final class RollbackGuard implements Guard {
       // Only the members in the store tell of a forced recovery.
       replica.host().directory().refresh();
       complaint =
-          neighbour
-              .map(other -> OLD_DISKS + other.log().topic() + wayOut(other))
-              .orElseGet(() -> BEHIND_CLIENTS + ", such as " + proof.example() + wayOut());
+          neighbour.orElseGet(() -> BEHIND_CLIENTS + ", such as " + proof.example() + wayOut());
       LOG.error("topic {} serves nothing: {}", replica.log().topic(), complaint);
     }
+  }
+
+  private Optional<String> complaintOfAnother() {
+    Directory directory = replica.host().directory();
+    return neighbours
+        .with(Standing.BEHIND)
+        .map(other -> OLD_DISKS + other.log().topic() + wayOut(other))
+        .or(
+            () ->
+                others
+                    .rolledBack()
+                    .map(
+                        topic ->
+                            "its disks may be as old as those that are too old for topic "
+                                + topic
+                                + wayOut(topic, directory.membership(topic))));
   }
 
   @Override
@@ -258,7 +286,7 @@ public final class RollbackGuard implements Guard {
   }
 
   private boolean neighboursAllow() {
-    return !heedsNeighbours() || neighbours.allow();
+    return !heedsNeighbours() || (others.allow() && neighbours.allow());
   }
 
   /** An operator who forces a topic has accepted its disks. */
@@ -276,6 +304,16 @@ public final class RollbackGuard implements Guard {
       standing = heedsNeighbours() ? judge() : Standing.SOUND;
     }
     return standing;
+  }
+
+  public boolean sound() {
+    return standing() == Standing.SOUND;
+  }
+
+  /** Whether the disks have gone back, as opposed to being lost. */
+  public boolean rolledBack() {
+    return standing() == Standing.BEHIND
+        && !(replica.phase() instanceof Recovery recovery && recovery.disksLost());
   }
 
   private Standing judge() {
@@ -363,12 +401,15 @@ public final class RollbackGuard implements Guard {
   }
 
   private static String wayOut(Replica replica) {
+    return wayOut(replica.log().topic(), replica.membership());
+  }
+
+  private static String wayOut(int topic, Membership membership) {
     return (". %s If it last served from other directories, skerry unflushed exports their writes."
             + " To keep all that was flushed and give up the rest, stop the storage nodes,"
             + " controllers and gateways and run: skerry force-recovery --store STORE --topic %d"
             + " --survivors %s --accept-data-loss")
-        .formatted(
-            PUT_BACK, replica.log().topic(), String.join(",", replica.membership().members()));
+        .formatted(PUT_BACK, topic, String.join(",", membership.members()));
   }
 
   private void read() {

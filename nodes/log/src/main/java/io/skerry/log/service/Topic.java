@@ -36,6 +36,10 @@ public final class Topic {
     return replica;
   }
 
+  public RollbackGuard guard() {
+    return guard;
+  }
+
   Clients clients() {
     return clients;
   }

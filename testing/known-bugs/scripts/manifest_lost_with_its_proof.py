@@ -1,6 +1,6 @@
 """Everything flushed restores from the store alone (K7), and a missing manifest fails a restore (K8).
 
-A region flushes by age several times. The cluster is lost just after a flush, and the store loses that manifest. The manual leaves this out of
+A region flushes by age several times. The cluster is lost just after a flush, and the store loses that manifest and its proof. The manual leaves this out of
 the fault model. The script holds if the restore fails. --control loses the cluster 15 s later.
 """
 import os, time
@@ -15,7 +15,8 @@ for step in range(3):
     assert until(lambda: c.write(f'm v={step} {now + step}')[0] == 204) and until(lambda: manifests() != before, 60, .005)
 time.sleep(15 if CONTROL else .05)
 c.down()
-os.remove(manifests()[-1])
+for name in glob.glob(manifests()[-1] + '*'):
+    os.remove(name)
 done = c.run('restore', '--from', c.store, '--store', DATA + '/restored')
 if done[0] != 0:
     verdict(False, f'the restore fails: {done[1][:200]}')

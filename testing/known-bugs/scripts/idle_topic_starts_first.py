@@ -1,6 +1,6 @@
 """Log nodes start on old directories by mistake, and the latest are put back as the runbook says. A write acknowledged meanwhile must be exported and imported by hand.
 
-Promised: a log that is behind serves nothing. Happens: there are six log nodes, and the idle topic lacks a voter of the busy one. It takes a
+Promised: a log that is behind serves nothing. Happens: there are six log nodes, and the busy topic's three stay down meanwhile. The idle one takes a
 write on the old disks, and on the right disks it is then blocked until it is forced. In the control the old directories are never used.
 """
 import os, subprocess, time
@@ -16,14 +16,15 @@ site = {topic_of[c.get('/admin/locate?' + q(series=f'm_v{{site="{k}"}}'))['regio
 now = ms()
 
 
-def restart(away=None, back=None):
+def restart(away=None, back=None, down=()):
     c.kill(*logs)
     for id in logs:
         if away and not CONTROL:
             subprocess.run(['mv' if back else 'cp', *([] if back else ['-a']), f'{c.dir}/{id}', f'{c.dir}/{id}.{away}'], check=True)
         if back and not CONTROL:
             os.rename(f'{c.dir}/{id}.{back}', f'{c.dir}/{id}')
-        c.start(id)
+        if id not in down:
+            c.start(id)
 
 
 assert c.write(f'm,site={site[0]} v=1 {now}\nm,site={site[1]} v=1 {now}')[0] == 204
@@ -32,7 +33,7 @@ restart('old')
 c.up()
 assert c.write(f'm,site={site[0]} v=2 {now + 1}')[0] == 204
 assert c.post('/admin/flush')[0] == 200
-restart('latest', 'old')
+restart('latest', 'old', c.get('/admin/topics')[0]['in_sync'])
 taken = until(lambda: c.write(f'm,site={site[1]} v=3 {now + 2}')[0] == 204, 25)
 restart('mistake', 'latest')
 read = lambda: c.export(f'm_v{{site="{site[1]}"}}')

@@ -1,4 +1,4 @@
-"""All log disks go back by a second in a restart of the whole cluster. An acknowledged write is gone, and nothing says so.
+"""All log disks go back by a second in a restart of the whole cluster, whose gateway gets an empty directory. An acknowledged write is gone, and nothing says so.
 
 Promised: an acknowledged write is durable (B1), and a process that returns with an old disk never gives a wrong answer (P6).
 The manual leaves this case out of the fault model. The script holds if the read fails instead. --control restarts on the latest disks.
@@ -33,6 +33,7 @@ c.down()
 for id in [] if CONTROL else logs:
     shutil.rmtree(f'{c.dir}/{id}')
     os.rename(f'{c.dir}/{id}.snapshot', f'{c.dir}/{id}')
+shutil.rmtree(c.dir + '/g1')
 for id in c.ids:
     c.start(id)
 answer = until(lambda: (found := c.export('m_v'))[0] == 200 and found, 60)
