@@ -97,7 +97,7 @@ final class OtlpParser {
     while (in.seek(RESOURCES, input.end())) {
       readResource(in.readEnd(input.end()));
     }
-    rows.flush(points);
+    rows.finish(points);
     return namesakes.warning();
   }
 
@@ -180,7 +180,9 @@ final class OtlpParser {
   private void readData(int type, Slice name, Slice unit, int end) {
     Names metric;
     try {
-      metric = namesOf(new Naming(name, unit, kindOf(type, end)));
+      Kind kind = kindOf(type, end);
+      rows.beginMetric(kind == Kind.DELTA);
+      metric = namesOf(new Naming(name, unit, kind));
     } catch (Flaw flaw) {
       while (in.seek(POINTS, end)) {
         in.position = in.readEnd(end);

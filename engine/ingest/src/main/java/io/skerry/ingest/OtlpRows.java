@@ -4,6 +4,7 @@ import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Partitioner;
 import io.skerry.rows.Schema;
 import io.skerry.rows.Values;
 import java.nio.charset.StandardCharsets;
@@ -34,6 +35,10 @@ final class OtlpRows {
     Metrics(List<String> names) {
       this.names = names;
     }
+  }
+
+  private interface ValueVisitor {
+    void visit(String metric, int offset, int point);
   }
 
   private static final int ROW_VALUES_MAX = 64;
@@ -77,11 +82,14 @@ final class OtlpRows {
   private long listBytes;
   private int point;
   private int pointCount;
+  private boolean ofDeltas;
+  private ReplacedPoints replaced = new ReplacedPoints(values);
   private IntStream.Builder dataPoints = IntStream.builder();
 
   void beginRequest(String replicaLabelName) {
     replicaLabel = Slice.of(replicaLabelName.getBytes(StandardCharsets.UTF_8));
     pointCount = 0;
+    replaced = new ReplacedPoints(values);
     dataPoints = IntStream.builder();
     clear();
   }
@@ -143,6 +151,11 @@ final class OtlpRows {
     return groups.text(group);
   }
 
+  /** Says whether the data points that follow are deltas. */
+  void beginMetric(boolean deltas) {
+    ofDeltas = deltas;
+  }
+
   /** The values that follow are of the next data point. */
   void beginPoint() {
     point = ++pointCount;
@@ -169,6 +182,9 @@ final class OtlpRows {
     values.writeInt(point);
     values.writeByte(length);
     values.write(value, 0, length);
+    if (ofDeltas && point != DataPoints.ADDED) {
+      replaced.noteDelta(point, values.size() - length);
+    }
   }
 
   /**
@@ -188,8 +204,37 @@ final class OtlpRows {
     return groups.bytes() + sentLabels.bytes() + rowBytes + listBytes > BUFFERED_BYTES_MAX;
   }
 
-  /** Writes the rows out, and forgets every group. */
+  /** Writes the rows out to make room for more, and forgets every group. */
   void flush(PointWriter points) {
+    for (int row = 0; row < rowMetrics.size(); row++) {
+      Slice key = key(rowGroups[row]);
+      long hash = Partitioner.hash(key.array(), key.offset(), key.length()) + rowNanos[row];
+      forEachValue(row, (metric, offset, of) -> replaced.remember(hash, metric, offset, of));
+    }
+    write(points);
+  }
+
+  /** Writes a request's last rows out. */
+  void finish(PointWriter points) {
+    if (replaced.remembersAny()) {
+      flush(points);
+      replaced.compareRemembered(points);
+      replaced = new ReplacedPoints(values);
+    } else {
+      write(points);
+    }
+  }
+
+  private void forEachValue(int row, ValueVisitor visitor) {
+    int at = firstValues[row];
+    for (String metric : rowMetrics.get(row).names) {
+      visitor.visit(
+          metric, at + VALUE_HEAD_BYTES, Bytes.getInt(values.array(), at + Integer.BYTES));
+      at = Bytes.getInt(values.array(), at);
+    }
+  }
+
+  private void write(PointWriter points) {
     reportReplaced(points);
     byte[] all = values.array();
     for (int row = 0; row < rowMetrics.size(); row++) {
@@ -223,17 +268,11 @@ final class OtlpRows {
       earlier[row] = moments.get(entry);
       moments.set(entry, row);
     }
-    BitSet reported = new BitSet();
     for (int entry = 0; entry < moments.size(); entry++) {
       if (earlier[moments.get(entry)] != NONE) {
-        var replaced = new ReplacedPoints(points, values.array(), reported);
+        replaced.beginMoment();
         for (int row = moments.get(entry); row != NONE; row = earlier[row]) {
-          int at = firstValues[row];
-          for (String metric : rowMetrics.get(row).names) {
-            replaced.add(
-                metric, at + VALUE_HEAD_BYTES, Bytes.getInt(values.array(), at + Integer.BYTES));
-            at = Bytes.getInt(values.array(), at);
-          }
+          forEachValue(row, (metric, offset, of) -> replaced.add(metric, offset, of, points));
         }
       }
     }

@@ -388,6 +388,26 @@ class OtlpTest {
     assertThat(Point.all(parsed).getLast()).isEqualTo(new Point("req_open", Map.of(), 1, 1L));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1, 10, 10, 0, 1", "1, 0, 0, 0, 0", "2, 10, 10, 0, 0",
+    "1, 10, 10, 40000, 1", "2, 10, 11, 40000, 1", "2, 10, 10, 40000, 0"
+  })
+  void aLostValueOrDeltaIsReportedHoweverFarApart(
+      int temporality, int first, int second, int between, int rejected) {
+    String sum =
+        "{'name':'jobs','sum':{'aggregationTemporality':%d,'dataPoints':[{'timeUnixNano':1,'asInt':%d}]}}";
+    String others =
+        IntStream.range(0, between)
+            .mapToObj(n -> gauge("other" + n, "{'timeUnixNano':1,'asInt':7}") + ",")
+            .collect(Collectors.joining());
+    Parsed parsed =
+        parse(
+            "",
+            sum.formatted(temporality, first) + "," + others + sum.formatted(temporality, second));
+    assertThat(parsed.rejected()).isEqualTo(rejected);
+  }
+
   @Test
   void aSeriesGoesOnHoweverItsSenderChangesItsSpelling() {
     String number = "{'key':'meter_id','value':{'intValue':1}}";
