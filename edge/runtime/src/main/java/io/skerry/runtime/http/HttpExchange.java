@@ -30,6 +30,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -38,6 +40,9 @@ import tools.jackson.core.io.JsonStringEncoder;
  * only while the handler runs. The first answer wins and later ones are ignored.
  */
 public final class HttpExchange {
+  private static final Pattern SCHEME_AND_HOST =
+      Pattern.compile("(?i)https?://([\\w.~%:\\[\\]-]++)(?:/|(?=\\?)|$)");
+
   /** The content type of JSON answers. */
   public static final String JSON = "application/json";
 
@@ -335,6 +340,12 @@ public final class HttpExchange {
   /** Splits the target, of which Netty gives one character for each byte. */
   void parseTarget() {
     String target = request.uri();
+    Matcher url = SCHEME_AND_HOST.matcher(target);
+    if (url.lookingAt()) {
+      // RFC 9112, 3.2.2: a whole URL's host counts, whatever the header says.
+      request.headers().set(HttpHeaderNames.HOST, url.group(1));
+      target = "/" + target.substring(url.end());
+    }
     int query = target.indexOf('?');
     path = SentText.of(query < 0 ? target : target.substring(0, query), "the path");
     if (query >= 0) {

@@ -151,6 +151,18 @@ class HttpServerTest {
   }
 
   @Test
+  void aWholeUrlIsATargetAndNamesTheHost() throws Exception {
+    String get = "GET %s/label/a HTTP/1.1\r\nHost: %s\r\n" + CLOSE;
+    assertThat(ask(server, get.formatted("HTTP://[::1]:1", "page.example")))
+        .startsWith("HTTP/1.1 200")
+        .endsWith("a[]");
+    assertThat(ask(server, get.formatted("https://page.example", "localhost")))
+        .startsWith("HTTP/1.1 403");
+    assertThat(ask(server, get.formatted("http://localhost@page.example", "localhost")))
+        .startsWith("HTTP/1.1 404");
+  }
+
+  @Test
   void aBodyWithTwoFramingsEndsTheConnection() throws Exception {
     String both = post("/echo", 5) + "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n";
     assertThat(ask(server, both + "GET /later HTTP/1.1\r\n\r\n"))
