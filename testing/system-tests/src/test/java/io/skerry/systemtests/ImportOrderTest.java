@@ -27,6 +27,26 @@ class ImportOrderTest {
           List.of(",'db':'old'", ",'exported_db':'old'"));
 
   @Test
+  void theEarlierOfTwoSpellingsGetsTheName(@TempDir Path dir) throws Exception {
+    List<String> lines = new ArrayList<>();
+    String line =
+        "{'metric':{'__name__':'%s','k':'v'},'spelling':'%s','values':[1],'timestamps':[1700000000000]}"
+            .replace('\'', '"');
+    for (int name = 0; name < 100; name++) {
+      lines.add(line.formatted("grid_power_max" + name, "grid_power"));
+      lines.add(line.formatted("grid_power_max" + name + "::grid", "grid"));
+    }
+    Path file = Files.write(dir.resolve("lines.jsonl"), lines);
+    try (LocalCluster cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1")) {
+      String url = "--url=" + cluster.url();
+      Programs.run(Programs.skerry(), "import", url, file.toString());
+      Path back = dir.resolve("back.jsonl");
+      Programs.run(Programs.skerry(), "export", url, "{k='v'}", "-o", back.toString());
+      assertThat(Files.readAllLines(back)).hasSize(200).noneMatch(each -> each.contains("::grid_"));
+    }
+  }
+
+  @Test
   void whicheverWayItsLabelsAreSpelled(@TempDir Path dir) throws Exception {
     List<String> lines = new ArrayList<>();
     for (int value = 0; value < 2; value++) {

@@ -1,5 +1,6 @@
 package io.skerry.cli.admin;
 
+import io.skerry.base.NameKeptApart;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -33,10 +34,12 @@ final class Importer {
 
   /**
    * Lanes overtake each other, so all lines that could replace each other's points must share one.
-   * The gateway may add, rename or take off any label but the metric's name.
+   * The gateway may add, rename or take off any label but the metric's name. Two spellings of a
+   * name share one too, since the first to arrive gets it.
    */
   private ImportLane laneOf(JsonNode labels) {
-    return lanes.get(Math.floorMod(labels.path("__name__").hashCode(), LANES));
+    String name = NameKeptApart.asSent(labels.path("__name__").asString(""));
+    return lanes.get(Math.floorMod(name.hashCode(), LANES));
   }
 
   /** Waits until all that was added has been answered. */
