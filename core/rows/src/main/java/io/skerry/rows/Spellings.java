@@ -160,10 +160,13 @@ public final class Spellings {
   /** The fields whose names are in doubt, of a schema that it has {@linkplain #note noted}. */
   public synchronized BitSet inDoubt(SpelledNames names) {
     BitSet doubted = new BitSet(0);
+    if (!mayHaveDoubts()) {
+      return doubted;
+    }
     int[] senders = null;
     for (int field = names.next(0); field >= 0; field = names.next(field + 1)) {
       long name = names.hashOf(field);
-      if (parts.areOfLevel4() || parts.names.get(name) != null) {
+      if (parts.names.get(name) != null) {
         doubted.set(field, parts.contested.get(name) != null);
       } else if (parts.measurements.size() == MEASUREMENTS_MAX) {
         doubted.set(field);

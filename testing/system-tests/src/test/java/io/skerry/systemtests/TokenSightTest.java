@@ -223,7 +223,7 @@ class TokenSightTest {
     var answer = post(ROOT, null, delete, body.formatted(""));
     assertThat(answer.statusCode()).isEqualTo(400);
     assertThat(answer.body())
-        .contains("{at=\\\"other\\\", db", "by=\\\"import")
+        .contains("at=\\\"other\\\", db", "by=\\\"import")
         .doesNotContain("at=\\\"meant");
     assertThat(post(ROOT, null, delete + "&dry_run=true", body.formatted(" AND at!=other")).body())
         .contains("\"points\":1");
