@@ -1,5 +1,7 @@
 # A spelling belongs to a series
 
+The rule stands. Its bounded memory was replaced before its release by [records in files](spellings-in-files.md).
+
 **Problem.** [0.7.0 kept two spellings of one name apart](names-that-clash.md) by remembering, in each region, the first spelling of each *name*. Independent tests found ten bugs in that.
 One line from another db took a fifth of a tenant's series out of its sums. Regions disagreed. After 16,384 names nothing was kept apart. And a renamed schema grew a hundredfold after its 204, which killed storage nodes.
 

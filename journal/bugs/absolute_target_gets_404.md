@@ -1,11 +1,9 @@
-# Open: a whole URL as a request's target gets 404
+# A whole URL as a request's target got 404
 
-Found by an independent test of HTTP in 0.7.0.
+Found by an independent test of HTTP in 0.7.0. `POST http://HOST/write` got 404, though HTTP/1.1 requires that form.
 
-**How it showed.** `POST http://HOST/write` gets 404, though HTTP/1.1 requires that form.
+**Cause.** `HttpExchange.parseTarget` took all before the `?` for the path.
 
-**Cause.** `HttpExchange.parseTarget` takes all before the `?` for the path. That is the finder's reading.
+**Fix.** It takes the scheme and host off, and that host counts in place of the `Host` header, also for the check against other sites' pages. A URL with a user in it still gets 404.
 
-**Test.** The script `absolute_target_gets_404`, which is expected to fail.
-
-**Not yet tried.** It should take the authority off, and use it in place of `Host`.
+**Test.** `HttpServerTest.aWholeUrlIsATargetAndNamesTheHost`.

@@ -6,4 +6,4 @@ Found by an independent test of [spellings by series](../spellings-by-series.md)
 
 **Fix.** An import leaves no entry if its spelling has the plain name. Deciding that at each row would let a later entry for the name move a renamed sender back. It costs nothing.
 
-**Test.** `SpellingsTest.anImportDoesNotRenameASenderThatHasTheName`.
+**Test.** `StoredSpellingsTest.aSenderGoesOnUnderAnImportedNameUnlessItHasItsOwn`.

@@ -1,14 +1,14 @@
-# An InfluxDB delete takes a series of another spelling that begins meanwhile
+# An InfluxDB delete took a series of another spelling that began meanwhile
 
-**Open.** Found while fixing [the delete of another spelling](influx_delete_takes_other_spelling.md). With the controller paused, a new series of `grid power_max` got its first point after the gateway's look, and the delete of `grid_power max` took it.
+Found while fixing [the delete of another spelling](influx_delete_takes_other_spelling.md). With the controller paused, a new series of `grid power_max` got its first point after the gateway's look, and the delete of `grid_power max` took it.
 
-**Cause.** The look and the delete are two steps, and the delete goes by the name. 0.7.0 renamed such a series if its region had the first spelling, and otherwise took it whenever it had begun, which was worse.
+**Cause.** The look and the delete were two steps, and the delete went by the name.
 
-**What was considered,** and not built:
+**Fix** (15769935). The delete carries its spelling, and its tombstone spares each series that [a file records](../spellings-in-files.md) as of other lines. Files never change, so reads, merges and purges agree. A volume has no spellings, so it leaves such a series to its files.
+The look stays, to refuse for series whose measurement nothing records, and to keep a dry run's count true.
 
-- A selector for each series that the look found. A request holds 128 KiB of selectors, and a new series with one more label would still match.
-- A second look afterwards. The points are hidden by then.
+**Not chosen.** A list of spared series in the tombstone has no bound, and a region would have to read its files before it could take the delete.
 
-**Left to try.** The delete carries its measurement, and each region works out which series to spare as it makes the tombstone. That needs a new stored form, which reads, purges, rollups and restores must all follow.
+**What it does not cover.** An import that runs during the delete has no measurement, and is taken by its name.
 
-**Test.** The script `influx_delete_races_new_spelling`.
+**Test.** `StoredSpellingsTest.aDeleteOfOneSpellingSparesAnother`.

@@ -1,13 +1,15 @@
-# Open: an InfluxDB delete takes a spelling that it cannot see
+# An InfluxDB delete took a spelling that it could not see
 
-Found by an independent test of the fix for [influx_delete_takes_other_spelling](influx_delete_takes_other_spelling.md).
+Found by an independent test of the fix for [influx_delete_takes_other_spelling](influx_delete_takes_other_spelling.md). No release had it in this form.
 
 **How it showed.** A delete of `grid_power max` took a series of `grid power_max` whose points were in their grace, and one that `restore --match` had brought.
 
-**Cause.** The check lists only visible series, and a restored series has no spelling.
+**Cause.** The check listed only visible series, and took one with no known spelling for meant.
 
-**Test.** The script `influx_delete_takes_unseen_spelling`, which is expected to fail.
+**Fix** (15769935). The check reads [what the files record](../spellings-in-files.md), of expired points too. It refuses the delete unless each matching series is known to be of that measurement.
 
-**Not yet tried.** Keeping each series' spelling in its files would end this, with [the other leftovers](../spellings-by-series.md).
+**Not chosen.** Refusing every name with two underscores would have removed the check, and most of Telegraf's deletes by field with it.
 
-**Kept, though it is new.** 0.7.0 holds in this case, because it renamed one of any two spellings in a region. That [took whole series from other senders](other_db_renames_metric.md) in plain use, which was worse.
+**Cost.** Such a delete now gets 400 for series that only imports or other protocols wrote, and names them. For files of 0.7.0 the name's first spelling counts, as it did then.
+
+**Test.** `StoredSpellingsTest.expiredAndImportedSeriesShowTheirSpellings`, and `TokenSightTest.anInfluxDeleteNeverTakesAnotherSpellingUnderOtherTags`.

@@ -19,3 +19,9 @@ The manual used to say that resources which differ never share a series, and now
 **Within one request** (08c1789d), a point that a later one replaces with another value is now counted in `partialSuccess`. That is where an SDK's `req` and `req.total` meet. Nothing that is stored changes, so no sound point is lost,
 and spellings are not compared at all. Equal numbers and replaced stale markers are not counted. It sees only points within the same 4 MiB of parsed rows, and costs one look-up for each row.
 Two cases of `OtlpTest` failed without it. Across requests the bug stands.
+
+**Further apart in one request.** A request with over 4 MiB of rows now keeps two hashes of each data point, and counts those that a later one replaces whole. That costs it 28 to 42 bytes a point while it is parsed, and smaller requests nothing.
+The test is `OtlpTest.aLostValueOrDeltaIsReportedHoweverFarApart`.
+
+**No way of storing is right.** Two histories send the same two requests: 10 under `meter.id="1"`, and then 20 under `meter_id="1"`. If they are two meters, both values must stay. If one meter's collector has changed its spelling, its series must go on, with 20.
+Why the sender cannot be told is [as for names](otlp_metric_names_merge.md).

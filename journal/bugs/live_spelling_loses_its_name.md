@@ -6,4 +6,4 @@ Found by an independent test of [spellings by series](../spellings-by-series.md)
 
 **Fix.** [OTLP is no longer renamed](otlp_sender_upgrade_renames_series.md). The script still fails, since [the two now share a series](otlp_metric_names_merge.md), as in 0.7.0.
 
-**What remains.** By reading, the same can happen to lines [past the bound](spellings_cap_merges_series.md) of a region's memory, where 0.7.0 let them overwrite each other for good.
+The same could happen to lines, until [files recorded spellings](../spellings-in-files.md).

@@ -4,10 +4,8 @@ Found by an independent test of tenants. After db `one` had written `net_rx byte
 
 **Cause.** A region remembered the first spelling of each name, whatever the labels.
 
-**Fix.** From the finalize it remembers them [by series](../spellings-by-series.md). When it has no more room for series it goes by db and name, so one db's spelling never renames another's series.
+**Fix.** From the finalize it remembers them [by series](../spellings-by-series.md).
 
-**What remains.** A name that a region learned before the finalize keeps one spelling for all dbs, since the region does not know which series it was used with. Series that 0.7.0 renamed go on under their new names.
+At first a name that a region had learned before the finalize kept one spelling for all dbs, since the region did not know which series it was used with. Since 15769935 it [asks its files](../spellings-in-files.md). Series that 0.7.0 renamed go on under their new names.
 
-**Cost.** A look-up for each series in each buffer, and larger manifests.
-
-**Test.** `SpellingsTest.seriesWithOtherLabelsDoNotClash` and `howeverManyNamesCameBefore`, and `ClashingNamesTest`.
+**Test.** `StoredSpellingsTest.onlySeriesThatClashAreRenamed` and `aNameOfLevel4KeepsItsSeriesAndFreesOtherLabels`, and `ClashingNamesTest`.

@@ -15,6 +15,11 @@ Found by an independent test of the manual's caveats. Four workers without `serv
 **Not chosen.** A spelling for each start would make a series for each point. Refusing deltas without an instance would stop senders that have one writer.
 
 **For workers that report the same interval, no fix exists.** With equal values their requests are equal byte for byte, and the sum must be 20 if they are two workers and 10 if one is a resend.
-For different starts, storing each delta's start is left to try. That needs a new column in files.
+
+**Storing each delta's start does not decide it either.** Two histories send 10 for the ten seconds up to noon, and then 15 for the twenty seconds up to noon. If they are two workers, the sum is 25.
+If one sender has sent a wider interval that includes the first, it is 15. OpenTelemetry's data model takes overlapping intervals of one series for a fault of the senders, and has a receiver drop the overlap.
+
+**Within one request they are told.** A collector puts several workers' deltas into one batch. A replaced point was counted only if its value differed, so four deltas of 10 became 10 under a plain 200.
+Now `partialSuccess` counts each replaced delta that is not zero. The test is `OtlpTest.aLostValueOrDeltaIsReportedHoweverFarApart`.
 
 **Test.** The scripts `otlp_deltas_overwrite` and `otlp_deltas_of_one_step_overwrite`.

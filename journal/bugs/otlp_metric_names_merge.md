@@ -8,4 +8,14 @@ Found by an independent test of the manual's caveats. In two requests 1000 overw
 
 **What failed.** 39ae50c4 had regions rename the second, and the script held. But it [renamed lone senders](otlp_sender_upgrade_renames_series.md) too, which is plainer use, and was taken out. The [record](../spellings-by-series.md#otlp-built-and-taken-out) has three narrower designs.
 
+**No way of storing is right.** Two histories send the same two requests: `jobs` is 5, and then `jobs.total` is 1000, with the same labels and time.
+
+| History | What must be stored |
+| --- | --- |
+| One process has both counters, and a collector's batches part between them | Two series |
+| A sender has renamed its counter, as OpenTelemetry's conventions ask, and corrects its last point | One series, with 1000 |
+
+With a later time for the second point it is the same: two series, or one that goes on. So a region that [knows each series' spelling exactly](../spellings-in-files.md) is no better off.
+A warning would suit both. But only the region knows of the first request, and it acknowledges before it applies, and in a failover before it has read its log. A gateway's own memory [was tried](known_measurement_and_field_clash.md).
+
 **Test.** The script `otlp_metric_names_merge`.

@@ -6,8 +6,8 @@ Found by an independent test of the manual's caveats. Half of 40 sites sent `gri
 
 **Fix.** Spellings are remembered [by series](../spellings-by-series.md). Two that clash have the same labels and so the same region, and no other series is renamed.
 
-**What remains.** Once a region has seen 32,768 such series, its further ones go by db and name, and this bug is back for them. The [record](../spellings-by-series.md#the-bound) has the argument, and the one design that would end it.
+It came back in regions with over 32,768 such series, which [has been fixed too](full_region_renames_by_name.md).
 
 **Cost.** As for [other dbs](other_db_renames_metric.md).
 
-**Test.** `SpellingsTest.seriesWithOtherLabelsDoNotClash`, `RenamedFieldsTest.buffersAndFilesHaveEachSeriesUnderItsName` and `ClashingNamesTest`. `FidelityTest`'s model went by region and name, and now goes by series.
+**Test.** `StoredSpellingsTest.onlySeriesThatClashAreRenamed`, `RenamedFieldsTest.buffersAndFilesHaveEachSeriesUnderItsName` and `ClashingNamesTest`. `FidelityTest`'s model went by region and name, and now goes by series.

@@ -12,4 +12,4 @@ Found by an independent test of the manual's caveats. Another db had written 16,
 
 **Cost.** Up to 0.6 MB more in such a region's manifest.
 
-**Test.** `SpellingsTest.howeverManyNamesCameBefore`.
+**Test.** `StoredSpellingsTest.howeverManyNamesCameBeforeAndBetween`. What remained [has been fixed too](forgotten_spelling_is_overwritten.md).

@@ -14,4 +14,4 @@ Found by an independent test of forced recoveries. A recovery lost the first wri
 
 **Cost.** 0.7.0 refuses a line with `spelling`.
 
-**Test.** `JsonLinesTest.aLineThatStatesItsSpellingIsNamedByItsRegion`, and `SpellingsTest.aSenderGoesOnUnderTheNameThatAnImportGaveIt`.
+**Test.** `JsonLinesTest.aLineThatStatesItsSpellingIsNamedByItsRegion`, and `StoredSpellingsTest.aSenderGoesOnUnderAnImportedNameUnlessItHasItsOwn`.
