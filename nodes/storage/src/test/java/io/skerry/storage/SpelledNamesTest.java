@@ -6,24 +6,33 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Schema;
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whichever node leads, and whatever has been flushed, a name stays with its first spelling. */
 class SpelledNamesTest {
   private final Rig rig = new Rig(1, 1);
+  private long writes;
 
   @ParameterizedTest
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
   void aNewLeaderKnowsTheFirstSpelling(boolean flushed, boolean moved) {
-    write("grid_power", "max", 1);
+    write("grid_power", "max", "a");
     if (flushed) {
       rig.flush(0);
     }
@@ -33,24 +42,95 @@ class SpelledNamesTest {
       rig.host("s1").losePower();
       rig.lead("s2", 0);
     }
-    write("grid", "power_max", 2);
-    write("grid", "power_max", 3);
-    write("grid_power", "max", 4);
+    write("grid", "power_max", "a");
+    write("grid", "power_max", "a");
+    write("grid_power", "max", "a");
 
-    Map<String, Integer> points = new TreeMap<>();
-    try (SeriesSnapshot region = rig.pin("s2", 0, false).orElseThrow();
-        SeriesCursor series = region.open(Selection.of(), ScanGuard.NONE)) {
-      while (series.next()) {
-        points.put(series.key().metric(), series.points().size());
-      }
-    }
-    assertThat(points).isEqualTo(Map.of("grid_power_max", 2, "grid_power_max::grid", 2));
+    assertThat(points("s2"))
+        .isEqualTo(Map.of("grid_power_max at a", 2, "grid_power_max::grid at a", 2));
   }
 
-  private void write(String measurement, String field, long nanos) {
-    Schema schema = Schema.ofLine(measurement, List.of(field));
-    Slice batch = new BatchBuilder().row(schema, Keys.encode(Map.of()), nanos, 1.0).build();
+  @Test
+  void howeverManyNamesARegionHas() {
+    flood("before", 10);
+    write("grid_power", "max", "a");
+    flood("between", 7);
+    rig.flush(0);
+    rig.move(0, "s2");
+    write("grid", "power_max", "a");
+    write("grid", "power_max", "b");
+    rig.flush(0);
+    assertThat(points("s2"))
+        .containsOnlyKeys(
+            "grid_power_max at a", "grid_power_max::grid at a", "grid_power_max at b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void throughFlushesMovesCrashesAndErrorsOfTheStore(int seed) {
+    Random random = new Random(seed);
+    Map<String, String> first = new HashMap<>();
+    Map<String, Integer> expected = new TreeMap<>();
+    for (int step = 0; step < 150; step++) {
+      String leader = rig.owner(0);
+      String other = leader.equals("s1") ? "s2" : "s1";
+      switch (random.nextInt(20)) {
+        case 0, 1 -> {
+          rig.world.store().setErrorChance(0.5);
+          rig.askToFlush(0);
+          rig.runMillis(random.nextInt(300));
+          rig.world.store().setErrorChance(0);
+        }
+        case 2 -> rig.move(0, other);
+        case 3 -> {
+          rig.host(leader).losePower();
+          rig.lead(other, 0);
+          rig.start(leader);
+        }
+        case 4 -> assertThat(points(leader)).isEqualTo(expected);
+        default -> {
+          String site = "s" + random.nextInt(1 + step / 3);
+          String measurement = random.nextBoolean() ? "grid" : "grid_power";
+          write(measurement, "grid_power_max".substring(measurement.length() + 1), site);
+          boolean keeps = first.computeIfAbsent(site, _ -> measurement).equals(measurement);
+          expected.merge(
+              "grid_power_max" + (keeps ? "" : "::" + measurement) + " at " + site,
+              1,
+              Integer::sum);
+        }
+      }
+    }
+    assertThat(points(rig.owner(0))).isEqualTo(expected);
+  }
+
+  private Map<String, Integer> points(String node) {
+    Map<String, Integer> points = new TreeMap<>();
+    var grid = new Matcher(Matcher.Type.REGEX, Labels.METRIC_NAME, "grid_.+");
+    try (SeriesSnapshot region = rig.pin(node, 0, false).orElseThrow();
+        SeriesCursor series = region.open(Selection.of(grid), ScanGuard.NONE)) {
+      while (series.next()) {
+        points.put(
+            series.key().metric() + " at " + series.key().toLabels().get("site"),
+            series.points().size());
+      }
+    }
+    return points;
+  }
+
+  private void flood(String word, int lines) {
+    List<String> fields = IntStream.range(0, 5000).mapToObj(field -> "f" + field).toList();
+    IntStream.range(0, lines).forEach(line -> write(Schema.ofLine(word + "_" + line, fields), "a"));
+  }
+
+  private void write(String measurement, String field, String site) {
+    write(Schema.ofLine(measurement, List.of(field)), site);
+  }
+
+  private void write(Schema schema, String site) {
+    Object[] values = Collections.nCopies(schema.size(), 1.0).toArray();
+    Slice batch =
+        new BatchBuilder().row(schema, Keys.encode(Map.of("site", site)), ++writes, values).build();
     rig.host("g1").post(() -> rig.sender.write(0, batch));
-    rig.await("an acknowledgement", () -> rig.sender.acknowledged(0) == nanos);
+    rig.await("an acknowledgement", () -> rig.sender.acknowledged(0) == writes);
   }
 }
