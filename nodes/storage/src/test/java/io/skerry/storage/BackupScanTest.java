@@ -1,9 +1,15 @@
 package io.skerry.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.lsm.FileStore;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Keys;
+import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.Schema;
 import io.skerry.series.Matcher;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
@@ -25,7 +31,9 @@ import io.skerry.storage.backup.Workforce;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +42,7 @@ import org.junit.jupiter.api.Test;
 class BackupScanTest implements BackupScan.Sink {
   private final Rig rig = new Rig(1, 1);
   private final SimStore source = rig.world.store();
+  private final List<String> restored = new ArrayList<>();
   private int points;
 
   @BeforeEach
@@ -86,8 +95,70 @@ class BackupScanTest implements BackupScan.Sink {
     assertThat(scan.undoneDeletes()).extracting(AuditLine::id).containsExactly(1L);
   }
 
+  @Test
+  void onlyTheSelectorThatNamesAReplicaGivesCopies() throws IOException {
+    writePairs();
+    Selection copies =
+        Selection.of(
+            Matcher.equal("site", "s1"),
+            new Matcher(Matcher.Type.REGEX, "replica", ".*").asOnReplica());
+    backUp()
+        .run(
+            List.of(copies, Selection.of(Matcher.metric("kw"))),
+            Cutoffs.NONE,
+            Workforce.SERIAL,
+            () -> this);
+    assertThat(restored).containsExactlyInAnyOrder("kw", "a copy of volts", "a copy of volts");
+  }
+
+  @Test
+  void aPairComesApartIfALaterDeleteByReplicaIsUndone() throws IOException {
+    writePairs();
+    BackupScan scan = backUp();
+    var ofA =
+        Selector.of(
+            List.of(
+                Matcher.metric("kw"),
+                Matcher.equal("site", "s1"),
+                Matcher.equal("replica", "a").asOnReplica()));
+    var page = new AuditLog.Page(List.of(delete(1, ofA, 0)));
+    SettingsStore.update(source, old -> old.with(AuditLog.RECENT, page));
+    scan.erasures().learnFrom(source);
+    scan.run(
+        List.of(Selection.of(Matcher.equal("site", "s1"))),
+        Cutoffs.NONE,
+        Workforce.SERIAL,
+        () -> this);
+    assertThat(scan.undoneDeletes()).extracting(AuditLine::id).containsExactly(1L);
+    assertThat(restored).containsExactlyInAnyOrder("a copy of kw", "a copy of kw", "volts");
+  }
+
+  private void writePairs() {
+    BatchBuilder batch = new BatchBuilder();
+    for (String replica : List.of("a", "b")) {
+      Slice labels = Keys.encode(Map.of("site", "s1", "replica", replica));
+      batch.row(
+          Schema.of("kw", "volts"),
+          ReplicaMarks.replaceLabel("replica".getBytes(UTF_8), labels),
+          5,
+          1.0,
+          2.0);
+    }
+    store(batch);
+  }
+
+  private void store(BatchBuilder batch) {
+    long before = rig.sender.acknowledged(0);
+    rig.host("g1").post(() -> rig.sender.write(0, batch.build()));
+    rig.await("an acknowledgement", () -> rig.sender.acknowledged(0) > before);
+    rig.flush(0);
+  }
+
   @Override
   public void add(SeriesKey key, Points part) {
+    boolean marked =
+        ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length()) < key.length();
+    restored.add((marked ? "a copy of " : "") + key.metric());
     points += part.size();
   }
 

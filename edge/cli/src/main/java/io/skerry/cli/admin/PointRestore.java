@@ -72,13 +72,6 @@ final class PointRestore implements Closeable {
       }
       selections.add(selection);
     }
-    long intervalMillis = backup.get(Replicas.INTERVAL);
-    if (selections.stream().anyMatch(Selection::namesReplica)
-        && intervalMillis > receiver.get(Replicas.INTERVAL)) {
-      throw new StartupException(
-          "the backup's HA pairs poll more rarely than this cluster expects, and would count twice; run 'skerry replica-label --interval %ds' first"
-              .formatted(Math.ceilDiv(intervalMillis, 1000)));
-    }
     return selections;
   }
 
@@ -86,6 +79,12 @@ final class PointRestore implements Closeable {
   static long copy(
       BackupScan scan, List<Selection> selections, ClusterSettings receiver, Importer importer)
       throws IOException {
+    long intervalMillis = scan.backup().settings().get(Replicas.INTERVAL);
+    if (scan.mayGiveCopies(selections) && intervalMillis > receiver.get(Replicas.INTERVAL)) {
+      throw new StartupException(
+          "the backup's HA pairs poll more rarely than this cluster expects, and would count twice; run 'skerry replica-label --interval %ds' first"
+              .formatted(Math.ceilDiv(intervalMillis, 1000)));
+    }
     long series =
         scan.run(
             selections,

@@ -28,11 +28,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -108,27 +110,29 @@ public final class BackupScan {
     return erasures;
   }
 
+  /** Whether a run may give a pair's copies apart. */
+  public boolean mayGiveCopies(List<Selection> asked) {
+    var later = new UndoneDeletes(erasures.plainDeletes(), 0);
+    return asked.stream().anyMatch(each -> each.namesReplica() || later.anyByReplicaDuring(each));
+  }
+
   /** After the run, the later deletes that cover some of its points. */
   public List<AuditLine> undoneDeletes() {
     return undone.list();
   }
 
   /**
-   * Returns the number of series. The selections must all have one range of time.
+   * Returns the number of series. The selections must all have one range of time. A pair comes as
+   * one series if a selection that names no replica has it, unless a later delete by replica does
+   * too, which could then not be repeated.
    *
    * @param receiver points that were hidden and in their grace are read if these keep them
    */
   public long run(
       List<Selection> asked, Cutoffs receiver, Workforce workforce, Supplier<Sink> sinks)
       throws IOException {
-    Selection copies =
-        asked.stream().anyMatch(Selection::namesReplica)
-            ? Selection.of(Matcher.COPIES_FOR_IMPORT)
-            : Selection.of();
     List<Selection> selections =
-        asked.stream()
-            .map(each -> each.withMatchers(copies.and(each.matchers()).matchers()))
-            .toList();
+        asked.stream().sorted(Comparator.comparing(Selection::namesReplica)).toList();
     Duration pairInterval = Duration.ofMillis(catalog.settings().get(ReplicaMarks.INTERVAL));
     Map<Integer, ManifestKey> regions = Catalog.byLeaf(lineage.layout(), catalog.manifests());
     Deletes listed = catalog.settings().get(Deletes.SETTING);
@@ -174,15 +178,34 @@ public final class BackupScan {
     long series = 0;
     for (int index = 0; index < selections.size(); index++) {
       List<Selection> earlier = selections.subList(0, index);
-      try (SeriesCursor cursor = view.open(selections.get(index), IN_PARTS)) {
-        while (cursor.next()) {
-          if (earlier.stream().noneMatch(other -> other.matches(cursor.key()))) {
-            series += copy(cursor, receiver, sink) ? 1 : 0;
-          }
-        }
+      Selection asked = selections.get(index);
+      Predicate<SeriesKey> isNew = key -> earlier.stream().noneMatch(other -> other.matches(key));
+      boolean anyApart = asked.namesReplica() || undone.anyByReplicaDuring(asked);
+      Predicate<SeriesKey> isApart =
+          key -> asked.namesReplica() || (anyApart && undone.anyByReplicaOf(key, asked));
+      if (!asked.namesReplica()) {
+        series += copyAll(view.open(asked, IN_PARTS), isNew.and(isApart.negate()), receiver, sink);
+      }
+      if (anyApart) {
+        Selection copies =
+            asked.withMatchers(
+                Selection.of(Matcher.COPIES_FOR_IMPORT).and(asked.matchers()).matchers());
+        series += copyAll(view.open(copies, IN_PARTS), isNew.and(isApart), receiver, sink);
       }
     }
     sink.finish();
+    return series;
+  }
+
+  private long copyAll(
+      SeriesCursor cursor, Predicate<SeriesKey> wanted, Cutoffs receiver, Sink sink)
+      throws IOException {
+    long series = 0;
+    try (cursor) {
+      while (cursor.next()) {
+        series += wanted.test(cursor.key()) && copy(cursor, receiver, sink) ? 1 : 0;
+      }
+    }
     return series;
   }
 
