@@ -1,8 +1,6 @@
 package io.skerry.series.retention;
 
-import io.skerry.base.NameKeptApart;
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.math.BigInteger;
@@ -75,28 +73,17 @@ public final class RolledUpTimes {
     if (fromNanos >= latestNanos || fromNanos > read.maxNanos()) {
       return List.of();
     }
-    // A second spelling also goes by the rules of its name as sent.
-    List<Matcher> known =
-        read.matchers().stream().filter(each -> !mayMatchSecondSpelling(each)).toList();
     Map<Long, Long> untilByResolution = new TreeMap<>();
     for (RollupCutoffs cutoffs : all) {
       for (RollupCutoffs.Level level : cutoffs.levels()) {
         untilByResolution.merge(
-            level.resolutionMillis(), cutoffs.latestFor(known, level), Math::max);
+            level.resolutionMillis(), cutoffs.latestFor(read.matchers(), level), Math::max);
       }
     }
     return untilByResolution.entrySet().stream()
         .filter(each -> each.getValue() > fromNanos)
         .map(each -> new Reach(each.getKey(), each.getValue()))
         .toList();
-  }
-
-  private static boolean mayMatchSecondSpelling(Matcher matcher) {
-    if (!matcher.onMetricName()) {
-      return false;
-    }
-    List<String> names = matcher.requiredValues();
-    return names == null || names.stream().anyMatch(name -> name.contains(NameKeptApart.SEPARATOR));
   }
 
   /** Every resolution that a rule has, or that files may have, ascending. */

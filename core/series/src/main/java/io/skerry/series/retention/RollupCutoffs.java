@@ -1,13 +1,11 @@
 package io.skerry.series.retention;
 
-import io.skerry.base.NameKeptApart;
 import io.skerry.series.Matcher;
 import io.skerry.series.SeriesKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -36,7 +34,6 @@ public final class RollupCutoffs {
   private final List<Level> levels;
   private final long latestNanos;
   private final Map<Selector, List<Matcher>> compiled = new ConcurrentHashMap<>();
-  private final Map<Selector, List<Matcher>> asSent = new ConcurrentHashMap<>();
 
   public RollupCutoffs(Cutoffs expiry) {
     this.expiry = expiry;
@@ -123,14 +120,15 @@ public final class RollupCutoffs {
 
   /** No series that a query's matchers select is rolled up to the level at or after this time. */
   public long latestFor(List<Matcher> asked, Level level) {
+    List<Matcher> known = asked.stream().filter(StoredNames::holdsAsSent).toList();
     long anyRule = Cutoffs.NEVER;
     long everyPolicy = Long.MAX_VALUE;
     for (Policy policy : expiry.policies()) {
       List<Policy.Rule> sure =
-          policy.rules().stream().filter(rule -> selectsAll(rule, asked)).toList();
+          policy.rules().stream().filter(rule -> selectsAll(rule, known)).toList();
       List<Policy.Rule> possible =
           (sure.isEmpty() ? policy.rulesAndDefault() : policy.rules().stream())
-              .filter(rule -> Selector.mayOverlap(matchersOf(rule), asked))
+              .filter(rule -> mayGovern(rule, asked, StoredNames.ofRead(asked)))
               .toList();
       long periodMillis =
           sure.isEmpty()
@@ -209,23 +207,15 @@ public final class RollupCutoffs {
     return new Cutoffs(policies, expiry.clockMillis());
   }
 
-  /** Whether both may govern one series. A second spelling goes by the rules of both its names. */
+  /** Whether both may govern one series. */
   private boolean mayOverlap(Policy.Rule one, Policy.Rule other) {
-    return Selector.mayOverlap(onNamesAsSent(one), onNamesAsSent(other));
+    return mayGovern(one, matchersOf(other), StoredNames.ofRule(matchersOf(other)));
   }
 
-  private List<Matcher> onNamesAsSent(Policy.Rule rule) {
-    return asSent.computeIfAbsent(
-        rule.selector(),
-        _ -> matchersOf(rule).stream().flatMap(RollupCutoffs::onNameAsSent).toList());
-  }
-
-  private static Stream<Matcher> onNameAsSent(Matcher matcher) {
-    return matcher.onMetricName()
-        ? Optional.ofNullable(matcher.requiredValues()).stream()
-            .map(names -> names.stream().map(NameKeptApart::asSent).distinct().sorted().toList())
-            .map(names -> Matcher.anyOf(matcher.name(), names))
-        : Stream.of(matcher);
+  private boolean mayGovern(Policy.Rule rule, List<Matcher> series, StoredNames names) {
+    List<Matcher> onLabels = series.stream().filter(each -> !each.onMetricName()).toList();
+    return Selector.mayOverlap(matchersOf(rule), onLabels)
+        && StoredNames.ofRule(matchersOf(rule)).mayMeet(names);
   }
 
   /**

@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RollupRulesTest {
   private static final long MINUTE = 60_000;
@@ -250,6 +252,48 @@ class RollupRulesTest {
     long rolledUp = new RollupCutoffs(retention().purgeable()).of(series("a_b_c::a"));
     set(Selector.of(List.of(Matcher.metric("a_b_c::a"))), 365 * DAY, Optional.empty());
     assertThat(closedBefore("a_b_c::a")).isEqualTo(rolledUp);
+  }
+
+  private static Matcher names(String pattern) {
+    return new Matcher(Matcher.Type.REGEX, "__name__", pattern);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "meter_.+, billing_total, meter_kwh, true",
+    "meter_.+, billing_.*, meter_kwh, true",
+    ".+_kwh, billing_a_b, meter_kwh, true",
+    "meter_.+, meter_a_b::meter, meter_a_b::meter, false",
+    "meter_a_b, .+::meter, meter_a_b::meter, false",
+    "meter_a_b, meter_a_b.+, meter_a_b::meter, false",
+    ".+_b, meter_a_b::meter, meter_a_b::meter, false"
+  })
+  void onlyALongerRuleThatMayShareASeriesKeepsExpiredRollupsClosed(
+      String rolling, String longer, String metric, boolean opens) {
+    Selector rule = Selector.of(List.of(names(rolling)));
+    store(RetentionChange.period(DAY).applyTo(retention(), now));
+    set(rule, 30 * DAY, Optional.of(HOURLY));
+    run(2 * DAY);
+    set(Selector.of(List.of(names(longer))), 2000 * DAY, Optional.empty());
+    run(2 * DAY);
+    set(rule, 30 * DAY, Optional.of(RollupPeriods.NONE));
+    run(2 * DAY);
+    set(rule, 365 * DAY, Optional.empty());
+    assertThat(
+            closedTimes(new RolledUpTimes(settings), metric)
+                .contains((NOW - 100 * DAY) * 1_000_000))
+        .isEqualTo(!opens);
+  }
+
+  @Test
+  void aPatternForOtherMetricsMeetsNoRollups() {
+    set(Selector.of(List.of(Matcher.metric("grid_power_max"))), DAY, Optional.of(HOURLY));
+    set(Selector.of(List.of(names("meter_.+"))), DAY, Optional.of(HOURLY));
+    var times = new RolledUpTimes(settings);
+    assertThat(times.within(Selection.of(names("node_.*")))).isEmpty();
+    for (String pattern : List.of("m.+", "meter_k.*", "grid_power_max.+", ".+::grid")) {
+      assertThat(times.within(Selection.of(names(pattern)))).as(pattern).isNotEmpty();
+    }
   }
 
   @Test
