@@ -6,6 +6,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Setting;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Set;
 
 /**
  * The mark that ends the key of one replica's <em>copy</em> of a series. It is a label with no
@@ -15,6 +16,12 @@ import java.util.Arrays;
 public final class ReplicaMarks {
   /** The label in which the senders of a pair differ, or an empty text. */
   public static final Setting<String> LABEL = Setting.of("replica-label", String.class, "");
+
+  /**
+   * They tell senders apart, so none is a replica label: Prometheus' own two, the label that
+   * confines a token, and the usual one for a pair.
+   */
+  public static final Set<String> SENDER_LABELS = Set.of("cluster", "db", "instance", "job");
 
   public static final Duration DEFAULT_INTERVAL = Duration.ofHours(1);
 

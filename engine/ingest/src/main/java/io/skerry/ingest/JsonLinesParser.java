@@ -234,6 +234,9 @@ final class JsonLinesParser {
     // A label such as db confines the request, so no line may take it off.
     expect(
         !lineDecides || !points.isAdded(marked), "replica_label is a label that the request adds");
+    expect(
+        marked.equals(clustersReplicaLabel) || !ReplicaMarks.SENDER_LABELS.contains(marked),
+        "replica_label is a label that tells different senders apart");
     Slice key = points.key(labels, marked);
     byte[] encoded = values.reserve(Long.BYTES);
     reader.reset(encoded, 0);

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonLinesTest {
   private static final String GOOD = "{'metric':{'__name__':'m'},'values':[1],'timestamps':[1]}";
@@ -99,6 +100,15 @@ class JsonLinesTest {
     Parsed parsed = parse(line, RequestLabels.of(Map.of("db", "grid")));
     assertThat(parsed.causes()).singleElement().asString().contains("the request adds");
     assertThat(Point.all(parsed)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"job", "db", "instance", "cluster"})
+  void aLineCannotMakeReplicasOfDifferentSenders(String label) {
+    String line =
+        "{'metric':{'__name__':'m','%1$s':'a'},'replica_label':'%1$s','values':[1],'timestamps':[1]}";
+    Parsed parsed = parse(line.formatted(label), RequestLabels.NONE);
+    assertThat(parsed.causes()).singleElement().asString().contains("senders apart");
   }
 
   @Test

@@ -4,7 +4,6 @@ import io.skerry.base.cluster.Setting;
 import io.skerry.rows.ReplicaMarks;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The label of an HA pair's rows that parsers turn into a {@linkplain ReplicaMarks mark}. Every row
@@ -13,9 +12,6 @@ import java.util.Set;
 public final class Replicas {
   public static final Setting<String> LABEL = ReplicaMarks.LABEL;
   public static final Setting<Long> INTERVAL = ReplicaMarks.INTERVAL;
-
-  /** Prometheus' own two, the label that confines a token, and the usual one for a pair. */
-  private static final Set<String> SENDER_LABELS = Set.of("cluster", "db", "instance", "job");
 
   private static final int INTERVAL_DAYS_MAX = 366;
 
@@ -27,7 +23,7 @@ public final class Replicas {
       return "";
     } else if (!name.matches("[a-zA-Z_][a-zA-Z0-9_]{0,127}") || name.equals("__name__")) {
       throw new IllegalArgumentException("the replica label must be a label's name, or none");
-    } else if (SENDER_LABELS.contains(name)) {
+    } else if (ReplicaMarks.SENDER_LABELS.contains(name)) {
       throw new IllegalArgumentException(
           "the replica label cannot be " + name + ", which tells different senders apart");
     } else if (partitionBy.contains(name)) {
