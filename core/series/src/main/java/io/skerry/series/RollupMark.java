@@ -32,7 +32,7 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
     }
 
     public boolean include(Selection.Use use) {
-      return this == ALL || (this == OF_COUNTERS) == (use == Selection.Use.COUNTERS);
+      return this == ALL || (this == OF_COUNTERS) == use.isOfCounters();
     }
   }
 

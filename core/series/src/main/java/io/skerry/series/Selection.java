@@ -49,6 +49,8 @@ public record Selection(
     REMOTE_READ,
     /** It takes every fall of a value for a reset. */
     COUNTERS,
+    /** It gets {@link #POINTS}, for another engine that takes them for {@link #COUNTERS}. */
+    REMOTE_COUNTERS,
     /** It wants the value in force at some times, and a stale marker only ends that. */
     INSTANTS,
     /** It follows values through time. */
@@ -56,7 +58,11 @@ public record Selection(
     /** It adds them up, or counts them. */
     SUMS,
     MINIMA,
-    MAXIMA
+    MAXIMA;
+
+    public boolean isOfCounters() {
+      return this == COUNTERS || this == REMOTE_COUNTERS;
+    }
   }
 
   public Selection {

@@ -72,6 +72,27 @@ class PairCopiesTest {
   }
 
   @Test
+  void aRemoteReadForARateGetsNoResetThatSkewFakes() throws Exception {
+    for (int scrape = 0; scrape < 12; scrape++) {
+      write("skewed", "b", 15 * scrape + 47, 100 + scrape);
+      if (scrape != 6) {
+        write("skewed", "a", 15 * scrape, 100 + scrape);
+      }
+    }
+    String fall = " " + 1000 * (START_SECONDS + 92) + ":";
+    assertThat(remoteRead("rate", 300_000)).doesNotContain(fall);
+    assertThat(remoteRead("min_over_time", 300_000)).contains(fall);
+  }
+
+  private static String remoteRead(String function, long rangeMillis) throws Exception {
+    var matcher = RemoteReader.message(1, 0, 2, "__name__", 3, "skewed_v");
+    var hints = RemoteReader.message(2, function, 7, rangeMillis);
+    var query = RemoteReader.message(1, 0, 2, 2000 * START_SECONDS, 3, matcher, 4, hints);
+    return RemoteReader.samples(cluster.url() + "/api/v1/read", RemoteReader.message(1, query))
+        .getFirst();
+  }
+
+  @Test
   void whatTheLastReleaseVoidedIsInNoCopy() throws IOException {
     assertThat(export("node_load{job='deleted0',replica='b'}").get("b"))
         .contains(203, 206)

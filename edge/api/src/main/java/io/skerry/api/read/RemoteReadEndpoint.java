@@ -108,14 +108,21 @@ final class RemoteReadEndpoint {
 
   /**
    * As for a range selector, but with the stale markers, which only an instant selector's function
-   * sees. Unlike an export's, this task takes its turn on the storage nodes.
+   * sees, or with the samples of a pair that a rate sees. Unlike an export's, this task takes its
+   * turn on the storage nodes.
    */
   private static ReadTask.Evaluate rawPoints(RemoteReadRequest.Query query, String selector) {
     Grid end = Grid.instant(query.endMillis());
     long rangeMillis = query.endMillis() - query.startMillis() + 1;
     var range =
         new RangeCall(
-            RangeFunction.LATEST, end, end, rangeMillis, Scalars.UNUSED, Scalars.UNUSED, 0);
+            query.ofCounters() ? RangeFunction.RATE : RangeFunction.LATEST,
+            end,
+            end,
+            rangeMillis,
+            Scalars.UNUSED,
+            Scalars.UNUSED,
+            0);
     var selection =
         new Selection(
             Parser.parseFilter(selector),

@@ -8,15 +8,17 @@ import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.promql.function.RangeFunction;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.series.Labels;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Prometheus' {@code ReadRequest}. Its hints are not read, since no answer may depend on them.
+ * Prometheus' {@code ReadRequest}. Its hints only tell whether it takes a range for a counter's.
  *
  * @param chunked whether the client prefers frames of chunks to one message of samples
  */
@@ -36,7 +38,7 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
    * @param selectors its matchers in PromQL, so that they meet the limits of any other selector. No
    *     series matches two
    */
-  record Query(long startMillis, long endMillis, List<String> selectors) {}
+  record Query(long startMillis, long endMillis, List<String> selectors, boolean ofCounters) {}
 
   /** If {@code legacy}, its names may be {@linkplain LegacyNames escaped}. */
   static RemoteReadRequest decode(byte[] snappy, boolean legacy) {
@@ -95,7 +97,22 @@ record RemoteReadRequest(List<Query> queries, boolean chunked) {
     return new Query(
         start,
         end,
-        end < start ? List.of() : selectors.stream().map(each -> "{" + each + "}").toList());
+        end < start ? List.of() : selectors.stream().map(each -> "{" + each + "}").toList(),
+        isOfCounters(query.getField(4).getLengthDelimitedList()));
+  }
+
+  /** A selector within a subquery has that function's name too, but no range. */
+  private static boolean isOfCounters(List<ByteString> encodedHints) throws IOException {
+    UnknownFieldSet hints = UnknownFieldSet.parseFrom(ByteString.copyFrom(encodedHints));
+    return number(hints, 7) > 0
+        && hints.getField(2).getLengthDelimitedList().stream()
+            .map(ByteString::toStringUtf8)
+            .anyMatch(
+                name ->
+                    Stream.of(RangeFunction.values())
+                        .anyMatch(
+                            each ->
+                                each.use().isOfCounters() && each.name().equalsIgnoreCase(name)));
   }
 
   /** An escaped name may also be stored as it is, as when Prometheus has written a result back. */

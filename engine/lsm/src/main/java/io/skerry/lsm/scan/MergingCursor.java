@@ -439,7 +439,7 @@ public final class MergingCursor implements SeriesCursor {
   /** A series of a scan that has copies, though this one may have none. */
   private boolean loadJoined(NavigableMap<Slice, List<Stretch>> copies) {
     if (copies.size() > 1
-        && choice.use() == Selection.Use.COUNTERS
+        && choice.use().isOfCounters()
         && guard.partPoints() == Integer.MAX_VALUE) {
       // Skew takes many neighbours to judge, and bears only on a change of replica.
       ChosenParts plain = chosen(copies, asked.withUse(Selection.Use.POINTS));

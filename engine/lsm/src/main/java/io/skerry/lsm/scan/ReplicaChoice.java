@@ -29,7 +29,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
 
   /** No more of a copy's samples on either side of a time bear on what shows there. */
   int neighbours() {
-    return STEPS + 2 + (use == Selection.Use.COUNTERS ? Skew.SAMPLES : 0);
+    return STEPS + 2 + (use.isOfCounters() ? Skew.SAMPLES : 0);
   }
 
   /**
@@ -85,7 +85,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
   private Points fills(List<Points> all, List<Points> earlier, long fromNanos, long toNanos) {
     Points copy = all.get(earlier.size());
     List<Skew> skews =
-        use == Selection.Use.COUNTERS
+        use.isOfCounters()
             ? earlier.stream().map(other -> new Skew(this, copy, other)).toList()
             : List.of();
     Points fills = new Points();
@@ -150,14 +150,20 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
         && 2 * (distance(copy, at + 2, nanos) - toEnd) > interval;
   }
 
-  /** The {@link Skew#peakBeyond} of a gap's first or last sample, or -1. */
+  /** The {@link Skew#turnBeyond} at either end of a sample's gap, or -1. */
   private int peakFor(Skew skew, Points copy, int at, Points other, int next, long interval) {
     long nanos = copy.timestamps()[at];
-    long before = distance(other, next - 1, nanos) - distance(copy, at - 1, nanos);
-    long after = distance(other, next, nanos) - distance(copy, at + 1, nanos);
-    return Math.max(
-        2 * before < interval ? skew.peakBeyond(at, next, -1) : -1,
-        2 * after <= interval ? skew.peakBeyond(at, next, 1) : -1);
+    int turn = -1;
+    if (isInReach(other, next - 1, nanos)) {
+      int first =
+          Timelines.firstFrom(copy, other.timestamps()[next - 1] + Math.ceilDiv(interval, 2));
+      turn = skew.turnBeyond(at, next, -1, at - first);
+    }
+    if (turn < 0 && isInReach(other, next, nanos)) {
+      int end = Timelines.firstFrom(copy, other.timestamps()[next] - interval / 2);
+      turn = skew.turnBeyond(at, next, 1, end - 1 - at);
+    }
+    return turn;
   }
 
   private long quickest(List<Points> copies, long nanos) {

@@ -52,6 +52,7 @@ final class RolledUpParts implements Parts {
     showsPoints =
         asked.use() == Selection.Use.POINTS
             || asked.use() == Selection.Use.REMOTE_READ
+            || asked.use() == Selection.Use.REMOTE_COUNTERS
             || asked.use() == Selection.Use.REMOVAL;
     hiddenNanos = stored.laterNanos(RollupMark.Column.HIDES);
   }

@@ -1,5 +1,6 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.lsm.coding.IntList;
 import io.skerry.series.Points;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -12,18 +13,28 @@ final class Skew {
   /** The most that clocks are taken to differ by, so that a read of a fast series holds little. */
   static final int SAMPLES = 128;
 
+  /** So many shown points on each side of one must agree with its place among the copy's. */
+  private static final int WITNESSES = 24;
+
+  /** So many that disagree are no sign of skew, since one replica alone may see a brief peak. */
+  private static final int STRAYS = 2;
+
   private final ReplicaChoice choice;
   private final Points copy;
   private final Points shown;
-  private final Resets copysResets;
-  private final Resets shownResets;
+  private final BitSet resets = new BitSet();
 
   Skew(ReplicaChoice choice, Points copy, Points shown) {
     this.choice = choice;
     this.copy = copy;
     this.shown = shown;
-    copysResets = new Resets(copy);
-    shownResets = new Resets(shown);
+    for (int at = 1; at < copy.size(); at++) {
+      if (copy.kinds()[at] != Points.STRING
+          && copy.kinds()[at - 1] != Points.STRING
+          && copy.number(at) < copy.number(at - 1)) {
+        resets.set(at);
+      }
+    }
   }
 
   /**
@@ -37,27 +48,36 @@ final class Skew {
   }
 
   /**
-   * The place of the copy's last point before a reset that happened in this gap, but that it has
-   * stamped beyond the gap's outermost point {@code at}; or -1. Without that value an increase
-   * would lack what the counter gained in the gap.
+   * The place of a value for a gap's point to show in place of its own, or -1. The copy may have
+   * stamped resets that happened in this gap beyond it. The gap's outermost points then take the
+   * values around them, without which an increase would lack what the counter gained in the gap.
    *
    * @param direction leads from the point out of the gap
+   * @param further how many of the gap's points lie that way
    */
-  int peakBeyond(int at, int next, int direction) {
-    long nanos = copy.timestamps()[at];
-    int peak = sameReset(next, next, at) - 1;
-    if (peak < 0 || direction * (peak - at) <= 0 || !(copy.number(peak) > shown.number(next - 1))) {
+  int turnBeyond(int at, int next, int direction, int further) {
+    int near = further > SAMPLES ? -1 : placeOf(direction > 0 ? next : next - 1, at);
+    if (near < 0) {
       return -1;
     }
-    long gapNanos = shown.timestamps()[next] - shown.timestamps()[next - 1];
-    IntPredicate beganTheGap =
-        each ->
-            copy.number(each) <= shown.number(next - 1)
-                && copy.timestamps()[peak] - copy.timestamps()[each + 1] <= gapNanos;
-    return neverFallsUntil(
-            copy, peak, -1, nanos, each -> Math.abs(each - at) <= SAMPLES && beganTheGap.test(each))
-        ? peak
-        : -1;
+    int far = placeOf(direction > 0 ? next - 1 : next, at);
+    int first = direction > 0 ? Math.max(at, far + 1) : near + 1;
+    int last = direction > 0 ? near : far < 0 ? at : Math.min(at, far);
+    IntList turns = new IntList();
+    for (int reset = resets.nextSetBit(first + 1); reset >= 0 && reset <= last + 1; ) {
+      int following = resets.nextSetBit(reset + 1);
+      int top = following < 0 || following > last + 1 ? last + 1 : following - 1;
+      turns.add(reset - 1);
+      if (reset <= last && copy.number(top) >= copy.number(reset - 1)) {
+        turns.add(reset);
+      }
+      reset = following;
+    }
+    if (further >= turns.size()) {
+      return -1;
+    }
+    int turn = turns.get(direction > 0 ? turns.size() - 1 - further : further);
+    return direction * (turn - at) > 0 ? turn : -1;
   }
 
   /**
@@ -83,112 +103,80 @@ final class Skew {
             || neverFallsUntil(shown, edge, -direction, nanos, hadValue));
   }
 
-  /**
-   * The same beside a real reset, which the shown points have outside the gap. The point is out of
-   * order if it is on the other side of the reset than the edge, or on the same side with a value
-   * that makes a fall.
-   */
+  /** The same beside real resets: by the values, the point was taken outside the gap. */
   private boolean repeatsReset(int at, int edge, int direction) {
-    BitSet falls = shownResets.places;
-    int reset =
-        sameReset(
-            direction > 0 ? falls.previousSetBit(edge) : falls.nextSetBit(edge + 1), edge, at);
-    if (reset < 0
-        || !isNumberInReach(shown, edge, copy.timestamps()[at])
-        || copy.kinds()[at] == Points.STRING) {
-      return false;
-    }
-    int after = Timelines.firstFrom(copy, shown.timestamps()[edge]);
-    if (Math.abs(after - at) <= SAMPLES
-        && isNumberInReach(copy, after - 1, copy.timestamps()[at])
-        && isNumberInReach(copy, after, copy.timestamps()[at])
-        && copy.number(after - 1) <= shown.number(edge)
-        && shown.number(edge) <= copy.number(after)) {
-      // The replicas agree at the edge, so no skew parts them.
-      return false;
-    }
-    BitSet own = copysResets.places;
-    int nearest = direction > 0 ? own.previousSetBit(at) : own.nextSetBit(at + 1);
-    return (at < reset) == (direction > 0)
-        || (nearest == reset && direction * (shown.number(edge) - copy.number(at)) > 0);
+    int place = placeOf(edge, at);
+    return place >= 0 && (at <= place) == (direction > 0);
   }
 
   /**
-   * The copy's place for one of the shown resets, or -1. Two resets are one if each is the other's
-   * nearest, and they overlap in time, or else fall from like values that both replicas had
-   * watched.
+   * The copy's last point that was taken before a shown one, or -1. It is the nearest in time at
+   * which both replicas' values are those of one counter. It is sought only beside a reset.
    */
-  private int sameReset(int shownReset, int edge, int at) {
+  private int placeOf(int edge, int at) {
     long nanos = copy.timestamps()[at];
-    if (!shownResets.has(shownReset, edge, nanos)) {
+    int reset = resets.nextSetBit(Math.max(0, at - SAMPLES));
+    while (reset >= 0 && reset <= at + SAMPLES && !isStepInReach(reset - 1, at)) {
+      reset = resets.nextSetBit(reset + 1);
+    }
+    if (!isStepInReach(reset - 1, at) || !isNumberInReach(shown, edge, nanos)) {
       return -1;
     }
-    int reset = copysResets.nearestTo(shown, shownReset, at, nanos);
-    if (reset < 0 || shownResets.nearestTo(copy, reset, edge, nanos) != shownReset) {
+    int byTime = Timelines.firstFrom(copy, shown.timestamps()[edge]) - 1;
+    if (Math.abs(byTime - at) > SAMPLES) {
       return -1;
     }
-    double peak = copy.number(reset - 1);
-    double shownPeak = shown.number(shownReset - 1);
-    boolean same =
-        copysResets.nanosBetween(reset, shown, shownReset) <= 0
-            || (Math.max(peak, shownPeak) <= 2 * Math.min(peak, shownPeak)
-                && copysResets.wasSendingBy(shown.timestamps()[shownReset], at, nanos)
-                && shownResets.wasSendingBy(copy.timestamps()[reset], edge, nanos));
-    return same ? reset : -1;
+    for (int tried = 0; tried <= 2 * SAMPLES; tried++) {
+      int place = byTime + (tried % 2 == 0 ? -tried / 2 : (tried + 1) / 2);
+      if (isStepInReach(place, at)
+          && passes(place, shown.number(edge))
+          && agree(edge, place, at, Math.abs(place - byTime) <= 1 ? STRAYS : 0)) {
+        return place;
+      }
+    }
+    return -1;
   }
 
-  /**
-   * The places of the points that fall. Only those count that are in reach of the judged time, and
-   * within {@link #SAMPLES} of a place beside it.
-   */
-  private final class Resets {
-    private final Points points;
-    private final BitSet places = new BitSet();
-
-    Resets(Points points) {
-      this.points = points;
-      for (int at = 1; at < points.size(); at++) {
-        if (points.kinds()[at] != Points.STRING
-            && points.kinds()[at - 1] != Points.STRING
-            && points.number(at) < points.number(at - 1)) {
-          places.set(at);
+  /** Whether the copy passes each value near a shown point in time, if that is at this place. */
+  private boolean agree(int edge, int place, int at, int straysMax) {
+    int strays = 0;
+    for (int each = edge - WITNESSES; each <= edge + WITNESSES; each++) {
+      if (isNumberInReach(shown, each, copy.timestamps()[at])) {
+        long later = shown.timestamps()[each] - shown.timestamps()[edge];
+        int step = Timelines.firstFrom(copy, copy.timestamps()[place] + later) - 2;
+        int last = Timelines.firstFrom(copy, copy.timestamps()[place + 1] + later);
+        while (step <= last && isWatched(step, at) && !passes(step, shown.number(each))) {
+          step++;
+        }
+        if (step > last && ++strays > straysMax) {
+          return false;
         }
       }
     }
+    return true;
+  }
 
-    boolean has(int reset, int near, long nanos) {
-      return reset > 0
-          && places.get(reset)
-          && Math.abs(reset - near) <= SAMPLES
-          && choice.isInReach(points, reset - 1, nanos)
-          && choice.isInReach(points, reset, nanos);
-    }
+  /** In a longer step than those beside it, the copy may have missed any number of resets. */
+  private boolean isWatched(int step, int at) {
+    long[] times = copy.timestamps();
+    return isStepInReach(step - 1, at)
+        && isStepInReach(step + 1, at)
+        && times[step + 1] - times[step]
+            < 2 * Math.min(times[step] - times[step - 1], times[step + 2] - times[step + 1]);
+  }
 
-    int nearestTo(Points other, int othersReset, int near, long nanos) {
-      int nearest = -1;
-      for (int each = places.nextSetBit(Math.max(0, near - SAMPLES));
-          each >= 0 && each <= near + SAMPLES;
-          each = places.nextSetBit(each + 1)) {
-        if (has(each, near, nanos)
-            && (nearest < 0
-                || nanosBetween(each, other, othersReset)
-                    < nanosBetween(nearest, other, othersReset))) {
-          nearest = each;
-        }
-      }
-      return nearest;
-    }
+  /** Whether the counter can have had a value between a point of the copy and its next. */
+  private boolean passes(int step, double value) {
+    boolean above = copy.number(step) <= value;
+    boolean below = value <= copy.number(step + 1);
+    return resets.get(step + 1) ? above || below : above && below;
+  }
 
-    /** Between the steps in which two resets happened. It is negative if they overlap. */
-    long nanosBetween(int reset, Points other, int othersReset) {
-      return Math.max(points.timestamps()[reset - 1], other.timestamps()[othersReset - 1])
-          - Math.min(points.timestamps()[reset], other.timestamps()[othersReset]);
-    }
-
-    boolean wasSendingBy(long byNanos, int near, long nanos) {
-      int before = Math.min(Timelines.firstFrom(points, byNanos) - 1, near);
-      return near - before <= SAMPLES && choice.isInReach(points, before, nanos);
-    }
+  private boolean isStepInReach(int step, int at) {
+    long nanos = copy.timestamps()[at];
+    return Math.abs(step - at) <= SAMPLES
+        && isNumberInReach(copy, step, nanos)
+        && isNumberInReach(copy, step + 1, nanos);
   }
 
   /** Whether a walk from a point finds what it seeks before it finds a fall, or goes too far. */

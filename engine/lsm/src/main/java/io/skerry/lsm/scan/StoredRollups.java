@@ -52,7 +52,8 @@ final class StoredRollups {
 
   static Set<Column> neededBy(Selection.Use use) {
     return switch (use) {
-      case POINTS, REMOVAL, REMOTE_READ, INSTANTS, TRENDS -> EnumSet.of(Column.LAST);
+      case POINTS, REMOVAL, REMOTE_READ, REMOTE_COUNTERS, INSTANTS, TRENDS ->
+          EnumSet.of(Column.LAST);
       case COUNTERS -> EnumSet.of(Column.LAST, Column.FALLS);
       case SUMS -> EnumSet.of(Column.SUM);
       case MINIMA -> EnumSet.of(Column.MIN);

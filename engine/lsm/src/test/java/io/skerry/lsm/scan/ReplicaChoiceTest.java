@@ -1,6 +1,7 @@
 package io.skerry.lsm.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.series.Points;
@@ -8,7 +9,9 @@ import io.skerry.series.Selection.Use;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +54,36 @@ class ReplicaChoiceTest {
       }
     }
     assertThat(wrong.stream().limit(5)).as("%d in all", wrong.size()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 30, 60, 300, 1500})
+  void quickRestartsNeverAddTheCountersOldValueAtAnySkew(int skewMax) {
+    Random random = new Random(skewMax);
+    for (int round = 0; round < 500; round++) {
+      int skew = random.nextInt(-skewMax, skewMax + 1);
+      int gapEnd = 3000 + 15 * random.nextInt(1, 20);
+      NavigableSet<Integer> starts = new TreeSet<>(List.of(-1_000_000));
+      starts.add(random.nextInt(2850 - skewMax, gapEnd + 50 + skewMax));
+      for (int more = random.nextInt(1, 3); more > 0; more--) {
+        starts.add(starts.last() + random.nextInt(35, 200));
+      }
+      IntUnaryOperator counter = second -> second - starts.headSet(second).last();
+      Points a = points(every(15, 0, 6000).filter(at -> at < 3000 || at >= gapEnd), counter);
+      Points b =
+          points(every(15, 15 + random.nextInt(15), 5970), at -> counter.applyAsInt(at - skew));
+      Points joined = join(Use.COUNTERS, new Points(), a, b);
+      double increase = 0;
+      for (int at = 1; at < joined.size(); at++) {
+        increase +=
+            joined.number(at)
+                - (joined.number(at) < joined.number(at - 1) ? 0 : joined.number(at - 1));
+      }
+      // What the target counted between its restarts may be lost, or count twice.
+      assertThat(increase)
+          .as("skew %d, gap to %d, starts %s", skew, gapEnd, starts)
+          .isCloseTo(5985, within(starts.last() - starts.tailSet(0).first() + 45.0));
+    }
   }
 
   @Test

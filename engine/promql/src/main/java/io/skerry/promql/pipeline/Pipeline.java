@@ -67,13 +67,16 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
   }
 
   /**
-   * What it makes of the stored points. Only a remote read asks for the latest, and gives them raw.
+   * What it makes of the stored points. Only a remote read asks for the latest or a rate, and gives
+   * them raw.
    */
   public Selection.Use use() {
     if (output instanceof RawPoints) {
       return source.function() == RangeFunction.LATEST
           ? Selection.Use.REMOTE_READ
-          : Selection.Use.POINTS;
+          : source.function().use().isOfCounters()
+              ? Selection.Use.REMOTE_COUNTERS
+              : Selection.Use.POINTS;
     }
     return source.function().use();
   }
