@@ -4,6 +4,7 @@ import io.skerry.lsm.coding.IntList;
 import io.skerry.series.Points;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Tells a counter's reset from replicas' clocks that are many intervals apart. A gauge can look the
@@ -41,10 +42,7 @@ final class Skew {
    * Judges the copy's point that lies between the shown points {@code next - 1} and {@code next}.
    */
   boolean fakesReset(int at, int next) {
-    return fallsAcross(at, next - 1, 1)
-        || fallsAcross(at, next, -1)
-        || repeatsReset(at, next - 1, 1)
-        || repeatsReset(at, next, -1);
+    return isOutOfOrder(at, next - 1, 1) || isOutOfOrder(at, next, -1);
   }
 
   /**
@@ -64,10 +62,12 @@ final class Skew {
     int first = direction > 0 ? Math.max(at, far + 1) : near + 1;
     int last = direction > 0 ? near : far < 0 ? at : Math.min(at, far);
     IntList turns = new IntList();
-    for (int reset = resets.nextSetBit(first + 1); reset >= 0 && reset <= last + 1; ) {
+    for (int reset = resets.nextSetBit(first); reset >= 0 && reset <= last + 1; ) {
       int following = resets.nextSetBit(reset + 1);
       int top = following < 0 || following > last + 1 ? last + 1 : following - 1;
-      turns.add(reset - 1);
+      if (reset > first) {
+        turns.add(reset - 1);
+      }
       if (reset <= last && copy.number(top) >= copy.number(reset - 1)) {
         turns.add(reset);
       }
@@ -103,10 +103,9 @@ final class Skew {
             || neverFallsUntil(shown, edge, -direction, nanos, hadValue));
   }
 
-  /** The same beside real resets: by the values, the point was taken outside the gap. */
-  private boolean repeatsReset(int at, int edge, int direction) {
+  private boolean isOutOfOrder(int at, int edge, int direction) {
     int place = placeOf(edge, at);
-    return place >= 0 && (at <= place) == (direction > 0);
+    return place < 0 ? fallsAcross(at, edge, direction) : (at <= place) == (direction > 0);
   }
 
   /**
@@ -126,29 +125,51 @@ final class Skew {
     if (Math.abs(byTime - at) > SAMPLES) {
       return -1;
     }
+    long edgeNanos = shown.timestamps()[edge];
+    // In a gap of the copy's own, the counter may have had any value.
+    if (isStepInReach(byTime, at)
+        && !isWatched(byTime, at)
+        && IntStream.of(byTime - 1, byTime + 1)
+            .noneMatch(
+                step ->
+                    isStepInReach(step, at)
+                        && !resets.get(step + 1)
+                        && passes(step, shown.number(edge)))
+        && agree(edge, new Guess(edgeNanos, edgeNanos, 0, STRAYS), at)) {
+      return byTime;
+    }
     for (int tried = 0; tried <= 2 * SAMPLES; tried++) {
       int place = byTime + (tried % 2 == 0 ? -tried / 2 : (tried + 1) / 2);
-      if (isStepInReach(place, at)
-          && passes(place, shown.number(edge))
-          && agree(edge, place, at, Math.abs(place - byTime) <= 1 ? STRAYS : 0)) {
-        return place;
+      if (isStepInReach(place, at) && passes(place, shown.number(edge))) {
+        int strays = Math.abs(place - byTime) <= 1 ? STRAYS : 0;
+        if (agree(
+            edge,
+            new Guess(copy.timestamps()[place], copy.timestamps()[place + 1], 1, strays),
+            at)) {
+          return place;
+        }
       }
     }
     return -1;
   }
 
-  /** Whether the copy passes each value near a shown point in time, if that is at this place. */
-  private boolean agree(int edge, int place, int at, int straysMax) {
+  /**
+   * The times by the copy's clock between which a shown point was taken, and the errors allowed.
+   */
+  private record Guess(long fromNanos, long toNanos, int slackSteps, int straysMax) {}
+
+  /** Whether the copy passes the values around a shown point when a guess says that it should. */
+  private boolean agree(int edge, Guess guess, int at) {
     int strays = 0;
     for (int each = edge - WITNESSES; each <= edge + WITNESSES; each++) {
       if (isNumberInReach(shown, each, copy.timestamps()[at])) {
         long later = shown.timestamps()[each] - shown.timestamps()[edge];
-        int step = Timelines.firstFrom(copy, copy.timestamps()[place] + later) - 2;
-        int last = Timelines.firstFrom(copy, copy.timestamps()[place + 1] + later);
+        int step = Timelines.firstFrom(copy, guess.fromNanos + later) - 1 - guess.slackSteps;
+        int last = Timelines.firstFrom(copy, guess.toNanos + later) - 1 + guess.slackSteps;
         while (step <= last && isWatched(step, at) && !passes(step, shown.number(each))) {
           step++;
         }
-        if (step > last && ++strays > straysMax) {
+        if (step > last && ++strays > guess.straysMax) {
           return false;
         }
       }

@@ -1,7 +1,6 @@
 package io.skerry.lsm.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.series.Points;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,11 +79,21 @@ class ReplicaChoiceTest {
             joined.number(at)
                 - (joined.number(at) < joined.number(at - 1) ? 0 : joined.number(at - 1));
       }
-      // What the target counted between its restarts may be lost, or count twice.
+      // Each restart hides up to a step, and a life of a few scrapes may count twice.
       assertThat(increase)
           .as("skew %d, gap to %d, starts %s", skew, gapEnd, starts)
-          .isCloseTo(5985, within(starts.last() - starts.tailSet(0).first() + 45.0));
+          .isBetween(5985.0 - 90, 5985.0 + 60);
     }
+  }
+
+  @Test
+  void aRestartInBothReplicasGapsHidesNoSampleBeforeIt() {
+    IntPredicate isUp = at -> at < 460 || (490 <= at && at < 510) || at >= 531;
+    IntUnaryOperator counter = at -> at - (at >= 531 ? 531 : at >= 490 ? 490 : 0);
+    Points a = points(every(15, 7, 900).filter(isUp).filter(at -> at < 390 || at > 525), counter);
+    Points b = points(every(15, 5, 900).filter(isUp), counter);
+    assertThat(seconds(join(Use.COUNTERS, new Points(), a, b)))
+        .isEqualTo(seconds(join(Use.POINTS, new Points(), a, b)));
   }
 
   @Test
