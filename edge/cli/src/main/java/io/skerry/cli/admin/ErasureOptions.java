@@ -19,8 +19,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What a restore is told about later erasures, and what it says of them. */
 final class ErasureOptions {
-  private static final int MAX_NAMED_DELETES = 20;
-
   @Option(
       names = "--erasures-from",
       paramLabel = "STORE",
@@ -149,17 +147,21 @@ final class ErasureOptions {
                     + describe(plain)));
   }
 
-  /** A line for each of the newest. */
+  /** A line for each. */
   private static String describe(List<AuditLine> deletes) {
-    int omitted = Math.max(0, deletes.size() - MAX_NAMED_DELETES);
-    StringBuilder text = new StringBuilder(omitted == 0 ? "" : "\n  " + omitted + " earlier ones");
-    for (AuditLine line : deletes.subList(omitted, deletes.size())) {
+    StringBuilder text = new StringBuilder();
+    for (AuditLine line : deletes) {
+      AuditLine.Masked deleted = line.deleted().orElseThrow();
       text.append(
           "\n  %d, asked for at %s: %s"
               .formatted(
-                  line.id(),
-                  Instant.ofEpochMilli(line.askedAtMillis()),
-                  line.deleted().orElseThrow().selectors()));
+                  line.id(), Instant.ofEpochMilli(line.askedAtMillis()), deleted.selectors()));
+      if (deleted.minNanos() > Long.MIN_VALUE) {
+        text.append(" from ").append(Instant.EPOCH.plusNanos(deleted.minNanos()));
+      }
+      if (deleted.maxNanos() < Long.MAX_VALUE) {
+        text.append(" through ").append(Instant.EPOCH.plusNanos(deleted.maxNanos()));
+      }
     }
     return text.toString();
   }
