@@ -8,10 +8,10 @@ import io.skerry.lsm.cache.CachedObjects;
 import io.skerry.lsm.cache.DiskCache;
 import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.file.FileImage;
+import io.skerry.lsm.scan.DeleteReach;
 import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.lsm.scan.PointsBeneath;
 import io.skerry.lsm.scan.Source;
-import io.skerry.lsm.scan.Twins;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.RequiredLabels;
 import io.skerry.series.ScanGuard;
@@ -206,14 +206,14 @@ public final class FileStore {
    * Blocks.
    */
   public Rewrites rewritesBeneath(
-      Deletion deletion, Duration pairReach, List<FileInfo> regionFiles, Erasures erasures) {
-    List<FileInfo> inRange = searchedBy(deletion, pairReach, regionFiles);
+      Deletion deletion, DeleteReach reach, List<FileInfo> regionFiles, Erasures erasures) {
+    List<FileInfo> inRange = searchedBy(deletion, reach, regionFiles);
     List<Supplier<Source>> sources = new ArrayList<>();
     for (FileInfo file : inRange) {
       Erasure erasure = erasures.of(file, Long.MIN_VALUE, Long.MAX_VALUE);
       sources.add(() -> ErasingSource.of(files.source(file), erasure));
     }
-    var beneath = new PointsBeneath(deletion, sources, pairReach.toNanos(), mergeHeapBytes);
+    var beneath = new PointsBeneath(deletion, sources, reach, mergeHeapBytes);
     Set<FileInfo> holders =
         IntStream.range(0, inRange.size())
             .filter(beneath::mayBeIn)
@@ -228,19 +228,15 @@ public final class FileStore {
     return new Rewrites(rewrites, beneath.areAll());
   }
 
-  /**
-   * The files that {@link #rewritesBeneath} reads.
-   *
-   * @param pairReach zero in a cluster with no HA pairs
-   */
+  /** The files that {@link #rewritesBeneath} reads. */
   public static List<FileInfo> searchedBy(
-      Deletion deletion, Duration pairReach, List<FileInfo> files) {
-    Predicate<FileInfo> inRange = file -> file.overlaps(deletion.minNanos(), deletion.maxNanos());
+      Deletion deletion, DeleteReach reach, List<FileInfo> files) {
+    long from = reach.bucketStart(deletion.minNanos());
+    long to = reach.bucketEnd(deletion.maxNanos());
+    Predicate<FileInfo> inRange = file -> file.overlaps(from, to);
     boolean byReplica = deletion.isByReplica();
-    List<Twins> ends =
-        files.stream().anyMatch(inRange)
-            ? Twins.atEndsOf(deletion, pairReach.toNanos())
-            : List.of();
+    List<DeleteReach.End> ends =
+        files.stream().anyMatch(inRange) ? reach.endsOf(deletion) : List.of();
     return files.stream()
         .filter(
             file ->

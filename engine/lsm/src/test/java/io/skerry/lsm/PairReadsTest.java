@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.scan.DeleteReach;
 import io.skerry.lsm.scan.Overwritten;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
@@ -474,13 +475,35 @@ final class PairReadsTest {
     flush();
     Deletion deletion = deletionOf(from * SECOND, to * SECOND);
     var erasures = new Erasures(Cutoffs.NONE, tombstones);
-    assertThat(store.rewritesBeneath(deletion, declared, files, erasures).list()).isEmpty();
+    assertThat(
+            store
+                .rewritesBeneath(deletion, new DeleteReach(declared.toNanos(), 0), files, erasures)
+                .list())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 2})
+  void aDeletedCorrectionUncoversNoTwin(int offset) throws IOException {
+    withClaims = false;
+    for (int scrape = 0; scrape < 10; scrape++) {
+      write("a", 15 * scrape, scrape == 5 ? 9999 : 1);
+      write("b", 15 * scrape + offset, scrape == 5 ? 9999 : 1);
+    }
+    write("", 75, 1);
+    flush();
+    dropTwins(deletionOf(75 * SECOND, 75 * SECOND));
+    delete(75 * SECOND, 75 * SECOND);
+    assertThat(shown().values()).hasSize(9).containsOnly(1.0);
   }
 
   private void dropTwins(Deletion deletion) throws IOException {
     var erasures = new Erasures(Cutoffs.NONE, tombstones);
     for (Compaction rewrite :
-        store.rewritesBeneath(deletion, declared, List.copyOf(files), erasures).list()) {
+        store
+            .rewritesBeneath(
+                deletion, new DeleteReach(declared.toNanos(), 0), List.copyOf(files), erasures)
+            .list()) {
       Merge merge = store.merge(rewrite);
       while (!merge.isDone()) {
         var _ = merge.writeNext("m" + written++);

@@ -73,7 +73,7 @@ final class Deleter {
     if (leader
         .checkpointer()
         .deletes()
-        .begin(delete, acknowledged, services.removals().twinsReach())) {
+        .begin(delete, acknowledged, services.removals().deleteReach())) {
       leader.flushThrough(acknowledged);
       leader.checkpointer().publish();
     }

@@ -166,7 +166,11 @@ class BackupScanTest implements BackupScan.Sink {
   public void finish() {}
 
   private static AuditLine delete(long id, Matcher matcher, long fromNanos) {
-    var deletion = new Deletion(List.of(Selector.of(List.of(matcher))), fromNanos, Long.MAX_VALUE);
+    return delete(id, Selector.of(List.of(matcher)), fromNanos);
+  }
+
+  private static AuditLine delete(long id, Selector selector, long fromNanos) {
+    var deletion = new Deletion(List.of(selector), fromNanos, Long.MAX_VALUE);
     return AuditLine.ofDelete(
         new Deletes.Delete(id, id, id, deletion, Deletes.Reach.EVERYWHERE), "", "salt");
   }

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
@@ -22,7 +23,8 @@ import java.util.stream.Stream;
 /**
  * What the points of a delete by replica have {@linkplain Overwritten overwritten} in the copies
  * that it spares. Left in place, such a value would show again, and a void would keep its series'
- * labels stored. Of any other delete, these are the {@link Twins}.
+ * labels stored. Of any other delete, these are the {@link Twins}, and the rest of its {@link
+ * CutBuckets}.
  */
 public final class PointsBeneath implements TakenPoints {
   private static final int HEAP_PER_COPY = 200;
@@ -34,12 +36,12 @@ public final class PointsBeneath implements TakenPoints {
 
   /** Searches sources that come oldest first. Blocks. */
   public PointsBeneath(
-      Deletion deletion, List<Supplier<Source>> sources, long reachNanos, long heapBytes) {
+      Deletion deletion, List<Supplier<Source>> sources, DeleteReach reach, long heapBytes) {
     heapBytesLeft = heapBytes;
     deleted = deletion.compile();
     for (Selection each : deleted) {
       if (!each.namesReplica()) {
-        Twins.atEndsOf(deletion, reachNanos).forEach(end -> search(end, each, sources, reachNanos));
+        reach.endsOf(deletion).forEach(end -> search(deletion, end, each, sources, reach));
         continue;
       }
       var points =
@@ -56,18 +58,29 @@ public final class PointsBeneath implements TakenPoints {
   }
 
   private void search(
-      Twins end, Selection series, List<Supplier<Source>> sources, long reachNanos) {
+      Deletion deletion,
+      DeleteReach.End end,
+      Selection series,
+      List<Supplier<Source>> sources,
+      DeleteReach reach) {
+    var twins = new Twins(deletion, end.isStart(), reach.pairNanos());
     Overwritten.forEach(
         sources,
         new Selection(series.matchers(), end.minNanos(), end.maxNanos(), Selection.Need.ALL_POINTS),
-        reachNanos,
-        marks -> marks.size() > 1,
+        reach.pairNanos(),
+        marks -> marks.size() > 1 || reach.coarsestMillis() > 0,
         cursor ->
             (key, copies, sourceOf) -> {
-              end.find(
-                  cursor,
-                  copies,
-                  (mark, nanos) -> add(keyOf(key, mark), new long[] {nanos, nanos}));
+              var cut = new CutBuckets(deletion, end.isStart(), key, copies);
+              cut.left().forEach((mark, bounds) -> add(keyOf(key, mark), bounds));
+              if (reach.pairNanos() > 0) {
+                ObjLongConsumer<Slice> sink =
+                    (mark, nanos) -> add(keyOf(key, mark), new long[] {nanos, nanos});
+                twins.find(cursor, copies, sink);
+                for (long nanos : cut.hiddenNanos().tailSet(deletion.maxNanos(), false)) {
+                  Twins.ofBucket(cursor, copies, nanos, reach.pairNanos(), sink);
+                }
+              }
               return noteHolders(key, copies, sourceOf);
             });
   }
@@ -83,7 +96,8 @@ public final class PointsBeneath implements TakenPoints {
   /** Returns whether the search may go on. */
   private boolean noteHolders(
       SeriesKey series, Copies copies, ToIntFunction<Copies.Piece> sourceOf) {
-    copies.pieces().stream()
+    copies
+        .piecesAndRollups()
         .filter(piece -> mayHoldAny(series, piece))
         .mapToInt(sourceOf)
         .forEach(holders::set);

@@ -1,7 +1,9 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.Column;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.Values;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -14,43 +16,44 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The <i>twin</i> of a deleted sample is another replica's sample of that scrape, which lies just
  * outside the delete's range. A replica hid it, and it would show once the range is gone.
  */
-public final class Twins {
+final class Twins {
   private final Deletion deletion;
   private final long edgeNanos;
   private final boolean atStart;
   private final long reachNanos;
 
-  private Twins(Deletion deletion, boolean atStart, long reachNanos) {
+  Twins(Deletion deletion, boolean atStart, long reachNanos) {
     this.deletion = deletion;
     this.atStart = atStart;
     this.reachNanos = reachNanos;
     edgeNanos = atStart ? deletion.minNanos() : deletion.maxNanos();
   }
 
-  /** Those at each end of a delete. With no reach there are none. */
-  public static List<Twins> atEndsOf(Deletion deletion, long reachNanos) {
-    List<Twins> ends = new ArrayList<>();
-    if (reachNanos > 0 && deletion.minNanos() > Long.MIN_VALUE) {
-      ends.add(new Twins(deletion, true, reachNanos));
+  /** Reports the replicas' samples at a time that a deleted bucket hid, and their own twins. */
+  static void ofBucket(
+      MergingCursor cursor,
+      Copies copies,
+      long nanos,
+      long reachNanos,
+      ObjLongConsumer<Slice> sink) {
+    for (var copy : copies.stored().tailMap(Slice.EMPTY, false).entrySet()) {
+      var there =
+          new Windows(
+              Stretch.within(copy.getValue(), nanos, nanos), Copies.WINDOW_POINTS, ScanGuard.NONE);
+      if (!ReplicaMarks.isClaim(copy.getKey()) && there.next(new Column(false))) {
+        sink.accept(copy.getKey(), nanos);
+      }
     }
-    if (reachNanos > 0 && deletion.maxNanos() < Long.MAX_VALUE) {
-      ends.add(new Twins(deletion, false, reachNanos));
-    }
-    return ends;
-  }
-
-  /** The first time that bears on them. */
-  public long minNanos() {
-    return Timelines.before(edgeNanos, (atStart ? 2 : 1) * reachNanos);
-  }
-
-  public long maxNanos() {
-    return Timelines.after(edgeNanos, (atStart ? 1 : 2) * reachNanos);
+    var scrape = new Deletion(List.of(), nanos, nanos);
+    new Twins(scrape, true, reachNanos).find(cursor, copies, sink);
+    new Twins(scrape, false, reachNanos).find(cursor, copies, sink);
   }
 
   /** Reports the mark and the time of each in the cursor's series. */
@@ -64,13 +67,13 @@ public final class Twins {
     after.replaceAll((_, copy) -> without(copy, deletion.minNanos(), deletion.maxNanos()));
     for (Slice mark : before.keySet().stream().skip(2).toList()) {
       List<Stretch> copy = after.getOrDefault(mark, List.of());
-      OptionalLong nearest = nearestOutside(cursor, copy);
+      OptionalLong nearest = nearestOutside(copy);
       if (nearest.isPresent()) {
         long nanos = nearest.getAsLong();
         if (shows(cursor, after, nanos)
             && !shows(cursor, before, nanos)
             && !shows(cursor, ofReplicas, nanos)
-            && isOfDeletedScrape(cursor, ofReplicas, mark, nanos)) {
+            && isOfDeletedScrape(ofReplicas, mark, nanos)) {
           sink.accept(mark, nanos);
           after.put(mark, without(copy, nanos, nanos));
         }
@@ -83,13 +86,12 @@ public final class Twins {
    * within half of the shortest step around, and there must be steps to go by.
    */
   private boolean isOfDeletedScrape(
-      MergingCursor cursor, NavigableMap<Slice, List<Stretch>> copies, Slice mark, long nanos) {
+      NavigableMap<Slice, List<Stretch>> copies, Slice mark, long nanos) {
     long nearest = Timelines.FAR;
     LongSummaryStatistics steps = new LongSummaryStatistics();
     for (Map.Entry<Slice, List<Stretch>> copy : copies.entrySet()) {
-      Points samples = samplesAtEdge(cursor, copy.getValue());
-      long[] times = samples.timestamps();
-      for (int at = 0; at < samples.size(); at++) {
+      long[] times = scrapesAtEdge(copy.getValue());
+      for (int at = 0; at < times.length; at++) {
         if (at > 0) {
           steps.accept(times[at] - times[at - 1]);
         }
@@ -103,24 +105,26 @@ public final class Twins {
     return steps.getCount() > 1 && 2 * nearest <= steps.getMin();
   }
 
-  private Points samplesAtEdge(MergingCursor cursor, List<Stretch> copy) {
+  /** A void counts, since its replica took that scrape. */
+  private long[] scrapesAtEdge(List<Stretch> copy) {
     var choice = new ReplicaChoice(reachNanos, Selection.Use.POINTS);
-    NavigableMap<Slice, List<Stretch>> alone = new TreeMap<>(Slice::compare);
-    alone.put(Slice.EMPTY, new Margins(ScanGuard.NONE).narrow(copy, choice, edgeNanos, edgeNanos));
-    Points near = new Points();
-    cursor.joined(alone, Selection.of()).next(near);
-    return Timelines.only(near, at -> !near.isStaleMarker(at));
+    List<Stretch> near = new Margins(ScanGuard.NONE).narrow(copy, choice, edgeNanos, edgeNanos);
+    Column points = new Column(false);
+    new Windows(near, Integer.MAX_VALUE, ScanGuard.NONE).next(points);
+    return IntStream.range(0, points.size())
+        .filter(
+            at -> points.tags()[at] != Values.DOUBLE || points.numbers()[at] != Points.STALE_BITS)
+        .mapToLong(at -> points.times()[at])
+        .toArray();
   }
 
-  private OptionalLong nearestOutside(MergingCursor cursor, List<Stretch> copy) {
+  private OptionalLong nearestOutside(List<Stretch> copy) {
     List<Stretch> outside =
         atStart
             ? Stretch.within(copy, Long.MIN_VALUE, edgeNanos)
             : Stretch.within(copy, edgeNanos, Long.MAX_VALUE);
-    Points samples = samplesAtEdge(cursor, outside);
-    return samples.size() == 0
-        ? OptionalLong.empty()
-        : OptionalLong.of(samples.timestamps()[atStart ? samples.size() - 1 : 0]);
+    long[] times = scrapesAtEdge(outside);
+    return atStart ? LongStream.of(times).max() : LongStream.of(times).min();
   }
 
   private static boolean shows(

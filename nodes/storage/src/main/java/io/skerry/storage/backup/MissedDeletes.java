@@ -9,23 +9,23 @@ import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.Merge;
 import io.skerry.lsm.TombstoneIndex;
+import io.skerry.lsm.scan.DeleteReach;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.services.Lineage;
-import io.skerry.storage.services.Removals;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 
 /**
- * Applies deletes to a manifest that lacks them, as the region's leader would have. For an HA pair,
- * that rewrites the files which hold what the delete would uncover. Thread-safe.
+ * Applies deletes to a manifest that lacks them, as the region's leader would have. For an HA pair
+ * or a bucket, that rewrites the files which hold what the delete would uncover or leave.
+ * Thread-safe.
  */
 final class MissedDeletes {
   /** No leader has it, and every leader sweeps away those of its files that are not listed. */
@@ -34,12 +34,12 @@ final class MissedDeletes {
   private static final int DIGEST_DIGITS = 14;
 
   private final Lineage lineage;
-  private final Duration twinsReach;
+  private final DeleteReach reach;
 
   MissedDeletes(ClusterSpec cluster, ClusterSettings settings) {
     lineage = new Lineage(cluster);
     lineage.update(settings);
-    twinsReach = Removals.twinsReach(settings);
+    reach = DeleteReach.of(settings);
   }
 
   /**
@@ -53,7 +53,7 @@ final class MissedDeletes {
     for (Delete delete : deletes) {
       while (current.lacks(delete)) {
         current =
-            !FileStore.searchedBy(delete.deletion(), twinsReach, current.files()).isEmpty()
+            !FileStore.searchedBy(delete.deletion(), reach, current.files()).isEmpty()
                 ? rewriteBeneath(delete, current, store)
                 : current.withTombstone(delete);
       }
@@ -72,7 +72,7 @@ final class MissedDeletes {
             lineage.ownership(manifest.region()));
     FileStore.Rewrites rewrites;
     try {
-      rewrites = files.rewritesBeneath(delete.deletion(), twinsReach, manifest.files(), erasures);
+      rewrites = files.rewritesBeneath(delete.deletion(), reach, manifest.files(), erasures);
     } catch (UncheckedIOException failure) {
       throw new IOException(failure.getMessage(), failure);
     }

@@ -153,7 +153,7 @@ public final class Compactor {
             .filter(each -> !turns.deleteHadLast || each.delete().id() != turns.triedDelete);
     turns.deleteHadLast = delete.isPresent();
     if (delete.isPresent()) {
-      deleteFromPairs(region, set, delete.get());
+      deleteBeneath(region, set, delete.get());
       return;
     }
     Cutoffs cutoffs = services.removals().purgeable();
@@ -212,20 +212,13 @@ public final class Compactor {
   }
 
   /**
-   * Drops what it would uncover, and with the last of that adds its tombstone. A delete by replica
-   * waits for every file. Any other tries a damaged one once, so that erasures can still finish.
+   * Drops what it would uncover or leave, and with the last of that adds its tombstone. It waits
+   * for a damaged file, which may come back.
    */
-  private void deleteFromPairs(Checkpointer region, FileSet set, RegionDeletes.Begun begun) {
+  private void deleteBeneath(Checkpointer region, FileSet set, RegionDeletes.Begun begun) {
     running.add(region);
     Delete delete = begun.delete();
-    Turns turns = region.rewriteTurns();
-    List<FileInfo> files =
-        delete.deletion().isByReplica() || turns.triedDelete != delete.id()
-            ? set.files()
-            : turns.damaged.soundRuns(set.files(), services.loop().nowNanos()).stream()
-                .flatMap(List::stream)
-                .toList();
-    turns.triedDelete = delete.id();
+    region.rewriteTurns().triedDelete = delete.id();
     Erasures erasures = erasures(region, Cutoffs.NONE);
     services
         .loop()
@@ -234,7 +227,7 @@ public final class Compactor {
             () ->
                 services
                     .files()
-                    .rewritesBeneath(delete.deletion(), begun.twinsReach(), files, erasures),
+                    .rewritesBeneath(delete.deletion(), begun.reach(), set.files(), erasures),
             rewrites -> {
               Outcome outcome =
                   _ ->

@@ -2,13 +2,12 @@ package io.skerry.storage.files;
 
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.Tombstones;
+import io.skerry.lsm.scan.DeleteReach;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.Mark;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * log entry: the checkpoint orders it among the writes, and is refused to a deposed leader.
  */
 public final class RegionDeletes {
-  record Begun(Delete delete, long afterSequence, Duration twinsReach) {
+  record Begun(Delete delete, long afterSequence, DeleteReach reach) {
     boolean needsRewrite(FileSet set) {
-      return !FileStore.searchedBy(delete.deletion(), twinsReach, set.files()).isEmpty();
+      return !FileStore.searchedBy(delete.deletion(), reach, set.files()).isEmpty();
     }
   }
 
-  private final Deque<Begun> begun = new ArrayDeque<>();
+  private final List<Begun> begun = new ArrayList<>();
   private long begunThrough;
 
   /** Those that had finished before the epoch began, although its manifest lacks them. */
@@ -73,12 +72,18 @@ public final class RegionDeletes {
   }
 
   /** Returns false if the delete was begun before. */
-  public boolean begin(Delete delete, long afterSequence, Duration twinsReach) {
+  public boolean begin(Delete delete, long afterSequence, DeleteReach reach) {
     if (delete.id() <= begunThrough) {
       return false;
     }
     begunThrough = delete.id();
-    begun.add(new Begun(delete, afterSequence, twinsReach));
+    // So a wider delete frees one that waits for a file which is lost for good.
+    begun.replaceAll(
+        each ->
+            each.reach.isAllTakenBy(delete.deletion(), each.delete.deletion())
+                ? new Begun(each.delete, each.afterSequence, DeleteReach.NONE)
+                : each);
+    begun.add(new Begun(delete, afterSequence, reach));
     return true;
   }
 

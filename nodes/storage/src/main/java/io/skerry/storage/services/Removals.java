@@ -8,6 +8,7 @@ import io.skerry.lsm.LsmSettings;
 import io.skerry.lsm.Months;
 import io.skerry.lsm.Settling;
 import io.skerry.lsm.SharedSelectors;
+import io.skerry.lsm.scan.DeleteReach;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes;
@@ -38,23 +39,17 @@ public final class Removals {
   private int stamp;
   private boolean followersMayAnswer = true;
   private Duration pairInterval = ReplicaMarks.DEFAULT_INTERVAL;
-  private Duration twinsReach = Duration.ZERO;
+  private DeleteReach deleteReach = DeleteReach.NONE;
 
-  /** How far from its ends a delete looks for an HA pair's samples: not at all without pairs. */
-  public static Duration twinsReach(ClusterSettings settings) {
-    return Duration.ofMillis(
-        settings.has(ReplicaMarks.LABEL) ? settings.get(ReplicaMarks.INTERVAL) : 0);
-  }
-
-  public Duration twinsReach() {
-    return twinsReach;
+  public DeleteReach deleteReach() {
+    return deleteReach;
   }
 
   public void update(ClusterSettings settings) {
     Retention retention = settings.get(Retention.SETTING);
     deletes = settings.get(Deletes.SETTING);
     pairInterval = Duration.ofMillis(settings.get(ReplicaMarks.INTERVAL));
-    twinsReach = twinsReach(settings);
+    deleteReach = DeleteReach.of(settings);
     policy = retention.policy();
     coarsestMillis = new RolledUpTimes(settings).coarsestMillis();
     visible = retention.visible().amongBucketsOf(coarsestMillis);

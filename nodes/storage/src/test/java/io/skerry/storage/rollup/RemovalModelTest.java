@@ -122,14 +122,14 @@ final class RemovalModelTest {
     }
   }
 
-  private void delete() {
+  private void delete() throws IOException {
     long first = anyTime();
     long last = first + pick(0, MINUTE, HOUR, 8 * HOUR);
     var dryRun = Selection.of().between(first * MILLI, last * MILLI).withUse(Selection.Use.REMOVAL);
     assertThat(export(dryRun)).isEqualTo(lastOfBuckets(each -> each.isCutBy(first, last)));
     for (String meter : List.copyOf(model.keySet())) {
       if (random.nextInt(4) == 0) {
-        region.delete(meter, first, last);
+        region.deleteAsLeader(meter, first, last, random.nextBoolean());
         remove(meter, each -> each.isCutBy(first, last));
       }
     }

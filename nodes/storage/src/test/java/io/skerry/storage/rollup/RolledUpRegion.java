@@ -18,6 +18,7 @@ import io.skerry.lsm.Months;
 import io.skerry.lsm.RollingUp;
 import io.skerry.lsm.RollupPlan;
 import io.skerry.lsm.WriteBuffer;
+import io.skerry.lsm.scan.DeleteReach;
 import io.skerry.promql.Query;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryMemory;
@@ -130,11 +131,26 @@ final class RolledUpRegion {
   }
 
   void delete(String meter, long firstMillis, long lastMillis, boolean takesWholeBuckets) {
-    var selector = Selector.of(List.of(Matcher.equal("meter", meter)));
-    var deletion =
-        new Deletion(List.of(selector), firstMillis * MILLI, lastMillis * MILLI)
-            .takingWholeBuckets(takesWholeBuckets);
+    Deletion deletion = deletionOf(meter, firstMillis, lastMillis, takesWholeBuckets);
     set = set.withDelete(set.tombstones().appliedThrough() + 1, deletion, set.serialsEnd());
+  }
+
+  /** The same, with the rewrites that a leader of this release commits with the tombstone. */
+  void deleteAsLeader(String meter, long firstMillis, long lastMillis, boolean takesWholeBuckets)
+      throws IOException {
+    Deletion deletion = deletionOf(meter, firstMillis, lastMillis, takesWholeBuckets);
+    var reach = new DeleteReach(ReplicaMarks.DEFAULT_INTERVAL.toNanos(), coarsestMillis);
+    for (Compaction each : store.rewritesBeneath(deletion, reach, set.files(), erasures()).list()) {
+      set = replaced(each, merge(each));
+    }
+    delete(meter, firstMillis, lastMillis, takesWholeBuckets);
+  }
+
+  private static Deletion deletionOf(
+      String meter, long firstMillis, long lastMillis, boolean takesWholeBuckets) {
+    var selector = Selector.of(List.of(Matcher.equal("meter", meter)));
+    return new Deletion(List.of(selector), firstMillis * MILLI, lastMillis * MILLI)
+        .takingWholeBuckets(takesWholeBuckets);
   }
 
   void rollUp(Policy policy, long clockMillis) throws IOException {

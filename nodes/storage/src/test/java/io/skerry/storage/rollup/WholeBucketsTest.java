@@ -66,6 +66,40 @@ final class WholeBucketsTest {
   }
 
   @Test
+  void aDeleteBeforeTheFinalizeTakesTheWholeOfTheBucketsThatItCuts() throws IOException {
+    writeOnes("m", START + MINUTE, START + 3 * HOUR, MINUTE);
+    writeOnes("slow", START + HOUR / 2, START + HOUR, HOUR / 2);
+    rollUpTo(HOUR);
+    region.deleteAsLeader("m", START + HOUR / 2, START + DAY, false);
+    region.deleteAsLeader("slow", START + 40 * MINUTE, START + 50 * MINUTE, false);
+    assertThat(region.listedMeters()).isEmpty();
+    region.purge();
+    assertThat(region.files()).isEmpty();
+  }
+
+  /** The delete ends so many milliseconds after the bucket's last sample. */
+  @ParameterizedTest
+  @ValueSource(longs = {-5 * HOUR, 0, 1, 999, 2500})
+  void theTwinsOfADeletedBucketGoWithIt(long beyond) throws IOException {
+    long end = NOW - DAY - 6 * HOUR;
+    for (long millis = end - HOUR; millis <= end + HOUR; millis += MINUTE) {
+      for (String meter : millis <= end ? List.of("m", "ended") : List.of("m")) {
+        region.write("kwh", meter, "a", millis, 1.0);
+        region.write("kwh", meter, "b", millis + 2000, 1.0);
+      }
+      region.write("kwh", "m", "c", millis + 4000, 1.0);
+    }
+    region.flush();
+    rollUpTo(6 * HOUR);
+    assertThat(times(Selection.of())).hasSize(61).startsWith(end, end + MINUTE);
+    region.deleteAsLeader("m", START, end + beyond, true);
+    region.deleteAsLeader("ended", START, end + beyond, true);
+    assertThat(times(Selection.of())).hasSize(60).startsWith(end + MINUTE);
+    region.purge();
+    assertThat(region.storedMeters()).containsExactly("m");
+  }
+
+  @Test
   void theLongestKeysRollUpBesideOthers() throws IOException {
     String longest = "l".repeat(Rows.MAX_KEY_BYTES - "meter".length() - 3);
     writeOnes(longest, START + MINUTE, START + HOUR, MINUTE);

@@ -196,19 +196,71 @@ final class PairsTest {
   }
 
   @Test
-  void aDeleteByReplicaSearchesAFileThatWasMissingForAWhile() {
+  void aDeleteByReplicaWaitsForAMissingFile() {
     start(1);
+    call(new AdminRequest.Split(0));
     write("", 0, 1, 1);
-    call(new AdminRequest.FlushAll());
-    String first =
-        world.store().list("regions/").stream()
-            .filter(key -> key.endsWith(".data"))
-            .findFirst()
-            .orElseThrow();
+    Runnable putBack = flushAndLoseTheFile();
     write("a", 0, 2, 1);
+    List<AdminReply> replies = ask(new Deletion(List.of(copy("a")), 0, 0));
+    assertThat(replies).isEmpty();
+    putBack.run();
+    world.runFor(ofSeconds(10));
+    assertThat(read()).isEmpty();
+  }
+
+  @Test
+  void aTwinInAMissingFileGoesWithItsDelete() {
+    Runnable putBack = loseTenScrapes();
+    ask(scrapes(4, 4));
+    putBack.run();
+    world.runFor(ofSeconds(10));
+    assertThat(read().values()).hasSize(DEVICES).containsOnly(List.of(0, 1, 2, 3, 5, 6, 7, 8, 9));
+  }
+
+  @Test
+  void aWiderDeleteFreesOneThatWaitsForALostFile() {
+    loseTenScrapes();
+    assertThat(ask(scrapes(4, 4))).isEmpty();
+    call(new AdminRequest.Delete(scrapes(-2000, 2000), Deletes.Reach.EVERYWHERE));
+  }
+
+  private static Deletion scrapes(int first, int last) {
+    return new Deletion(
+        List.of(Selector.of(List.of(Matcher.metric("kwh")))),
+        ofSeconds(15L * first).toNanos(),
+        ofSeconds(15L * last).toNanos());
+  }
+
+  /** The replies that a delete gets within ten seconds. */
+  private List<AdminReply> ask(Deletion deletion) {
+    List<AdminReply> replies = new ArrayList<>();
+    new Operator(cluster)
+        .call(new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE), replies::add);
+    world.runFor(ofSeconds(10));
+    return replies;
+  }
+
+  private Runnable loseTenScrapes() {
+    start(1);
+    call(AdminRequest.Configure.of(ReplicaMarks.LABEL, "replica"));
+    call(new AdminRequest.Split(0));
+    for (int scrape = 0; scrape < 10; scrape++) {
+      send(0, scrape);
+      send(1, scrape);
+      world.runFor(ofSeconds(1));
+    }
+    return flushAndLoseTheFile();
+  }
+
+  /** Takes each region's from the store and the caches, and returns what puts them back. */
+  private Runnable flushAndLoseTheFile() {
     call(new AdminRequest.FlushAll());
-    byte[] content = world.store().get(first).orElseThrow();
-    world.store().delete(first);
+    Map<String, byte[]> lost = new TreeMap<>();
+    world.store().list("regions/").stream()
+        .filter(key -> key.endsWith(".data"))
+        .forEach(key -> lost.put(key, world.store().get(key).orElseThrow()));
+    lost.keySet().forEach(world.store()::delete);
     for (SimHost node : world.hosts(Role.STORAGE)) {
       node.kill();
       node.disk().wipe();
@@ -216,14 +268,7 @@ final class PairsTest {
     }
     cluster.awaitReady(PATIENCE);
     world.runFor(ofSeconds(15));
-    for (int scrape = 100; scrape < 112; scrape++) {
-      write("a", scrape, 3, 1);
-      call(new AdminRequest.FlushAll());
-    }
-    world.runFor(ofSeconds(10));
-    world.store().put(first, Slice.of(content));
-    deleteCopy("a", 0, 200);
-    assertThat(read()).isEmpty();
+    return () -> lost.forEach((key, content) -> world.store().put(key, Slice.of(content)));
   }
 
   private void deleteCopy(String replica, int first, int last) {
