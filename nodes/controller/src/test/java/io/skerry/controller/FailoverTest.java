@@ -378,6 +378,25 @@ class FailoverTest {
   }
 
   @Test
+  void regionsGoBackToNodesThatReturnLateFromARestartOfEverything() {
+    var cluster = ModelCluster.running(7, 12, 3, STILL);
+    List<Integer> second = cluster.ledBy("s2");
+    List<SimHost> hosts = cluster.world.hosts();
+    hosts.removeIf(host -> host.info().role() == Role.LOG);
+    hosts.forEach(SimHost::kill);
+    List<SimHost> late = List.of(cluster.world.host("s2"), cluster.world.host("s3"));
+    hosts.removeAll(late);
+    hosts.forEach(cluster::start);
+    cluster.awaitServed(20_000);
+    assertThat(cluster.counts()).containsExactly(12, 0, 0);
+
+    late.forEach(cluster::start);
+
+    cluster.await("they are back", 20_000, () -> cluster.counts().equals(List.of(4, 4, 4)));
+    assertThat(cluster.ledBy("s2")).isEqualTo(second);
+  }
+
+  @Test
   void givesUpOnANodeThatCannotHear() {
     var cluster = ModelCluster.running(8, 12, 3, STILL);
     cluster.controllers.keySet().forEach(id -> cluster.world.network().cut(id, "s2"));

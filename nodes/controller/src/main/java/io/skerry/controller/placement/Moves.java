@@ -222,9 +222,8 @@ public final class Moves {
 
   private void track(Region region, Member target, Reason reason) {
     Member from = roster.get(region.placement.leader());
-    if (reason == Reason.DRAIN && !from.record.drained() && region.home == null) {
-      region.home = from;
-      from.away.add(region.id);
+    if (reason == Reason.DRAIN && !from.record.drained()) {
+      keepHome(region, from);
     } else if (region.home != null && (reason == Reason.OPERATOR || reason == Reason.BALANCE)) {
       forgetHome(region);
     }
@@ -242,6 +241,14 @@ public final class Moves {
             loop.wallMillis(),
             loop.nowNanos(),
             new ArrayList<>()));
+  }
+
+  /** The region goes back to this node once that is up again, unless it has a home already. */
+  static void keepHome(Region region, Member node) {
+    if (region.home == null) {
+      region.home = node;
+      node.away.add(region.id);
+    }
   }
 
   private static void forgetHome(Region region) {

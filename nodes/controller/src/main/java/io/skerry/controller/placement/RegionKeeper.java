@@ -107,6 +107,11 @@ public final class RegionKeeper {
         && joined
         && (allUp || around.liveness().ticksSinceStorageArrived() > lull)) {
       gathering = false;
+      for (Member node : roster.withRole(Role.STORAGE)) {
+        if (!node.up()) {
+          node.leads.forEach(id -> Moves.keepHome(regions.get(id), node));
+        }
+      }
       retryWanting();
     }
   }
