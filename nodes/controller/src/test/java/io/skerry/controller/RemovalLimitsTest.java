@@ -17,7 +17,9 @@ import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RetentionGaps;
 import io.skerry.series.retention.Selector;
+import io.skerry.testkit.SimHost;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -84,6 +86,33 @@ class RemovalLimitsTest {
     assertThat(deletes.purgeThrough()).isPositive();
     assertThat(((AdminReply.Failed) cluster.call(delete)).kind())
         .isEqualTo(AdminReply.Failed.Kind.UNAVAILABLE);
+  }
+
+  @Test
+  void aNewControllerDoesNotDecodeAllWaitingDeletesForEachOne() {
+    for (int delete = 0; delete < 40; delete++) {
+      List<Selector> selectors =
+          IntStream.range(delete * 500, (delete + 1) * 500)
+              .mapToObj(id -> Selector.of(List.of(Matcher.equal("id", "" + id))))
+              .toList();
+      cluster.send(
+          new AdminRequest.Delete(new Deletion(selectors, 0, 1), Deletes.Reach.EVERYWHERE));
+    }
+    cluster.run(2_000);
+    long before = bytesAllocatedIn(3_000);
+    SimHost controller = cluster.activeController();
+
+    controller.kill();
+    cluster.start(controller);
+
+    assertThat(bytesAllocatedIn(3_000)).isLessThan(4 * before);
+  }
+
+  private long bytesAllocatedIn(int millis) {
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    cluster.run(millis);
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
   @Test

@@ -6,9 +6,7 @@ import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
-import io.skerry.controller.settings.SettingsClaim;
 import io.skerry.controller.settings.SettingsKeeper;
-import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
@@ -77,7 +75,7 @@ final class Rivals {
         .map(begun::get)
         .filter(latest -> undoes(late, latest.periodMillis))
         .map(latest -> millisSinceTick(latest.tick))
-        .or(() -> millisSinceUnknown(late).filter(_ -> !settings.wasInherited(call)));
+        .or(() -> millisSinceUnknown(late).filter(_ -> !settings.inherited().has(call)));
   }
 
   private long millisSinceTick(long tick) {
@@ -102,14 +100,13 @@ final class Rivals {
   private Optional<Long> millisSinceUnknown(AdminRequest late) {
     boolean possible =
         late instanceof AdminRequest.ChangeRetention(RetentionChange change, _, _)
-            ? settings.inherited().has(SettingsClaim.SETTING)
-                && undoes(late, inheritedPeriodOf(change))
-            : settings.inherited().get(Deletes.SETTING).lastId() > 0;
+            ? settings.inherited().hadController() && undoes(late, inheritedPeriodOf(change))
+            : settings.inherited().hadDeletes();
     return possible ? Optional.of(millisSinceTick(settings.claimedAt())) : Optional.empty();
   }
 
   private long inheritedPeriodOf(RetentionChange change) {
-    Policy policy = settings.inherited().get(Retention.SETTING).policy();
+    Policy policy = settings.inherited().policy();
     return change
         .selector()
         .map(policy::periodOf)

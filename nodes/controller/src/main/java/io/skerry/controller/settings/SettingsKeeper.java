@@ -99,7 +99,7 @@ public final class SettingsKeeper {
   private boolean loaded;
   private boolean claimed;
   private long claimedAt;
-  private ClusterSettings inherited = ClusterSettings.NONE;
+  private Inheritance inherited = new Inheritance(ClusterSettings.NONE);
   private boolean superseded;
   private boolean stopped;
 
@@ -129,16 +129,9 @@ public final class SettingsKeeper {
     return claimedAt;
   }
 
-  /** The settings as they were just before they were {@link #claimed}. */
-  public ClusterSettings inherited() {
+  /** What the settings held just before they were {@link #claimed}. */
+  public Inheritance inherited() {
     return inherited;
-  }
-
-  /**
-   * Whether an earlier controller is known to have stored a call, so that its repeat does nothing.
-   */
-  public boolean wasInherited(ControlMessage.Call call) {
-    return new StoredCalls(inherited).has(call);
   }
 
   /** Why the settings are not {@link #claimed}; empty if the first attempt is still under way. */
@@ -312,7 +305,7 @@ public final class SettingsKeeper {
             stored -> {
               if (claiming) {
                 claimedAt = around.ticks().now();
-                inherited = found.get();
+                inherited = new Inheritance(found.get());
               }
               claimed = true;
               adopt(stored);
