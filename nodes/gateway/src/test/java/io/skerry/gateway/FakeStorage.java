@@ -157,7 +157,8 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             periods,
             takesNumbers,
             takesInquiries,
-            List.of()));
+            List.of(),
+            context.loop().wallMillis()));
   }
 
   private WriteMessage.Notice whoLeads(int id) {

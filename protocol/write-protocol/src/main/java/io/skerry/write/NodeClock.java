@@ -6,7 +6,8 @@ package io.skerry.write;
  * common origin, and must only run at about the same rate.
  *
  * <p>If the node's clock <i>leaps</i> ahead of the gateway's, the gateway's may have stood still,
- * as on a suspended machine. What the gateway had by then is that much older than it looks.
+ * as on a suspended machine. What the gateway had by then is that much older than it looks. Across
+ * a restart of the node, its wall clock shows the leap.
  */
 public final class NodeClock {
   /** The clocks' rates may differ by one part in this many. */
@@ -30,6 +31,10 @@ public final class NodeClock {
   private long leadNanos;
 
   private long leadHeardNanos;
+
+  /** The node's wall clock less its monotonic one; 0 if it does not tell. */
+  private long originNanos;
+
   private long leapNanos;
   private long leapHeardNanos;
 
@@ -41,9 +46,14 @@ public final class NodeClock {
     boolean comparable = known && incarnation == reply.room().incarnation();
     long gainNanos = reply.clockNanos() - nowNanos - leadNanos;
     long driftNanos = (nowNanos - leadHeardNanos) / DRIFT_DIVISOR;
-    boolean leaps = comparable && gainNanos > LEAP_NANOS + driftNanos;
+    long origin = reply.wallMillis() == 0 ? 0 : reply.wallMillis() * 1_000_000 - reply.clockNanos();
+    long missedNanos =
+        comparable
+            ? gainNanos
+            : origin == 0 || originNanos == 0 ? 0 : gainNanos + origin - originNanos;
+    boolean leaps = missedNanos > LEAP_NANOS + driftNanos;
     if (leaps) {
-      leapNanos = gainNanos + leapSince(nowNanos - KEPT_NANOS);
+      leapNanos = missedNanos + leapSince(nowNanos - KEPT_NANOS);
       leapHeardNanos = nowNanos;
     }
     if (!comparable || gainNanos >= -driftNanos) {
@@ -51,6 +61,7 @@ public final class NodeClock {
       leadHeardNanos = nowNanos;
     }
     known = true;
+    originNanos = origin;
     incarnation = reply.room().incarnation();
     readingNanos = reply.clockNanos();
     heardNanos = nowNanos;
