@@ -2,6 +2,7 @@ package io.skerry.systemtests;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Minio;
@@ -93,6 +94,11 @@ class DeploymentTest {
         "s2 serves the point", () -> curl(export, "--oauth2-bearer=" + READ).contains("[230.5]"));
     assertThat(Programs.run(skerry("status", "--url=" + gateway, "--token=" + ADMIN)))
         .containsPattern("l2 +log +up +b");
+    assertThatThrownBy(() -> Programs.run(Programs.skerry(), "status", "--url=" + gateway))
+        .hasMessageContaining("check --tls-ca");
+    String plain = "--url=" + gateway.replace("https:", "http:");
+    assertThatThrownBy(() -> Programs.run(Programs.skerry(), "status", plain))
+        .hasMessageContaining("use https://");
   }
 
   @Test
