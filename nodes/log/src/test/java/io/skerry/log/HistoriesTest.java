@@ -126,6 +126,32 @@ class HistoriesTest {
     assertThat(keepsAside("l1", 100)).isTrue();
   }
 
+  @Test
+  void soIsOneThatPartedBeforeTheTermsThatALogRemembers() {
+    var start = stop();
+    startOn(start.get("l1"), start.get("l2"), start.get("l3"));
+    write(0, 5, 100);
+    var other = stop();
+    world.store().delete(ProgressNote.key(0));
+    startOn(start.get("l1"), start.get("l2"), start.get("l3"));
+    for (int election = 0; election < 80; election++) {
+      String next = FOUNDERS.get(election % 3);
+      cluster.await(
+          next + " to lead",
+          () -> {
+            FOUNDERS.forEach(any -> cluster.transferLeader(any, 0, next));
+            return cluster.leader(0).equals(next);
+          });
+      cluster.awaitReady();
+    }
+    write(0, 8, 200);
+
+    startOn("l1", other.get("l1"));
+
+    assertEachNodeServes(0, 8, 200);
+    assertThat(keepsAside("l1", 100)).isTrue();
+  }
+
   /** Below format level 3, 0.6.0 gave a copy a temporary name, and an empty file named that. */
   @Test
   void aCopyUnderATemporaryNameOutlastsAStart() throws IOException {

@@ -10,10 +10,12 @@ import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.TopicLog;
+import io.skerry.logclient.RegionState;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -165,12 +167,27 @@ public final class Replica {
   /** Only a history that is in service, and so commits in this term, displaces another. */
   private void onSnapshot(String from, PeerMessage.InstallSnapshot install) {
     Snapshot snapshot = install.snapshot();
-    if (!snapshot.lineage().divergesFrom(log.state().lineage())) {
+    if (mayBeOfAnotherHistoryThan(snapshot)) {
+      giveWay();
+    } else if (!snapshot.lineage().divergesFrom(log.state().lineage())) {
       vouchedFor |= phase instanceof Follower && snapshot.position().index() >= log.committed();
       phase.onMessage(from, install);
     } else if (snapshot.position().term() == log.term() && !phase.sources().isEmpty()) {
       giveWay();
     }
+  }
+
+  /** Only if the snapshot would count on entries that are here does that matter. */
+  private boolean mayBeOfAnotherHistoryThan(Snapshot snapshot) {
+    if (!snapshot.lineage().hasForgotten(log.state().applied())) {
+      return false;
+    }
+    List<RegionState> own = log.state().snapshot().regions();
+    return IntStream.range(0, own.size())
+        .anyMatch(
+            place ->
+                own.get(place).nextSequence() - 1
+                    > snapshot.regions().get(place).checkpoint().sequence());
   }
 
   void onSameHistory() {

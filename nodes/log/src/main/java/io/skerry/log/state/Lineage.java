@@ -15,10 +15,15 @@ public record Lineage(List<Position> termEnds) {
 
   /** Whether the log has passed through a position. One that is too old to tell is taken as its. */
   public boolean holds(Position position) {
-    Position oldest = termEnds.getFirst();
-    return (position.term() < oldest.term() && position.index() < oldest.index())
+    return hasForgotten(position)
         || termEnds.stream()
             .anyMatch(end -> end.term() == position.term() && end.index() >= position.index());
+  }
+
+  /** Whether a position is too old to tell of which history it is. */
+  public boolean hasForgotten(Position position) {
+    Position oldest = termEnds.getFirst();
+    return position.term() < oldest.term() && position.index() < oldest.index();
   }
 
   /** Whether neither log is the beginning of the other. */
