@@ -56,6 +56,18 @@ class CommandLineTest {
   }
 
   @Test
+  void theCommandsThatLoadTablesHaveNoFixedHeap() throws Exception {
+    for (String command : List.of("force-recovery", "unflushed")) {
+      var launcher =
+          new ProcessBuilder(Programs.skerry(), command, "--version").redirectErrorStream(true);
+      launcher.environment().put("SKERRY_JAVA_OPTS", "-XX:MaxRAM=4g -XX:+PrintCommandLineFlags");
+
+      assertThat(new String(launcher.start().getInputStream().readAllBytes(), UTF_8))
+          .contains("-XX:MaxHeapSize=" + (3L << 30));
+    }
+  }
+
+  @Test
   void mistakesBeforeAnyClusterRuns() throws Exception {
     failsInOneLine("up --storgae 3", "did you mean --stor");
     failsInOneLine("up --write-buffer lots", "not a size");

@@ -62,7 +62,7 @@ final class LogExport {
             links.resolve(name.substring(prefix.length())), data.resolve(name).toAbsolutePath());
       }
       List<UnflushedEntries> chosen =
-          UnflushedEntries.load(new LocalDisk(links), cluster).stream()
+          UnflushedEntries.load(new LocalDisk(links, Files::isSymbolicLink), cluster).stream()
               .filter(entries -> entries.region() != cluster.controlRegion())
               .filter(entries -> regions.isEmpty() || regions.contains(entries.region()))
               .toList();

@@ -99,7 +99,7 @@ public final class UnflushedCommand implements Callable<Integer> {
     if (!Files.isDirectory(node.resolve("data"))) {
       throw new StartupException(node + " is not the directory of a log node");
     }
-    try (NodeFolder folder = new NodeFolder(node)) {
+    try (NodeFolder folder = NodeFolder.toRead(node)) {
       folder.checkBelongsTo(cluster.id());
       return new LogExport(objects, cluster)
           .run(node.resolve("data"), aside == null ? "" : aside + ".", regions, file);

@@ -1,6 +1,7 @@
 package io.skerry.cli.node;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.skerry.base.cluster.Incarnation;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -39,10 +41,19 @@ public final class NodeFolder implements Closeable {
 
   /** Creates the directory if needed, and locks it until this is closed or the process ends. */
   public NodeFolder(Path path) throws IOException {
+    this(path, false);
+  }
+
+  /** Holds a directory that may be on a read-only disk. */
+  public static NodeFolder toRead(Path path) throws IOException {
+    return new NodeFolder(path, Files.exists(path.resolve(LOCK)));
+  }
+
+  private NodeFolder(Path path, boolean shared) throws IOException {
     this.path = path;
     this.top = new LocalDisk(path);
-    this.lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
-    if (lock.tryLock() == null) {
+    this.lock = FileChannel.open(path.resolve(LOCK), shared ? Set.of(READ) : Set.of(CREATE, WRITE));
+    if (lock.tryLock(0, Long.MAX_VALUE, shared) == null) {
       lock.close();
       throw StartupException.passing(path + " is in use by another Skerry process");
     }

@@ -13,15 +13,23 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A directory on the real disk. */
 public final class LocalDisk implements Disk {
   private final Path directory;
   private final FileStore volume;
+  private final Predicate<Path> readOnly;
 
   /** Opens the directory, creating it durably if needed. */
   public LocalDisk(Path directory) throws IOException {
+    this(directory, _ -> false);
+  }
+
+  /** The same, with files that are opened only for reading. */
+  public LocalDisk(Path directory, Predicate<Path> readOnly) throws IOException {
+    this.readOnly = readOnly;
     this.directory = directory;
     createDurably(directory);
     this.volume = Files.getFileStore(directory);
@@ -39,7 +47,10 @@ public final class LocalDisk implements Disk {
 
   @Override
   public DiskFile open(String name) throws IOException {
-    return new LocalFile(directory.resolve(name), CREATE, READ, WRITE);
+    Path path = directory.resolve(name);
+    return readOnly.test(path)
+        ? new LocalFile(path, READ)
+        : new LocalFile(path, CREATE, READ, WRITE);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 
 /** An open file on the real disk. */
 final class LocalFile implements DiskFile {
@@ -16,10 +17,12 @@ final class LocalFile implements DiskFile {
 
   private final Path path;
   private final FileChannel channel;
+  private final boolean writable;
 
   LocalFile(Path path, OpenOption... options) throws IOException {
     this.path = path;
     this.channel = FileChannel.open(path, options);
+    writable = List.of(options).contains(StandardOpenOption.WRITE);
   }
 
   /** Makes a directory's creates, renames and deletes durable. */
@@ -59,7 +62,9 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void sync() throws IOException {
-    channel.force(false);
+    if (writable) {
+      channel.force(false);
+    }
   }
 
   @Override

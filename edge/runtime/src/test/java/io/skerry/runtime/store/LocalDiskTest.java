@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.skerry.base.env.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.channels.NonWritableChannelException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
@@ -13,6 +15,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalDiskTest {
+  @Test
+  void aReadOnlyFileIsNotOpenedForWriting(@TempDir Path directory) throws IOException {
+    Files.write(directory.resolve("file"), new byte[3]);
+
+    try (DiskFile file = new LocalDisk(directory, _ -> true).open("file")) {
+      file.sync();
+      assertThat(file.size()).isEqualTo(3);
+      assertThatThrownBy(() -> file.truncate(0)).isInstanceOf(NonWritableChannelException.class);
+    }
+  }
+
   @Test
   void anUncachedFileGivesAnyRangeOfWhatWasWritten(@TempDir Path directory) throws IOException {
     Random random = new Random(1);
