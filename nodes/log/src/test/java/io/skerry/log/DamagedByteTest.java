@@ -38,8 +38,12 @@ class DamagedByteTest {
     cluster.awaitReady();
     write(2);
     cluster.ids().forEach(cluster::restart);
-    write(28);
+    write(2);
     SimHost host = cluster.host(cluster.leader(0));
+    while (host.disk().fileNames().stream().noneMatch(name -> name.startsWith("copy-"))) {
+      write(4);
+    }
+    write(2);
     cluster.world.runFor(LogCluster.MOMENT);
     cluster.ids().forEach(id -> cluster.host(id).losePower());
     if (startedAlone) {
@@ -48,7 +52,6 @@ class DamagedByteTest {
       host.losePower();
     }
     SimDisk.Image sound = host.disk().image();
-    assertThat(sound.files().keySet()).anyMatch(name -> name.startsWith("copy-"));
     Disk disk = host.start(NodeContext::disk);
 
     for (Map.Entry<String, byte[]> file : sound.files().entrySet()) {

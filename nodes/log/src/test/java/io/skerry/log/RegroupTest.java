@@ -170,6 +170,22 @@ class RegroupTest {
     assertThat(failure).hasStackTraceContaining("cannot load the log");
   }
 
+  @Test
+  void thePeersOfANodeThatCannotReadItsDiskRecoverWithoutIt() {
+    write(claimAll(), TICKS, 40);
+    cluster.ids().forEach(id -> cluster.host(id).losePower());
+    SimDisk disk = cluster.host("l3").disk();
+    disk.fileNames().stream()
+        .filter(it -> it.startsWith("index"))
+        .forEach(name -> disk.makeUnreadable(name, 2));
+
+    cluster.ids().forEach(cluster::start);
+    cluster.world.runFor(Duration.ofSeconds(5));
+    cluster.host("l3").kill();
+
+    assertThat(client.takeOver(0).committed).isEqualTo(TICKS);
+  }
+
   private long newestSegment(String id) {
     return cluster.host(id).disk().fileNames().stream()
         .filter(name -> name.startsWith("index-"))

@@ -17,9 +17,12 @@ import java.util.stream.IntStream;
  */
 public record Outline(Position committed, Lineage lineage, long[] nextSequences) {
   static Outline of(TopicLog log) {
-    Snapshot whole = log.projected().snapshot();
+    return of(log.state().applied(), log.projected().snapshot());
+  }
+
+  static Outline of(Position committed, Snapshot whole) {
     return new Outline(
-        log.state().applied(),
+        committed,
         whole.lineage(),
         whole.regions().stream().mapToLong(RegionState::nextSequence).toArray());
   }
