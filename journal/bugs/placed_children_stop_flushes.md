@@ -1,14 +1,17 @@
-# Founders that die between the placing and the opening of a split's children stop flushes
+# Founders that died between the placing and the opening of a split's children stopped flushes
 
-Open. **Found by** an independent test of [3dc3161d](status_calls_used_topic_unborn.md).
+**Found by** an independent test of [3dc3161d](status_calls_used_topic_unborn.md).
 
-**How it shows.** Two founders of a new topic die after a split's children were placed, and before they were opened. The parent serves every write and read, but `POST /admin/flush` gets no answer,
-and `status` says that the topic's writes and reads are blocked. The wrong status came with that commit, and the flush hung before it too. Backups begin with such a flush, and were not tried.
+**How it showed.** Two founders of a new topic died after a split's children were placed, and before they were opened. The parent served every write and read, but `POST /admin/flush` got no answer,
+and `status` said that the topic's writes and reads were blocked.
 
-**Cause.** `Views.inUse` and `Views.strandedChildren` go by placement, which comes before the parent's seal.
+**Cause.** The controller guessed from placements whether children held writes, and a placement comes before the parent's seal.
 
-**Why it stays.** A placement is all that a new controller knows of such children, and they may hold acknowledged writes. A flush that wrongly left them out would make a backup without those writes, whereas starting the founders ends the wait.
+**Fix.** The log tells it. A child takes no write until its parent's sealed checkpoint is committed, and a flush asks for the parent's checkpoint anyway. So a flush includes the children only if it finds the parent sealed or retired.
+The rule for stranded children is gone. `status` goes by the same checkpoint.
 
-**Not tried.** Letting a flush leave out the children whose parent's leader answers, after the flush began, that it is not sealed. That needs a new message.
+**Test.** `NewTopicTest.norDoTheyIfTheyDieOnceTheChildrenArePlaced`.
 
-**Test.** The script of this name.
+**Cost.** One more question to the log in each tick of a split.
+
+**A wrong guess.** We had thought that this needed a new message from the parent's leader.

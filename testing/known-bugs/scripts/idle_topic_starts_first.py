@@ -37,7 +37,7 @@ restart('latest', 'old', c.get('/admin/topics')[0]['in_sync'])
 taken = until(lambda: c.write(f'm,site={site[1]} v=3 {now + 2}')[0] == 204, 25)
 restart('mistake', 'latest')
 read = lambda: c.export(f'm_v{{site="{site[1]}"}}')
-answer = until(lambda: (found := read())[0] == 200 and found, 40) or read()
+answer = until(lambda: ((found := read())[0] == 200 or 'skerry unflushed' in found[1]) and found)
 whole = answer[0] == 200 and (not taken or any(now + 2 in points for points in answer[1].values()))
 if taken and not whole:
     assert 'skerry unflushed' in answer[1], answer

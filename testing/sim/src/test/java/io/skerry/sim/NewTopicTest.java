@@ -7,6 +7,7 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.admin.Problem;
 import io.skerry.log.raft.PeerMessage;
+import io.skerry.logclient.LogMessage;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.Shape;
@@ -78,6 +79,8 @@ class NewTopicTest {
     operator.call(new AdminRequest.FlushAll(true), replies::add);
     world.await("the flush", PATIENCE, () -> replies.size() == 1);
     assertThat(((AdminReply.Flushed) replies.getFirst()).manifests()).hasSize(1);
+    // The flush does not even wait until the founders count as down.
+    world.runFor(Duration.ofSeconds(3));
     operator.call(new AdminRequest.ListProblems(), replies::add);
     world.await("the problems", PATIENCE, () -> replies.size() == 2);
     assertThat(((AdminReply.Problems) replies.getLast()).problems())
@@ -91,6 +94,64 @@ class NewTopicTest {
     spares.forEach(id -> cluster.start(world.host(id)));
     assertThat(world.runUntil(PATIENCE, () -> operator.finishedSplits() == 1)).isTrue();
     clients.readEveryRegion(PATIENCE);
+  }
+
+  @Test
+  void norDoTheyIfTheyDieOnceTheChildrenArePlaced() {
+    SimCluster cluster = withTwoSpares();
+    SimWorld world = cluster.world();
+    List<Object> claims = new ArrayList<>();
+    world
+        .network()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof LogMessage.Claim claim
+                    && claim.topic() == 1
+                    && claims.add(claim)));
+    Operator operator = new Operator(cluster);
+    operator.splitAnyRegion();
+    world.await("a child's claim", PATIENCE, () -> !claims.isEmpty());
+    List.of("l4", "l5").forEach(id -> world.host(id).kill());
+    world.runFor(PATIENCE);
+
+    List<AdminReply> replies = new ArrayList<>();
+    operator.call(new AdminRequest.FlushAll(true), replies::add);
+    world.await("the flush", PATIENCE, () -> replies.size() == 1);
+    assertThat(((AdminReply.Flushed) replies.getFirst()).manifests()).hasSize(1);
+    operator.call(new AdminRequest.ListProblems(), replies::add);
+    world.await("the problems", PATIENCE, () -> replies.size() == 2);
+    assertThat(((AdminReply.Problems) replies.getLast()).problems())
+        .isNotEmpty()
+        .noneMatch(Problem::blocking);
+  }
+
+  @Test
+  void aDrainWaitsForASplitWhosePutHasFailedAndMayHaveLanded() {
+    SimCluster cluster = withTwoSpares();
+    SimWorld world = cluster.world();
+    world.store().failPuts(key -> key.startsWith("cluster/settings/"));
+    Operator operator = new Operator(cluster);
+    operator.splitAnyRegion();
+    world.runFor(Duration.ofMillis(500));
+    world.store().cutOff("c1", true);
+
+    List<AdminReply> drained = new ArrayList<>();
+    operator.call(new AdminRequest.Drain("l4"), drained::add);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(drained).isEmpty();
+
+    world.store().failPuts(_ -> false);
+    world.store().cutOff("c1", false);
+    world.await("the drain", PATIENCE, () -> drained.contains(new AdminReply.Done()));
+  }
+
+  private static SimCluster withTwoSpares() {
+    SimCluster cluster = new SimCluster(1, new Shape(5, 1, 1, 1, 1, 1, 0, 1 << 20, 1));
+    cluster.world().hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    new Clients(cluster).writeEveryRegion(PATIENCE);
+    cluster.world().runFor(Duration.ofSeconds(2));
+    return cluster;
   }
 
   @Test

@@ -190,7 +190,6 @@ public final class Admin {
                   around,
                   regions,
                   flushNotes,
-                  views::strandedChildren,
                   keys ->
                       answer(
                           id,

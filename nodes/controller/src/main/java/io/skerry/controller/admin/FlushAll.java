@@ -1,5 +1,6 @@
 package io.skerry.controller.admin;
 
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.RegionMap;
@@ -16,10 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * One operator's flush. It notes where each region's log ends and waits for the checkpoints to get
@@ -35,7 +34,6 @@ final class FlushAll {
   private final RegionMap regions;
   private final FlushNotes notes;
   private final Runnable onNoted = this::finish;
-  private final Supplier<List<Integer>> strandedChildren;
   private final Consumer<List<String>> onDone;
 
   /** The checkpoint with which each region was found flushed, if it has one. */
@@ -53,18 +51,21 @@ final class FlushAll {
   private boolean ended;
 
   FlushAll(
-      Surroundings around,
-      RegionMap regions,
-      FlushNotes notes,
-      Supplier<List<Integer>> strandedChildren,
-      Consumer<List<String>> onDone) {
-    this.strandedChildren = strandedChildren;
+      Surroundings around, RegionMap regions, FlushNotes notes, Consumer<List<String>> onDone) {
     this.around = around;
     this.regions = regions;
     this.notes = notes;
     this.onDone = onDone;
-    regions.all().forEach(region -> targets.put(region.id, -1L));
+    regions.all().stream()
+        .filter(region -> !hasLiveParent(region.id))
+        .forEach(region -> targets.put(region.id, -1L));
     confirm();
+  }
+
+  /** A child is empty until the log shows its parent as sealed, and its topic may not serve yet. */
+  private boolean hasLiveParent(int id) {
+    RegionLayout layout = regions.layout();
+    return id < layout.idLimit() && layout.parent(id).stream().anyMatch(layout::isLive);
   }
 
   private void confirm() {
@@ -95,10 +96,6 @@ final class FlushAll {
             : List.of();
     if (!retired.isEmpty()) {
       replace(retired);
-    }
-    if (around.ticks().every(Ticks.PER_SECOND)
-        && targets.keySet().removeAll(Set.copyOf(strandedChildren.get()))) {
-      askAnew();
     }
     if (confirmed && toAsk.isEmpty() && (!requested || around.ticks().every(2))) {
       targets.keySet().stream().filter(id -> !outstanding.containsKey(id)).forEach(toAsk::add);
@@ -132,9 +129,15 @@ final class FlushAll {
   private void replace(List<Integer> retired) {
     for (int id : retired) {
       targets.remove(id);
-      regions.layout().leavesUnder(id).forEach(leaf -> targets.putIfAbsent(leaf, -1L));
+      addChildrenOf(id);
     }
     askAnew();
+  }
+
+  private void addChildrenOf(int parent) {
+    int first = regions.layout().firstChild(parent);
+    targets.putIfAbsent(first, -1L);
+    targets.putIfAbsent(first + 1, -1L);
   }
 
   private void askAnew() {
@@ -167,6 +170,13 @@ final class FlushAll {
       }
     } else {
       targets.put(id, target);
+    }
+    if (known < 0
+        && state.checkpoint().sealed()
+        && regions.layout().firstChild(id) != RegionLayout.UNSPLIT) {
+      addChildrenOf(id);
+      askAnew();
+      return;
     }
     ask();
     if (targets.isEmpty()) {

@@ -113,9 +113,13 @@ public final class Views {
     int first = cluster.firstAddedRegion() + added * ClusterSpec.REGIONS_PER_TOPIC;
     // Only placements are durable: a new controller knows no epoch that no node reports.
     return added < 0
-        || (first < regions.layout().idLimit() && !awaitsSeal(first))
+        || (first < regions.layout().idLimit() && !awaitsSeal(first) && !parentServes(first))
         || regions.all().stream()
-            .anyMatch(region -> region.topic == topic && !region.placement.leader().isEmpty());
+            .anyMatch(
+                region ->
+                    region.topic == topic
+                        && !region.placement.leader().isEmpty()
+                        && !parentServes(region.id));
   }
 
   /**
@@ -128,14 +132,11 @@ public final class Views {
         && regions.get(id).epoch == 0;
   }
 
-  /** The children that no node has been given, and whose topic cannot be asked. They are empty. */
-  List<Integer> strandedChildren() {
-    Topics topics = topics();
-    return regions.all().stream()
-        .filter(region -> region.placement.leader().isEmpty() && awaitsSeal(region.id))
-        .filter(region -> !topics.awaitedFounders(region.topic).isEmpty())
-        .map(region -> region.id)
-        .toList();
+  private boolean parentServes(int id) {
+    RegionLayout layout = regions.layout();
+    return id < layout.idLimit()
+        && layout.parent(id).stream()
+            .anyMatch(parent -> layout.isLive(parent) && regions.get(parent).unsealed);
   }
 
   AdminReply listRegions() {

@@ -13,6 +13,9 @@ public final class Region {
   /** Whether it holds no points: it has been split, or is the controller's own. */
   public boolean retired;
 
+  /** Whether it is being split, and the log last showed that its children have yet to take over. */
+  public boolean unsealed;
+
   /** The latest placement, on which further decisions build. */
   public Placement placement;
 

@@ -19,7 +19,9 @@ import io.skerry.controller.cluster.Topics;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.settings.SettingsKeeper;
+import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -54,6 +57,7 @@ public final class Splitter {
   static final int MAX_UNFINISHED = 64;
 
   private static final Logger LOG = LoggerFactory.getLogger(Splitter.class);
+  private static final Duration RETRY = Duration.ofSeconds(1);
 
   /** When and why this controller began a split. */
   private record Start(long wallMillis, String reason) {}
@@ -72,7 +76,7 @@ public final class Splitter {
   private final Map<Integer, Start> starts = new HashMap<>();
   private final List<Region> unplaced = new ArrayList<>();
 
-  /** The children whose checkpoint the log is being asked for. */
+  /** The regions whose checkpoint the log is being asked for. */
   private final Map<Integer, Log.Call> asking = new TreeMap<>();
 
   /** The children whose first checkpoint, with their parent's data, the log has shown. */
@@ -255,15 +259,44 @@ public final class Splitter {
             _ -> {
               storing--;
               if (!stopped) {
+                var named = new AtomicBoolean();
                 store(
-                    splits ->
-                        note.apply(beginning(new RegionLayout(cluster, splits), ids, founders)),
+                    splits -> {
+                      var layout = new RegionLayout(cluster, splits);
+                      Splits begun = beginning(layout, ids, founders);
+                      named.compareAndSet(
+                          false, new RegionLayout(cluster, begun).topics() > layout.topics());
+                      return note.apply(begun);
+                    },
                     reply -> {
-                      proposedFounders.remove(founders);
+                      if (reply instanceof Failed && named.get()) {
+                        shutOut(founders);
+                      } else {
+                        proposedFounders.remove(founders);
+                      }
                       onStored.accept(reply);
                     });
               }
             });
+  }
+
+  /** A put that named the founders may yet land, until some later version is stored. */
+  private void shutOut(List<String> founders) {
+    long mark = around.loop().random().nextLong();
+    around
+        .loop()
+        .after(
+            RETRY,
+            () ->
+                store(
+                    splits -> splits.withCall(mark),
+                    reply -> {
+                      if (reply instanceof Failed) {
+                        shutOut(founders);
+                      } else {
+                        proposedFounders.remove(founders);
+                      }
+                    }));
   }
 
   /** Adds splits to the stored layout. A retry may find some there already, and skips those. */
@@ -380,25 +413,33 @@ public final class Splitter {
           .link()
           .send(leader.address(), new ControlMessage.Seal(leader.process.session, parent.id));
     }
-    children.forEach(child -> ask(child.id));
+    ask(parent.id, checkpoint -> parent.unsealed = !checkpoint.sealed());
+    children.stream().filter(child -> !inherited.contains(child.id)).forEach(this::askIfInherited);
     return children.stream().allMatch(child -> inherited.contains(child.id));
   }
 
-  private void ask(int child) {
-    if (!inherited.contains(child) && !asking.containsKey(child)) {
-      asking.put(
-          child,
-          around
-              .log()
-              .describe(
-                  child,
-                  state -> {
-                    asking.remove(child);
-                    if (state.checkpoint().version() > 0) {
-                      inherited.add(child);
-                    }
-                  }));
-    }
+  private void askIfInherited(Region child) {
+    ask(
+        child.id,
+        checkpoint -> {
+          if (checkpoint.version() > 0) {
+            inherited.add(child.id);
+          }
+        });
+  }
+
+  private void ask(int region, Consumer<Checkpoint> onAnswer) {
+    asking.computeIfAbsent(
+        region,
+        _ ->
+            around
+                .log()
+                .describe(
+                    region,
+                    state -> {
+                      asking.remove(region);
+                      onAnswer.accept(state.checkpoint());
+                    }));
   }
 
   private void answerWaiters() {

@@ -58,6 +58,9 @@ public final class TopicKeeper {
   /** By topic, for how many reviews running it has been {@link Topics#ledUnheard}. */
   private final Map<Integer, Integer> reviewsUnheard = new HashMap<>();
 
+  /** When each node went down that has not been stable and ready since, as in a crash loop. */
+  private final Map<Member, Long> failingSince = new HashMap<>();
+
   private final LeaderPlan leaderPlan;
   private int transfersLeft;
 
@@ -69,6 +72,15 @@ public final class TopicKeeper {
   }
 
   public void review(Topics topics) {
+    for (Member node : roster.withRole(Role.LOG)) {
+      if (node.down()) {
+        failingSince.putIfAbsent(node, node.presenceChangedAt);
+      } else if (node.process != null
+          && node.process.ready
+          && around.ticks().since(node.presenceChangedAt) > STABLE_TICKS) {
+        failingSince.remove(node);
+      }
+    }
     copying.clear();
     goals.entrySet().removeIf(goal -> !stillWanted(topics, goal.getKey(), goal.getValue()));
     goals.forEach((topic, goal) -> expect(topics, topic, goal));
@@ -355,7 +367,7 @@ public final class TopicKeeper {
   }
 
   private boolean dead(Member node) {
-    return node.down() && overdue(node.presenceChangedAt);
+    return node.down() && overdue(failingSince.getOrDefault(node, node.presenceChangedAt));
   }
 
   private boolean overdue(long since) {
