@@ -1,10 +1,9 @@
 package io.skerry.lsm;
 
 import io.skerry.lsm.buffer.BufferContents;
-import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.lsm.scan.SpellingSearch;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
-import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.SeriesSnapshot;
 import java.util.HashMap;
@@ -31,12 +30,7 @@ record RegionExtent(Set<String> files, Map<Object, Integer> streamsByBuffer)
     for (FileInfo file : view.files()) {
       next.files.add(file.name());
       if (!seen.files.contains(file.name()) && file.overlaps(sinceNanos, Long.MAX_VALUE)) {
-        try (SeriesCursor series =
-            MergingCursor.open(List.of(view.opener().source(file)), recent, ScanGuard.NONE)) {
-          while (series.next()) {
-            found.accept(series.key());
-          }
-        }
+        SpellingSearch.list(view.opener().source(file), recent, ScanGuard.NONE, found);
       }
     }
     for (BufferSnapshot buffer : view.buffers()) {

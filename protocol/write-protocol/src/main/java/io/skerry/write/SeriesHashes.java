@@ -2,6 +2,7 @@ package io.skerry.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
@@ -15,12 +16,15 @@ import java.util.List;
  * Rows reduced to the hashes of their keys and metric names.
  *
  * <pre>
- * row = number:varint region:varint epoch:varint key:i64 schema:varint [count:varint name:i64*]
+ * row = number:varint region:varint epoch:varint key:i64 schema:varint [[0 spelling:varint] count:varint name:i64*]
  * </pre>
  *
- * <p>Schemas are numbered from 0, and each is defined by the first row that uses it.
+ * <p>Schemas are numbered from 0, and each is defined by the first row that uses it. From format
+ * level 5, it has the {@link Spelling} of a line whose names have others.
  */
 public final class SeriesHashes {
+  private static final long PER_SPELLING = 0xD6E8FEB86659FD93L;
+
   private SeriesHashes() {}
 
   public static long ofName(String metric) {
@@ -40,6 +44,16 @@ public final class SeriesHashes {
     return keyHash * 0x9E3779B97F4A7C15L + nameHash;
   }
 
+  /** Tells a series' spellings apart. */
+  public static long spelled(long series, int spelling) {
+    return Spelling.isOfLines(spelling) ? series + spelling * PER_SPELLING : series;
+  }
+
+  /** Stands for the fact that lines of any spelling have a series. */
+  public static long ofAnyLines(long series) {
+    return series + PER_SPELLING;
+  }
+
   /** Packs those of one request's rows that go to one node. */
   public static final class Writer {
     private final ByteWriter out = new ByteWriter();
@@ -54,6 +68,11 @@ public final class SeriesHashes {
     }
 
     public void add(int row, int region, long epoch, long keyHash, int schema, long[] names) {
+      add(row, region, epoch, keyHash, schema, names, Spelling.NO_LINE);
+    }
+
+    public void add(
+        int row, int region, long epoch, long keyHash, int schema, long[] names, int spelling) {
       out.writeVarInt(row);
       out.writeVarInt(region);
       out.writeVarLong(epoch);
@@ -64,6 +83,10 @@ public final class SeriesHashes {
       }
       out.writeVarInt(schemas);
       schemaNumbers[schema] = ++schemas;
+      if (Spelling.isOfLines(spelling)) {
+        out.writeVarInt(0);
+        out.writeVarInt(spelling);
+      }
       out.writeVarInt(names.length);
       for (long name : names) {
         out.writeLong(name);
@@ -77,7 +100,7 @@ public final class SeriesHashes {
 
   /** A cursor over what a {@link Writer} packed. */
   public static final class Reader {
-    private record Names(long[] hashes, long sum) {}
+    private record Names(long[] hashes, long sum, int spelling) {}
 
     private final ByteReader in;
     private final List<Names> schemas = new ArrayList<>();
@@ -101,9 +124,11 @@ public final class SeriesHashes {
       keyHash = in.readLong();
       schema = in.readVarInt();
       if (schema == schemas.size()) {
-        long[] names = new long[in.readCount()];
+        int count = in.readCount();
+        int spelling = count == 0 ? in.readVarInt() : Spelling.NO_LINE;
+        long[] names = new long[count == 0 ? in.readCount() : count];
         Arrays.setAll(names, _ -> in.readLong());
-        schemas.add(new Names(names, Arrays.stream(names).sum()));
+        schemas.add(new Names(names, Arrays.stream(names).sum(), spelling));
       }
       return true;
     }
@@ -126,13 +151,22 @@ public final class SeriesHashes {
       return schemas.get(schema).hashes.length;
     }
 
+    public int spelling() {
+      return schemas.get(schema).spelling;
+    }
+
+    /** It is {@link #spelled}. */
     public long series(int field) {
+      return spelled(unspelled(field), spelling());
+    }
+
+    public long unspelled(int field) {
       return ofSeries(keyHash, schemas.get(schema).hashes[field]);
     }
 
     /** One hash for all the row's series. With one field, it is that series' own. */
     public long allSeries() {
-      return ofSeries(keyHash, schemas.get(schema).sum);
+      return spelled(ofSeries(keyHash, schemas.get(schema).sum), spelling());
     }
   }
 }

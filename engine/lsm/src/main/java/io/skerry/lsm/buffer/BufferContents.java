@@ -242,7 +242,9 @@ public final class BufferContents implements Source {
             Slice name = schemas.name(schema, field, suffixAt, scratch);
             String metric =
                 new String(name.array(), name.offset(), name.length(), StandardCharsets.UTF_8);
-            found.accept(key.set(metric, text.array(), text.offset(), text.length()));
+            found.accept(
+                key.set(metric, text.array(), text.offset(), text.length())
+                    .spelled(schemas.spelling(schema)));
           });
     }
     return streamCount;

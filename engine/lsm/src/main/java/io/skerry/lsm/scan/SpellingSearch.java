@@ -206,9 +206,11 @@ public final class SpellingSearch {
     for (Slice name; (name = scan.nextMetric()) != null; ) {
       guard.check();
       String metric = new String(name.array(), name.offset(), name.length(), UTF_8);
+      int[] last = {-1};
       scan.listPieces(
           (number, _, _) -> {
-            int spelling = scan.spelling(number);
+            int spelling = number == last[0] ? SourceScan.UNNAMED : scan.spelling(number);
+            last[0] = number;
             if (spelling != SourceScan.UNNAMED) {
               scan.key(number, metric, key);
               found.accept(key.spelled(spelling));

@@ -1,5 +1,6 @@
 package io.skerry.gateway.limits;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
@@ -10,6 +11,8 @@ import io.skerry.control.RouteTable;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
+import io.skerry.rows.Schema;
+import io.skerry.rows.SpelledNames;
 import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
@@ -20,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks leaders which of a write's series are new, before any of it is sent. */
@@ -110,6 +114,8 @@ final class SeriesChecks {
       RouteTable routes = gateway.routes();
       long[][] names =
           Arrays.stream(rows.schemas()).map(SeriesHashes::ofNames).toArray(long[][]::new);
+      int[] spellings =
+          Arrays.stream(rows.schemas()).mapToInt(SeriesChecks.this::spellingOf).toArray();
       long oldestNanos = Long.MAX_VALUE;
       for (int row = 0; row < rows.count(); row++) {
         oldestNanos = Math.min(oldestNanos, rows.nanos(row));
@@ -127,7 +133,8 @@ final class SeriesChecks {
         Slice key = Growth.keyOf(rows, row);
         long keyHash = Partitioner.hash(key.array(), key.offset(), key.length());
         int schema = rows.schemaIndexes()[row];
-        question.hashes.add(row, region, routes.epoch(region), keyHash, schema, names[schema]);
+        question.hashes.add(
+            row, region, routes.epoch(region), keyHash, schema, names[schema], spellings[schema]);
         question.rows++;
       }
       Optional<Long> oldest = Optional.of(Math.floorDiv(oldestNanos, 1_000_000));
@@ -171,6 +178,7 @@ final class SeriesChecks {
   }
 
   private final Loop loop;
+  private final IntSupplier formatLevel;
   private final GatewayNode gateway;
   private final Network.Channel<SeriesMessage> channel;
   private final Metrics.Counter uncheckedRows;
@@ -180,6 +188,7 @@ final class SeriesChecks {
 
   SeriesChecks(NodeContext context, GatewayNode gateway, Network.Channel<SeriesMessage> channel) {
     loop = context.loop();
+    formatLevel = context.formats()::level;
     this.gateway = gateway;
     this.channel = channel;
     // So that an answer to this gateway's last process matches nothing.
@@ -190,6 +199,11 @@ final class SeriesChecks {
             .counter(
                 "skerry_gateway_unchecked_rows_total",
                 "Rows under a limit on new series that no leader could judge");
+  }
+
+  private int spellingOf(Schema schema) {
+    SpelledNames names = formatLevel.getAsInt() < Spelling.LEVEL ? null : SpelledNames.of(schema);
+    return names == null ? Spelling.NO_LINE : names.spelling();
   }
 
   long waitingBytes() {

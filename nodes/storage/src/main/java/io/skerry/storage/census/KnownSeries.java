@@ -1,13 +1,11 @@
 package io.skerry.storage.census;
 
-import io.skerry.base.NameKeptApart;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.query.node.RegionSource;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.SeriesSnapshot;
-import io.skerry.write.SeriesHashes;
 import io.skerry.write.SeriesMessage;
 import java.time.Duration;
 import java.util.Comparator;
@@ -310,11 +308,7 @@ final class KnownSeries {
             key -> {
               int length = ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length());
               long keyHash = Partitioner.hash(key.bytes(), key.offset(), length);
-              hashes.add(SeriesHashes.ofSeries(keyHash, SeriesHashes.ofName(key.metric())));
-              String sent = NameKeptApart.asSent(key.metric());
-              if (!sent.equals(key.metric())) {
-                hashes.add(SeriesHashes.ofSeries(keyHash, SeriesHashes.ofName(sent)));
-              }
+              SpelledSeries.addStored(hashes, keyHash, key.metric(), key.spelling());
               if (hashes.size() > tableCapacity) {
                 hashes.halve();
               }

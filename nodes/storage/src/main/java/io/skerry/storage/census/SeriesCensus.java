@@ -1,5 +1,6 @@
 package io.skerry.storage.census;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
@@ -133,7 +134,7 @@ public final class SeriesCensus {
           table.readBackTo(oldest.get());
           question.reaching.add(table);
           for (int field = 0; table.isReachingBack() && field < rows.fields(); field++) {
-            if (hashes.isNew(rows.series(field))) {
+            if (SpelledSeries.isNew(hashes, rows, field)) {
               pending.add(rows.series(field));
             }
           }
@@ -141,12 +142,15 @@ public final class SeriesCensus {
       } else if (mayHaveNewSeries(rows, hashes)) {
         boolean allKnown = true;
         for (int field = 0; field < rows.fields(); field++) {
-          if (hashes.isNew(rows.series(field))) {
+          if (SpelledSeries.isNew(hashes, rows, field)) {
             allKnown = false;
             fresh.add(rows.series(field));
             newFields.set(firstField + field);
             exampleRow = rows.row();
             exampleField = field;
+          } else if (Spelling.isOfLines(rows.spelling()) && hashes.isNew(rows.series(field))) {
+            // Only the first spelling goes on with a series that has had no lines.
+            SpelledSeries.add(table::add, rows, field);
           }
         }
         if (allKnown && hashes.isWhole()) {
@@ -177,7 +181,8 @@ public final class SeriesCensus {
   }
 
   private static boolean hasNewSeries(SeriesHashes.Reader row, HashFilter hashes) {
-    return IntStream.range(0, row.fields()).anyMatch(field -> hashes.isNew(row.series(field)));
+    return IntStream.range(0, row.fields())
+        .anyMatch(field -> SpelledSeries.isNew(hashes, row, field));
   }
 
   /** A whole table also remembers rows, so a known one takes one look-up for all its fields. */
@@ -192,7 +197,7 @@ public final class SeriesCensus {
     for (var rows = new SeriesHashes.Reader(learn.rows()); rows.next(); ) {
       KnownSeries.Table table = known.of(rows.region(), rows.epoch());
       for (int field = 0; field < rows.fields(); field++) {
-        table.add(rows.series(field));
+        SpelledSeries.add(table::add, rows, field);
         unpaid += newFields.get(bit++) && paid.pay(rows.series(field)) ? 1 : 0;
       }
     }

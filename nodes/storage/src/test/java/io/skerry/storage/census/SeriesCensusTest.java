@@ -3,6 +3,7 @@ package io.skerry.storage.census;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
@@ -81,6 +82,30 @@ class SeriesCensusTest {
             FirstPoint.is(
                 new SeriesMessage.Probe(1, 0, "a_b_c", Slice.EMPTY, nanos + 1, false), stored))
         .isFalse();
+  }
+
+  @Test
+  void eachFurtherSpellingOfASeriesIsNew() {
+    start(1 << 20);
+    Points points = new Points();
+    points.addFloat(storageLoop.wallMillis() * 1_000_000, 1);
+    stored =
+        new MemorySnapshot(
+            Map.of(
+                Labels.of(Labels.METRIC_NAME, "a_b_c_d"), points,
+                Labels.of(Labels.METRIC_NAME, "a_b_c_d::a"), points));
+    assertThat(count(line("a"))).as("renamed before").isZero();
+    assertThat(count(line("a_b"))).as("the first to go on with an import").isZero();
+    assertThat(count(line("a_b_c"))).isOne();
+    assertThat(count(line("a_b"))).isZero();
+    assertThat(count(line(""))).as("no line").isZero();
+  }
+
+  private static Slice line(String measurement) {
+    var rows = new SeriesHashes.Writer(1);
+    long[] names = {SeriesHashes.ofName("a_b_c_d")};
+    rows.add(0, 0, 1, Partitioner.hash(new byte[0], 0, 0), 0, names, Spelling.of(measurement));
+    return rows.rows();
   }
 
   @Test
