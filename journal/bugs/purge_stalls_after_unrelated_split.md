@@ -1,11 +1,16 @@
-# Open: a purge waits after an unrelated split
+# A purge waited after an unrelated split
 
 Found by an independent test of erasure in 0.7.0.
 
 **How it showed.** `delete --purge` waited out `--deletion-delay` after a region with settled history had split.
 
-**Cause.** By the finder's reading, it waits for the parent's volume, which the children's replaced manifests still name.
+**Cause.** A purge ends with a sweep of every region for what former leaders have stored since. That sweep waited for all of a parent's objects but its shared files, so also for its volume.
+The children's replaced manifests still named the volume. The delete had not reached those regions, so nothing hastened the manifests.
 
-**Test.** The script `purge_stalls_after_unrelated_split`, which is expected to fail.
+**Fix.** The late sweep waits only for an ancestor's objects that no stored manifest names. Where the delete did reach, the first sweep has seen the volume go.
 
-**Not yet tried.** Those manifests could be hastened too.
+**Test.** `ErasureTest.aPurgeDoesNotWaitForTheVolumeOfAnUnrelatedSplit`.
+
+**Cost.** None.
+
+**Not chosen.** Hastening those manifests would fail reads of regions that hold nothing of the delete.

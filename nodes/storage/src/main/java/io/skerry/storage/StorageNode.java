@@ -198,7 +198,7 @@ public final class StorageNode implements Node {
   private void tick() {
     review();
     workers.files().compactor().fillSlots();
-    workers.files().janitor().work();
+    workers.files().janitor().tick();
     long roundPeriod = services.settings().deletionDelay().toNanos() * DELAYS_PER_ROUND;
     int level = services.context().formats().level();
     if (loop.nowNanos() - roundNanos > roundPeriod || level > roundLevel) {

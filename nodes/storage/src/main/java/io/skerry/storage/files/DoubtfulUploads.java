@@ -22,9 +22,9 @@ import java.util.stream.Collectors;
  */
 final class DoubtfulUploads {
   /** S3 refuses a request whose signature is older than this. */
-  private static final Duration DOUBT = Duration.ofMinutes(15);
+  static final Duration DOUBT = Duration.ofMinutes(15);
 
-  private static final Duration PACE = Duration.ofSeconds(10);
+  static final Duration PACE = Duration.ofSeconds(10);
   private static final int MAX_KEYS = 10_000;
 
   private record Doubt(long sinceNanos, long purgedThrough) {}

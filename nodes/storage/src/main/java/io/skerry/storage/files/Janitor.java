@@ -47,7 +47,8 @@ public final class Janitor {
   /** A region's garbage, and all that its ancestors still store. */
   record Leftovers(List<String> own, SharedFiles.Listing ofAncestors) {}
 
-  private record UrgentSweep(Checkpointer region, Consumer<Leftovers> onGarbage) {}
+  private record UrgentSweep(
+      Checkpointer region, boolean forPurge, Consumer<Leftovers> onGarbage) {}
 
   private record Found(List<String> own, SharedFiles.Listing ofAncestors) {}
 
@@ -56,6 +57,7 @@ public final class Janitor {
   private final Services services;
   private final Snapshots snapshots;
   private final DoubtfulUploads doubtful;
+  private final List<LateArrivals> watches = new ArrayList<>();
   private final SequencedMap<String, Long> dueNanos = new LinkedHashMap<>();
   private final SequencedMap<Integer, Sweep> sweeps = new LinkedHashMap<>();
   private final Deque<UrgentSweep> urgentSweeps = new ArrayDeque<>();
@@ -96,6 +98,12 @@ public final class Janitor {
     }
   }
 
+  public void onOpened(Checkpointer region, boolean afterFailure) {
+    if (region.epoch() > 1 || services.lineage().isChild(region.region())) {
+      watches.add(new LateArrivals(region, afterFailure, services, this));
+    }
+  }
+
   void onUploadBegun(Checkpointer region) {
     uploads.add(region);
   }
@@ -110,8 +118,8 @@ public final class Janitor {
   }
 
   /** Sweeps a region ahead of the others. */
-  void sweepNow(Checkpointer region, Consumer<Leftovers> onGarbage) {
-    urgentSweeps.add(new UrgentSweep(region, onGarbage));
+  void sweepNow(Checkpointer region, boolean forPurge, Consumer<Leftovers> onGarbage) {
+    urgentSweeps.add(new UrgentSweep(region, forPurge, onGarbage));
     work();
   }
 
@@ -141,9 +149,16 @@ public final class Janitor {
     work();
   }
 
-  /** Does what is due, one job at a time. After a failure it rests until called again. */
-  public void work() {
+  public void tick() {
     doubtful.tick();
+    watches.removeIf(LateArrivals::isOver);
+    List<String> late = new ArrayList<>();
+    watches.forEach(watch -> late.addAll(watch.tick()));
+    hasten(late);
+  }
+
+  /** Does what is due, one job at a time. After a failure it rests until called again. */
+  private void work() {
     if (busy) {
       return;
     }
@@ -159,7 +174,7 @@ public final class Janitor {
       UrgentSweep urgent = urgentSweeps.removeFirst();
       sweep(
           urgent.region,
-          true,
+          urgent.forPurge,
           urgent.onGarbage,
           () -> {
             if (!urgent.region.closed()) {

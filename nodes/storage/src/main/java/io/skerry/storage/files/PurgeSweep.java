@@ -75,7 +75,7 @@ public final class PurgeSweep {
           : "the deletion of replaced objects, after --deletion-delay and any read or backup";
     } else if (!listing) {
       listing = true;
-      janitor.sweepNow(region, this::onGarbage);
+      janitor.sweepNow(region, true, this::onGarbage);
     }
 
     return left == null ? "a listing of the store" : "the deletion of " + left.getFirst();
@@ -83,11 +83,13 @@ public final class PurgeSweep {
 
   private void onGarbage(Janitor.Leftovers found) {
     listing = false;
+    // By the late sweep, what a stored manifest names has been purged or was never concerned.
+    List<String> ofAncestors =
+        scope == Scope.ALL
+            ? found.ofAncestors().toPurge(this::isPurged)
+            : found.ofAncestors().notKnownToBeNamed();
     List<String> garbage =
-        Stream.concat(
-                found.own().stream().filter(this::inScope),
-                found.ofAncestors().toPurge(this::isPurged).stream())
-            .toList();
+        Stream.concat(found.own().stream().filter(this::inScope), ofAncestors.stream()).toList();
     Set<String> earlier = new HashSet<>(left == null ? garbage : left);
     left = garbage.stream().filter(earlier::contains).toList();
   }

@@ -33,15 +33,20 @@ public final class SharedFiles {
    *     tombstone
    */
   public record Listing(
-      List<String> stored, List<String> garbage, Set<String> sharedFiles, Set<Tombstones> heirs) {
+      List<String> stored, List<String> garbage, Set<String> named, Set<Tombstones> heirs) {
     /**
      * Those that a purge must see deleted. Files may stay once all who list them have searched
      * them.
      */
     public List<String> toPurge(Predicate<Tombstones> isPurged) {
       return heirs.stream().allMatch(isPurged)
-          ? stored.stream().filter(key -> !sharedFiles.contains(key)).toList()
+          ? stored.stream().filter(key -> !named.contains(key) || !ObjectKeys.isData(key)).toList()
           : stored;
+    }
+
+    /** The garbage, or all of them if the manifests could not be told. */
+    public List<String> notKnownToBeNamed() {
+      return stored.stream().filter(key -> !named.contains(key)).toList();
     }
   }
 
@@ -177,10 +182,7 @@ public final class SharedFiles {
     if (!Arrays.stream(heirs).allMatch(RegionLayout.load(layout.cluster(), store)::isLive)) {
       return List.of();
     }
-    keys.stream()
-        .filter(ObjectKeys::isData)
-        .filter(named::contains)
-        .forEach(listing.sharedFiles::add);
+    keys.stream().filter(named::contains).forEach(listing.named::add);
     return keys.stream().filter(key -> !named.contains(key)).toList();
   }
 }

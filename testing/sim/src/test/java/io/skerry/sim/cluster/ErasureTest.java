@@ -21,8 +21,10 @@ import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RollupPeriods;
 import io.skerry.series.retention.Selector;
+import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator's purge ends, says what it waits for, and leaves no copy. */
 final class ErasureTest {
@@ -66,6 +70,41 @@ final class ErasureTest {
     cluster.awaitReady(PATIENCE);
     assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
     assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"while it is down", "after a failover", "after a split"})
+  void aFormerLeadersUploadThatLandsAfterThePurgeGoesWithinSeconds(String when) throws Exception {
+    write(CUSTOMER);
+    write("another");
+    operator.flush(PATIENCE);
+    SimStore before = world.store().copy();
+    List<String> late = ObjectKeys.list(before, world.cluster(), 0);
+    call(delete(CUSTOMER));
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
+    long compactions = cluster.count("skerry_storage_compactions_total");
+    while (cluster.count("skerry_storage_compactions_total") < compactions + 2) {
+      write("another");
+      operator.flush(PATIENCE);
+    }
+    List<String> forReaders = parentsFiles();
+
+    if (when.equals("after a split")) {
+      call(new AdminRequest.Split(0));
+    } else {
+      operator.posts().regionLeaders().getFirst().kill();
+    }
+    if (!when.equals("while it is down")) {
+      world.runFor(Duration.ofSeconds(30));
+    }
+    late.forEach(key -> world.store().put(key, Slice.of(before.get(key).orElseThrow())));
+    assertThat(cluster.placesThatHold(CUSTOMER)).isNotEmpty();
+
+    world.await(
+        "their deletion",
+        Duration.ofSeconds(20),
+        () -> late.stream().allMatch(key -> world.store().get(key).isEmpty()));
+    assertThat(parentsFiles()).containsAll(forReaders);
   }
 
   @Test
@@ -305,6 +344,23 @@ final class ErasureTest {
     assertThat(((AdminReply.Failed) call(new AdminRequest.Purge())).cause()).contains(down.id());
     assertThat(cluster.placesThatHold(CUSTOMER)).noneMatch(place -> place.startsWith("regions/"));
     assertThat(parentsFiles()).containsExactly(months.getFirst());
+  }
+
+  @Test
+  void aPurgeDoesNotWaitForTheVolumeOfAnUnrelatedSplit() {
+    for (int day = 3; day < 100; day += 8) {
+      write("another", Writers.NOW_NANOS - Duration.ofDays(day).toNanos());
+    }
+    operator.flush(PATIENCE);
+    world.await(
+        "a volume",
+        PATIENCE,
+        () -> world.store().list("regions/0/").stream().anyMatch(key -> key.endsWith(".volume")));
+    world.runFor(Duration.ofSeconds(1));
+    call(new AdminRequest.Split(0));
+    call(new AdminRequest.Delete(delete(CUSTOMER).deletion(), new Deletes.Reach(List.of(), 1)));
+
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
   }
 
   private List<String> parentsFiles() {

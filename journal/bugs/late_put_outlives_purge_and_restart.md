@@ -1,0 +1,21 @@
+# An upload that timed out outlived a purge and a restart
+
+The fix for [late_put_outlives_purge](late_put_outlives_purge.md) left it. That bug's script showed it on real processes, with a restart added.
+
+**How it showed.** The store sat on an upload. A customer was purged, and the storage node restarted. The store then applied the upload, and the customer stayed there until the next sweep.
+
+**Cause.** Only the process that had made an upload knew that it was in doubt. A move or a split lost that knowledge too.
+
+**Fix.** For 15 minutes, a new leader lists its region and its ancestors every 10 s, if a delete of the last three hours has reached it and a purge has begun (`LateArrivals`). An object that appears under an earlier leader's key has had no reader.
+It is deleted at once, but only if the ordinary sweep finds it to be garbage, so the fix changes when an object goes and never whether.
+
+After a crash the upload may be there at the first listing. That look takes what no stored manifest names, and any manifest that has outlived its files or a purge of its tombstones.
+
+**Test.** `ErasureTest.aFormerLeadersUploadThatLandsAfterThePurgeGoesWithinSeconds`, while the leader is down, after a failover and after a split. It also checks that replaced files stay for their readers.
+
+**Cost.** At most 180 listings for each such region, and as many for each of its ancestors. After a crash, a follower's read of a file that was replaced over `--deletion-delay` ago can fail sooner.
+
+**Not chosen.** Deleting all of an earlier epoch's garbage at once would fail reads and backups at every move. Listing every region after every purge would be two million requests an hour at 12,000 regions.
+Listings have no times, and a store may date an upload by its start.
+
+**What cannot be fixed.** The object is in the store until the next look. Only a wait of 15 minutes after every crash and failed put could keep `purged` from being said before.
