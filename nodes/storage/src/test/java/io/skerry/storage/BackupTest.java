@@ -30,6 +30,7 @@ import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.StoredManifest;
+import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import io.skerry.testkit.WatchedStore;
@@ -43,14 +44,26 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass(name = "files settle: {0}")
+@ValueSource(booleans = {false, true})
 class BackupTest {
-  private final Rig rig = new Rig(1, 2, Rig.UNSETTLED);
-  private final SimStore source = rig.world.store();
-  private final SimStore backups = emptyStore();
-  private final SimStore restored = emptyStore();
+  private final boolean settles;
+  private final Rig rig;
+  private final SimStore source;
+  private final SimStore backups;
+  private final SimStore restored;
+
+  BackupTest(boolean settles) {
+    this.settles = settles;
+    rig = new Rig(1, 2, settles ? StorageSettings.tiny() : Rig.UNSETTLED);
+    source = rig.world.store();
+    backups = emptyStore();
+    restored = emptyStore();
+  }
 
   private SimStore emptyStore() {
     return new SimWorld(0, rig.world.cluster()).store();
@@ -572,7 +585,9 @@ class BackupTest {
     flushMore(1);
     backups.put(newestFile(1), Slice.of(source.get(newestFile(1)).orElseThrow()));
 
-    assertThat(backup.prune(1)).as("a file and its manifest").isEqualTo(2);
+    assertThat(backup.prune(1))
+        .as("a file and its manifest, and the same of the other region if it has settled")
+        .isEqualTo(settles ? 4 : 2);
     assertThat(backups.list("regions/"))
         .contains("regions/0/notes.txt", newestFile(1))
         .doesNotContain(merged);

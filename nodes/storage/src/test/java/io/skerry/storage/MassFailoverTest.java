@@ -7,18 +7,29 @@ import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ManifestKey;
+import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimNetwork;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several regions fail over from s1 to s2, which leads one other and so knows the gateway. */
+@ParameterizedClass(name = "files settle: {0}")
+@ValueSource(booleans = {false, true})
 class MassFailoverTest {
   private static final int LOST = 4;
 
-  private final Rig rig = new Rig(1, LOST + 1, Rig.UNSETTLED);
+  private final boolean settles;
+  private final Rig rig;
+
+  MassFailoverTest(boolean settles) {
+    this.settles = settles;
+    rig = new Rig(1, LOST + 1, settles ? StorageSettings.tiny() : Rig.UNSETTLED);
+  }
 
   @BeforeEach
   void flushEveryRegion() {
@@ -101,6 +112,10 @@ class MassFailoverTest {
   void aFollowerThatHasEveryEntryIsNotReadBeforeItHasTheLastManifest() {
     claimWithEveryEntryAndAnOldManifest();
     assertThat(rig.read("s2", 0, false)).isEmpty();
+    if (settles) {
+      // Its settling would tell it of the claim, and with no controller it would claim back.
+      rig.host("s1").losePower();
+    }
 
     rig.awaitLeader("s2", 0);
     rig.assertWhole(0);
