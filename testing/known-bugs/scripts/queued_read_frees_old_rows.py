@@ -25,7 +25,7 @@ for to in 's1', 's2':
         c.start('s2')
         assert until(lambda: c.ready('s2') and all(n['state'] == 'up' for n in c.get('/admin/nodes')))
         assert c.post('/admin/limits?name=anonymous&new_series_per_hour=250')[0] == 200
-        c.proxy.rule = lambda method, path: time.sleep(4) if method == 'GET' and '.data' in path else None
+        c.proxy.rule = lambda method, path: time.sleep(40 / FILES) if method == 'GET' and '.data' in path else None
 assert write('meter', range(2 if CONTROL else 3), 2, old) == 204
 got, began = [], time.monotonic()
 while 400 not in got and got.count(204) < 10 and time.monotonic() - began < 100:
