@@ -168,12 +168,13 @@ public final class Operator {
   /**
    * Waits until the store holds nothing of the split regions but settled files that are in use, and
    * the tables that a forced recovery has kept. The limit is for each file, since merges go on
-   * putting more out of use.
+   * putting more out of use. All must be gone within five times the limit.
    */
   public void awaitSharedFilesGone(Duration limit) {
     List<String> folders =
         layout().splits().parents().stream().map(region -> "regions/" + region + "/").toList();
     Map<String, Long> dueNanos = new HashMap<>();
+    long endNanos = world.nowNanos() + 5 * limit.toNanos();
     for (; ; world.runFor(Duration.ofSeconds(1))) {
       List<String> left =
           folders.stream()
@@ -181,7 +182,8 @@ public final class Operator {
               .filter(Predicate.not(settledFiles()::contains))
               .filter(Predicate.not(this::isKeptAndUnpurged))
               .toList();
-      left.forEach(key -> dueNanos.putIfAbsent(key, world.nowNanos() + limit.toNanos()));
+      left.forEach(
+          key -> dueNanos.putIfAbsent(key, Math.min(endNanos, world.nowNanos() + limit.toNanos())));
       if (left.isEmpty()) {
         return;
       } else if (dueNanos.entrySet().stream()

@@ -14,9 +14,11 @@ import io.skerry.storage.StorageNode;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
+import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -109,10 +111,23 @@ public final class Ailments {
 
   /** Any node dies as soon as it can show one region's data, and is restarted within a second. */
   public void poisonARegion() {
-    // A held region can still refuse writes, which is a known issue.
+    // A held region slows its heavy senders. Nothing else excuses a refusal.
+    Set<Room.Closure> limits = EnumSet.noneOf(Room.Closure.class);
+    world
+        .network()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof WriteMessage.Reply reply) {
+                reply.room().limits().stream()
+                    .filter(limit -> limit.region() == REGION)
+                    .forEach(limit -> limits.add(limit.closure()));
+              }
+              return true;
+            });
     excused =
         write ->
             write.outcome() == Write.Outcome.REFUSED
+                && limits.equals(EnumSet.of(Room.Closure.NONE))
                 && write.batches().stream().anyMatch(batch -> batch.region() == REGION);
     List<SimHost> dead = new ArrayList<>();
     for (int step = 1; step <= 400; step++) {
