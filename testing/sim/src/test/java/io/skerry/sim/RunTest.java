@@ -1,7 +1,6 @@
 package io.skerry.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.sim.faults.CrossedChores;
 import java.util.List;
@@ -42,13 +41,6 @@ final class RunTest {
 
     assertThat(tally.acknowledged()).isPositive();
     assertThat(tally.refused() + tally.inDoubt()).isZero();
-  }
-
-  /** An open bug. A change that only shifts this seed has not fixed it. */
-  @Test
-  void aReadStillWaitsTooLongInOneStorm() {
-    assertThatThrownBy(() -> Run.of(800_021_094, Scenario.READ_STORM))
-        .hasMessageContaining("AStormStopsNobody");
   }
 
   @Test

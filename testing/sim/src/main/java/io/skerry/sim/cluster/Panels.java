@@ -93,7 +93,8 @@ public final class Panels {
     boolean fromFollowers = world.chance(0.3);
     do {
       var answers = new Answers(panel.text.formatted(""), panel.text.formatted(twin), times);
-      ReadRequest request = ReadRequest.of(answers.task(), world.cluster(), fromFollowers);
+      ReadRequest request =
+          ReadRequest.of(answers.task(), world.cluster(), fromFollowers).by(cluster.querier, 0);
       cluster
           .anyGateway()
           .ifPresent(

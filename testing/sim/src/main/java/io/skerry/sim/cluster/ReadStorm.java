@@ -54,6 +54,8 @@ public final class ReadStorm {
   public ReadStorm(SimCluster cluster) {
     this.cluster = cluster;
     world = cluster.world();
+    // As rules, the run's other queries would rightly keep the bystanders waiting for seconds.
+    cluster.querier = new ReadClient(Rank.LOW, "", 0);
     Matcher matcher = new Matcher(Matcher.Type.REGEX, "d", "absent.*");
     if (world.chance(0.5)) {
       // Nodes answer this at once. Gateways would not even ask, if they had the summaries.

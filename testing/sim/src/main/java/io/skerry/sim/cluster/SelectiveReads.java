@@ -229,7 +229,7 @@ public final class SelectiveReads {
   }
 
   void read(ReadTask task, Consumer<Slice> chunks, Runnable onComplete, Runnable onFailure) {
-    ReadRequest request = ReadRequest.of(task, world.cluster(), false);
+    ReadRequest request = ReadRequest.of(task, world.cluster(), false).by(cluster.querier, 0);
     var listener =
         new ReadListener() {
           @Override

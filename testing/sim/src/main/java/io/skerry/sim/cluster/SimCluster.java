@@ -15,6 +15,8 @@ import io.skerry.log.store.LogSettings;
 import io.skerry.lsm.LsmSettings;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.fanout.ClusterReader;
+import io.skerry.query.fanout.ReadRequest;
+import io.skerry.query.protocol.ReadClient;
 import io.skerry.sim.history.History;
 import io.skerry.storage.StorageNode;
 import io.skerry.storage.services.StorageSettings;
@@ -43,6 +45,10 @@ public final class SimCluster {
   private ControllerSettings controllerSettings;
   private final GatewaySettings gatewaySettings;
   private StorageSettings storageSettings;
+
+  /** In whose name the panels and the selective reads ask. */
+  ReadClient querier = ReadRequest.GATEWAY;
+
   private final Map<String, Node> nodes = new HashMap<>();
   private final Map<String, Gateway> gateways = new HashMap<>();
   private BiConsumer<NodeContext, Node> onStart = (_, _) -> {};
