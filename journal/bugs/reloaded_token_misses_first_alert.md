@@ -14,3 +14,5 @@ So `SkerryDataLeftOut` and `SkerrySeriesGrowing` take all of a counter for a ris
 **Tests.** `DeploymentTest` looks for the counter after a reload, and failed without the fix. `ExampleAlertsTest` has the rule's case.
 
 **Cost.** Users must take the new deploy/alerts.yml.
+
+**The same mistake elsewhere.** The counters of failed reads, by type and by token, were absent until the first failure. They now begin at 0, which `QueryMemoryTest` checks.

@@ -73,10 +73,10 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
     if (!opener.mayHold(volume, RequiredLabels.of(selection.matchers()))) {
       return opening(new BitSet());
     } else if (selection.need() == Selection.Need.LABELS) {
-      return isDearerThan(fileBytes() / 4)
+      return isDearerThan(fileBytes() / 4) || onlyFilesAreCached()
           ? opening(numbers())
           : unlessDamaged(() -> lookUp(selection, _ -> selection, guard));
-    } else if (selection.matchers().isEmpty() || isOneOpenFile()) {
+    } else if (selection.matchers().isEmpty() || isOneOpenFile() || onlyFilesAreCached()) {
       return opening(numbers());
     }
     try (ScanScope scope = new ScanScope(guard)) {
@@ -92,7 +92,7 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
    */
   Answer list(
       Function<Part, Selection> ranges, BiConsumer<Source, ScanGuard> lister, ScanGuard guard) {
-    if (isOneOpenFile()) {
+    if (isOneOpenFile() || onlyFilesAreCached()) {
       return opening(numbers());
     }
     // First, since this may open a file, whose damage must not be put down to the volume.
@@ -132,6 +132,12 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
 
   private long fileBytes() {
     return parts.stream().mapToLong(part -> requireNonNull(part.file()).bytes()).sum();
+  }
+
+  /** The read then needs no store, which may be down. */
+  private boolean onlyFilesAreCached() {
+    return !opener.files().isLocal(volume.object())
+        && parts.stream().allMatch(part -> opener.files().isLocal(requireNonNull(part.file())));
   }
 
   /** It then answers as quickly as the volume would. */

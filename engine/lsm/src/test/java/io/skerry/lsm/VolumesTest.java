@@ -70,6 +70,20 @@ final class VolumesTest {
   }
 
   @Test
+  void cachedFilesAreReadWithoutFetchingTheirVolume() {
+    restartCold();
+    Selection meter = Selection.of(Matcher.equal("meter", "meter5"));
+    Model.read(view(Volumes.NONE, Erasures.NONE), Selection.of());
+    var expected = Model.read(view(Volumes.NONE, Erasures.NONE), meter);
+    int fetched = fetches();
+    SeriesSnapshot view = view(new Volumes(volumes), Erasures.NONE);
+    prefetch(view.prefetches(List.of(meter, within(Long.MIN_VALUE, Long.MAX_VALUE))));
+    assertThat(Model.read(view, meter)).isNotEmpty().isEqualTo(expected);
+    assertThat(Model.read(view, meter.withNeed(Selection.Need.LABELS))).hasSize(1);
+    assertThat(fetches()).isEqualTo(fetched);
+  }
+
+  @Test
   void aReadOpensOnlyTheFilesThatHoldItsSeriesAndPrefetchesThem() {
     files.subList(0, 4).forEach(file -> fixtures.objects.delete(file.name()));
     Selection meter = Selection.of(Matcher.equal("meter", "meter5"));

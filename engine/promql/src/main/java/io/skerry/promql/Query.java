@@ -137,7 +137,7 @@ public final class Query {
       Result result = slices.get(slice).apply(new Run(outputsOfSlice.apply(slice), budget, notes));
       budget.release(budget.reservedBytes() - keptBytes);
       for (Result.Series series : seriesOf(result)) {
-        budget.reserve(96 + series.labels().heapBytes() + 16L * series.values().length);
+        budget.reserve(series.heapBytes());
       }
       results.add(result);
     }

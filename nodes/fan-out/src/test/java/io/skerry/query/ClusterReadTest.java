@@ -80,6 +80,70 @@ class ClusterReadTest {
   }
 
   @Test
+  void aGatheredReadThatLosesANodeInsideARegionStartsOver() {
+    int startsOver = 0;
+    for (long seed = 0; seed < 200; seed++) {
+      var test = new ReadWorld(seed);
+      SimWorld world = test.world;
+      world.network().setFaults(new SimNetwork.Faults(0.05, 0.1, 0.2, 400));
+      for (int fault = 0; fault < 10; fault++) {
+        world.after(Duration.ofMillis(world.random().nextInt(4 << fault)), () -> injectFault(test));
+      }
+      ReadWorld.Outcome read = test.read(EXPORT_ALL);
+      read.canStartOver = true;
+      int before = world.random().nextInt(1, 30);
+      world.await("some chunks", Duration.ofSeconds(60), () -> read.chunks.size() >= before);
+      SimHost lost = test.nodes.getFirst();
+      if (lost.running() && !lost.paused()) {
+        lost.kill();
+      }
+      IntStream.range(0, ReadWorld.REGIONS)
+          .filter(region -> test.leader(region).equals(lost))
+          .forEach(region -> test.move(region, test.nodes.getLast(), Duration.ofSeconds(1)));
+      test.await(read);
+      assertThat(read.failure).as("seed %d", seed).isNull();
+      assertExported(test, read);
+      startsOver += read.startsOver;
+      world.runFor(Duration.ofSeconds(20));
+      assertThat(test.openSnapshots()).as("seed %d", seed).isZero();
+    }
+    assertThat(startsOver).isGreaterThan(20);
+  }
+
+  @Test
+  void aNodeThatStopsDoesNotWaitForASlowClient() {
+    int withSurplus = 0;
+    for (long seed = 0; seed < 60; seed++) {
+      var test = new ReadWorld(seed);
+      ReadWorld.Outcome export = test.read(EXPORT_ALL);
+      export.keepUp = false;
+      List<Slice> surplus = new ArrayList<>();
+      export.onSurplus =
+          chunk -> {
+            surplus.add(chunk);
+            test.gateway().post(() -> export.read.setAside(chunk.length()));
+          };
+      test.world.runFor(Duration.ofSeconds(2));
+      SimHost stopping = test.nodes.get((int) seed % 3);
+      IntStream.range(0, ReadWorld.REGIONS)
+          .filter(region -> test.leader(region).equals(stopping))
+          .forEach(region -> test.move(region, test.nodes.getLast(), Duration.ZERO));
+      test.stop(stopping);
+      test.world.runFor(Duration.ofSeconds(10));
+      assertThat(stopping.running()).as("seed %d", seed).isFalse();
+      test.world.runFor(Duration.ofSeconds(30));
+      withSurplus += surplus.isEmpty() ? 0 : 1;
+      List<Slice> early = List.copyOf(export.chunks);
+      export.keepUp = true;
+      test.gateway().post(() -> early.forEach(export.read::consumed));
+      test.await(export);
+      assertThat(export.failure).as("seed %d", seed).isNull();
+      assertExported(test, export);
+    }
+    assertThat(withSurplus).isGreaterThan(20);
+  }
+
+  @Test
   void pagesOfTwoRunsOfOneScanAreNeverMixed() {
     var test = new ReadWorld(1);
     SimHost node = test.world.addHost(Role.STORAGE, "scripted");
@@ -208,7 +272,7 @@ class ClusterReadTest {
         (from, message) -> {
           if (message instanceof ReadMessage.Open open) {
             taskSizes.add(open.task().length());
-            var working = new ReadMessage.Working(open.scan(), false, 0, false, 0, 0);
+            var working = new ReadMessage.Working(open.scan(), false, 0, false, 0, 0, false);
             test.world.after(
                 Duration.ofSeconds(5), () -> node.post(() -> channel.get().send(from, working)));
           }

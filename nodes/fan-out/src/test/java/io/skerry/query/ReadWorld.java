@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A gateway and storage nodes with the real read code, over regions that the test hands around. */
@@ -55,6 +56,12 @@ final class ReadWorld {
     boolean complete;
     QueryException failure;
     boolean wasQueued;
+    boolean canStartOver;
+    int startsOver;
+
+    /** What to do with a chunk that comes ahead of time. */
+    Consumer<Slice> onSurplus = _ -> {};
+
     Read read;
 
     @Override
@@ -67,6 +74,23 @@ final class ReadWorld {
       assertThat(over()).isFalse();
       chunks.add(chunk);
       return keepUp;
+    }
+
+    @Override
+    public boolean onSurplus(Slice chunk) {
+      onSurplus.accept(chunk);
+      return onChunk(chunk);
+    }
+
+    @Override
+    public boolean canStartOver() {
+      return canStartOver;
+    }
+
+    @Override
+    public void onStartOver() {
+      startsOver++;
+      chunks.clear();
     }
 
     @Override

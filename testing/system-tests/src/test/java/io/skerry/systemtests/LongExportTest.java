@@ -48,6 +48,7 @@ class LongExportTest {
         export.get();
       }
       showsOneSnapshotThroughWritesAndMoves(cluster);
+      outlastsItsNodesOrderlyStop(cluster);
       breaksWhenItsNodeDies(cluster);
     }
   }
@@ -69,6 +70,20 @@ class LongExportTest {
     try (ExportReader later = new ExportReader(open(cluster, one))) {
       assertThat(later.next()).isTrue();
       assertThat(later.size()).isGreaterThan(one.points());
+    }
+  }
+
+  /** The client reads nothing until the node has gone. */
+  private void outlastsItsNodesOrderlyStop(LocalCluster cluster) throws Exception {
+    var set = new SeriesSet("stopped", 1, 1_500_000, 4);
+    set.write(cluster.url(), _ -> true, 0);
+
+    NodeProcess leader =
+        cluster.regionLeader(
+            cluster.client().get("/admin/locate?series=stopped_v").path("region").asInt());
+    try (ExportReader begun = new ExportReader(open(cluster, set))) {
+      leader.terminate();
+      set.check(begun, _ -> false);
     }
   }
 

@@ -37,11 +37,31 @@ class QueryMemoryTest {
                           .formatted(id, id < 9 ? "" : ",site=s" + id % 99, "1700000000000000000"))
               .collect(joining("\n"));
       assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
+      try (var metrics = cluster.client().open("GET", "/metrics")) {
+        assertThat(metrics)
+            .asString(UTF_8)
+            .contains(
+                "read_failures_total{type=\"execution\"} 0",
+                "read_failures_total{token=\"anonymous\"} 0");
+      }
 
       String range = "query_range?start=1700000000&end=1700000099&step=1";
       JsonNode medians = result(cluster, range, "quantile(0.5, m_f + time() - start())");
       assertThat(medians.path(0).path("values").valueStream().map(point -> point.path(1).asInt()))
           .isEqualTo(IntStream.range(25_000, 25_100).boxed().toList());
+
+      // Each series has a value at one step. The second query's are partly joined on the gateway.
+      String once = "m_f % 100 == time() - start()";
+      for (String sparse : List.of(once, "(%s) * on (id, site) asset_info".formatted(once))) {
+        assertThat(result(cluster, range, sparse.replace("m_f", "m_f{id=~'.*[05]'}")))
+            .hasSize(10_001)
+            .allSatisfy(
+                series -> {
+                  int step = series.at("/metric/id").asInt() % 100;
+                  assertThat(series.path("values"))
+                      .hasToString("[[%d,\"%d\"]]", 1_700_000_000 + step, step);
+                });
+      }
 
       String instant = "query?time=1700000000";
       String join = "m_f * on (id, site) group_left (tariff) asset_info";

@@ -30,16 +30,17 @@ final class CardinalityEndpoint {
     long startMillis = parameters.startMillis().orElse(endMillis - WINDOW_MILLIS);
     // Without an end, series whose clocks run ahead count too.
     long lastNano = end.map(Grid::lastNano).orElse(Long.MAX_VALUE);
-    var counts = new Cardinality(request.budget());
-    request.stream(
-        new ReadTask.CountSeries(
-            request.throughBuckets(
-                parameters.filters(
-                    Grid.firstNano(startMillis), lastNano, Selection.Need.LABELS, true))),
-        chunk -> {
-          counts.merge(chunk);
-          return true;
-        });
+    Cardinality counts =
+        request.gather(
+            new ReadTask.CountSeries(
+                request.throughBuckets(
+                    parameters.filters(
+                        Grid.firstNano(startMillis), lastNano, Selection.Need.LABELS, true))),
+            Cardinality::new,
+            (gathered, chunk) -> {
+              gathered.merge(chunk);
+              return true;
+            });
 
     out.beginData().raw("{\"headStats\":{\"numSeries\":").integer(counts.series());
     out.raw(",\"numLabelPairs\":").integer(counts.labelPairs());

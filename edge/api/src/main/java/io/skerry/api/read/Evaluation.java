@@ -1,5 +1,6 @@
 package io.skerry.api.read;
 
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.Query;
 import io.skerry.promql.model.Notes;
@@ -17,6 +18,7 @@ import io.skerry.series.Selection;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -76,14 +78,16 @@ final class Evaluation implements AutoCloseable {
     try {
       return whole(query, decode(request.fetch(task), query));
     } catch (QueryException failure) {
-      boolean answerItselfIsTooLarge = query.passedThrough().isPresent() && !times.isInstant();
 
-      if (!budget.takeOutgrown() || answerItselfIsTooLarge) {
+      if (!budget.takeOutgrown()) {
         throw failure;
       }
       budget.release(budget.reservedBytes());
-      return times.isInstant()
-          ? inPieces(query.passedThrough().orElseThrow(() -> failure))
+      if (times.isInstant()) {
+        return inPieces(query.passedThrough().orElseThrow(() -> failure));
+      }
+      return query.passedThrough().isPresent() && times.runs().size() == 1
+          ? asItComes(query.passedThrough().getAsInt())
           : inSlices();
     }
   }
@@ -95,14 +99,14 @@ final class Evaluation implements AutoCloseable {
   private Answer inSlices() throws IOException {
     Query query = plan(request.pushDown(), SLICES);
     Spool bySlice = readIntoSpool(query, query::sliceOf);
-    Result result = query.finishInSlices(slice -> load(bySlice.read(slice), query));
+    Result result = query.finishInSlices(slice -> load(bySlice.read(slice), query, budget));
     return new Answer(result, query.notes(), Collections.emptyIterator());
   }
 
   private Answer inPieces(int passedThrough) throws IOException {
     Query query = plan(request.pushDown(), 1);
     Spool entries = readIntoSpool(query, fragment -> fragment == passedThrough ? 1 : 0);
-    Result others = query.finish(load(entries.read(0), query));
+    Result others = query.finish(load(entries.read(0), query, budget));
     long keptBytes = budget.reservedBytes();
     return new Answer(
         others,
@@ -112,34 +116,71 @@ final class Evaluation implements AutoCloseable {
             .map(
                 piece -> {
                   budget.release(budget.reservedBytes() - keptBytes);
-                  return ((Result.Vector) query.finish(load(Stream.of(piece), query))).series();
+                  return ((Result.Vector) query.finish(load(Stream.of(piece), query, budget)))
+                      .series();
                 })
             .iterator());
   }
 
-  private Spool readIntoSpool(Query query, IntUnaryOperator binOf) throws IOException {
-    close();
-    Spool into = new Spool(disk.newBudget());
-    spool = into;
+  /**
+   * A partial has a place for every step, and the answer only for those with a value. So each is
+   * finished as it arrives, and an answer that is itself too large is refused once that shows.
+   */
+  private Answer asItComes(int passedThrough) throws IOException {
+    record Gathered(List<Result.Series> series, ByteWriter others, QueryBudget memory) {}
+    QueryBudget scratch = budget.newPart();
+    Query query = plan(request.pushDown(), 1, scratch);
     int fragments = query.fragments().size();
-    request.streamAsItComes(
+    long planBytes = scratch.reservedBytes();
+    Gathered all =
+        request.gather(
+            taskOf(query),
+            memory -> new Gathered(new ArrayList<>(), new ByteWriter(), memory),
+            (into, chunk) -> {
+              var passed = new ByteWriter();
+              Chunks.forEachPartial(
+                  chunk,
+                  (entry, fragment) ->
+                      (fragment % fragments == passedThrough ? passed : into.others).write(entry));
+              into.memory.reserve(2L * (chunk.length() - passed.size()));
+              var partials = load(Stream.of(passed.slice()), query, scratch);
+              for (Result.Series series : ((Result.Matrix) query.finish(partials)).series()) {
+                into.memory.reserve(series.heapBytes());
+                into.series.add(series);
+              }
+              scratch.release(scratch.reservedBytes() - planBytes);
+              return true;
+            });
+    Result others = query.finish(load(Stream.of(all.others.slice()), query, budget));
+    all.series.addAll(((Result.Matrix) others).series());
+    all.series.sort(Comparator.comparing(Result.Series::labels));
+    return new Answer(new Result.Matrix(all.series), query.notes(), Collections.emptyIterator());
+  }
+
+  private Spool readIntoSpool(Query query, IntUnaryOperator binOf) throws IOException {
+    int fragments = query.fragments().size();
+    return request.gather(
         taskOf(query),
-        chunk -> {
+        _ -> {
+          close();
+          spool = new Spool(disk.newBudget());
+          return spool;
+        },
+        (into, chunk) -> {
           Chunks.forEachPartial(
               chunk, (entry, fragment) -> into.add(binOf.applyAsInt(fragment % fragments), entry));
           return true;
         });
-    return into;
   }
 
-  private List<List<Partial>> load(Stream<Slice> spooled, Query query) {
+  private static List<List<Partial>> load(Stream<Slice> spooled, Query query, QueryBudget memory) {
     List<Slice> chunks = new ArrayList<>();
     spooled.forEach(
         chunk -> {
-          budget.reserve(chunk.length());
+          memory.reserve(chunk.length());
           chunks.add(chunk);
         });
-    return decode(chunks, query);
+    return Chunks.readPartials(chunks, query.fragments().size(), memory);
   }
 
   private List<List<Partial>> decode(List<Slice> chunks, Query query) {
@@ -147,7 +188,11 @@ final class Evaluation implements AutoCloseable {
   }
 
   private Query plan(PushDown pushDown, int slices) {
-    Query query = Query.planInSlices(text, times, lookback, pushDown, slices, budget);
+    return plan(pushDown, slices, budget);
+  }
+
+  private Query plan(PushDown pushDown, int slices, QueryBudget memory) {
+    Query query = Query.planInSlices(text, times, lookback, pushDown, slices, memory);
     for (Fragment fragment : query.fragments()) {
       Selection read = fragment.selection();
       request.gaps().warningFor(read.minNanos(), read.maxNanos()).ifPresent(query.notes()::warn);

@@ -1,7 +1,9 @@
 package io.skerry.api.read;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Notes;
+import io.skerry.promql.model.QueryBudget;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.MetricNames;
 import io.skerry.query.protocol.ReadTask;
@@ -22,25 +24,31 @@ final class LabelEndpoints {
 
   private static final int TREE_NODE_BYTES = 40;
 
+  /** It keeps a set, since a series that is stored twice is listed by two regions. */
+  private record Listing(NavigableSet<Labels> found, MetricNames names, QueryBudget memory) {
+    boolean add(Slice chunk, int limit) {
+      for (Labels series : Chunks.readLabels(chunk)) {
+        if (found.size() <= limit
+            && found.add(Labels.wrap(names.share(series.metric()), series.key()))) {
+          memory.reserve(TREE_NODE_BYTES + series.heapBytes());
+        }
+      }
+      return found.size() <= limit;
+    }
+  }
+
   private LabelEndpoints() {}
 
   static void series(Request request, JsonResponse out) throws IOException {
     List<ReadTask.Filter> filters = filters(request.parameters(), false);
     int limit = request.parameters().limit();
-    // A series that is stored twice is listed by two regions.
-    NavigableSet<Labels> found = new TreeSet<>();
-    var names = new MetricNames(request.budget());
-    request.stream(
-        new ReadTask.ListSeries(request.throughBuckets(filters)),
-        chunk -> {
-          for (Labels series : Chunks.readLabels(chunk)) {
-            if (found.size() <= limit
-                && found.add(Labels.wrap(names.share(series.metric()), series.key()))) {
-              request.budget().reserve(TREE_NODE_BYTES + series.heapBytes());
-            }
-          }
-          return found.size() <= limit;
-        });
+    NavigableSet<Labels> found =
+        request
+            .gather(
+                new ReadTask.ListSeries(request.throughBuckets(filters)),
+                memory -> new Listing(new TreeSet<>(), new MetricNames(memory), memory),
+                (listing, chunk) -> listing.add(chunk, limit))
+            .found();
     boolean truncated = found.size() > limit;
     out.beginData().raw('[');
     for (int i = 0; i < limit && !found.isEmpty(); i++) {

@@ -96,10 +96,13 @@ final class LocateEndpoint {
             .distinct()
             .count();
     var all = new Selection(matchers, Long.MIN_VALUE, Long.MAX_VALUE, Selection.Need.LABELS);
-    int[] seen = {0};
-    request.stream(
+    request.gather(
         new ReadTask.ListSeries(List.of(ReadTask.Filter.of(all))),
-        chunk -> {
+        _ -> {
+          found.clear();
+          return new int[1];
+        },
+        (seen, chunk) -> {
           for (Labels series : Chunks.readLabels(chunk)) {
             int region = layout.regionOf(partitioner.partitionOf(Slice.of(series.key())));
             if (region == exactRegion && Keys.decode(Slice.of(series.key())).size() == given) {

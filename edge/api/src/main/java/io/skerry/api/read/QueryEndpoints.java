@@ -10,7 +10,7 @@ import java.util.List;
 /** {@code query} and {@code query_range}. */
 final class QueryEndpoints {
   /** Temporary files may take this many times the memory for queries. */
-  private static final int DISK_FACTOR = 8;
+  static final int DISK_FACTOR = 8;
 
   private final MemoryTurns turns;
   private final QueryMemory disk;

@@ -68,6 +68,10 @@ public final class ReadApi {
   private final GatewayLink link;
   private final ClusterReader reader;
   private final QueryMemory memory;
+
+  /** Apart from the queries' temporary space, since a slow export may hold its share for hours. */
+  private final QueryMemory surplusDisk;
+
   private final UnreadAnswers unread = new UnreadAnswers();
   private final MemoryTurns turns;
   private final QueryEndpoints queryEndpoints;
@@ -111,10 +115,17 @@ public final class ReadApi {
     clusterSettings = link.settings();
     link.watchSettings(changed -> clusterSettings = changed);
     memory = new QueryMemory(settings.memoryBytes());
+    surplusDisk = new QueryMemory(QueryEndpoints.DISK_FACTOR * settings.memoryBytes());
     turns = new MemoryTurns(memory, unread);
     queryEndpoints = new QueryEndpoints(turns, settings.memoryBytes());
     exportEndpoint = new ExportEndpoint(queryEndpoints, settings.memoryBytes());
     deadlines.setRemoveOnCancelPolicy(true);
+    Stream.of(QueryException.Kind.values()).map(Outcome::of).forEach(this::failures);
+  }
+
+  /** Has these tokens' failures show 0 until they have one, so that a monitor sees the first. */
+  public void expect(List<String> tokens) {
+    tokens.forEach(this::failuresOf);
   }
 
   /** What its reads hold of the query memory. For any thread. */
@@ -246,6 +257,7 @@ public final class ReadApi {
             reader,
             limits,
             memory.newBudget(),
+            new Surplus(surplusDisk),
             lookbackMillis,
             gaps,
             rolledUp,
@@ -270,28 +282,38 @@ public final class ReadApi {
     }
   }
 
-  private void fail(HttpExchange exchange, QueryException failure) {
-    record Outcome(int status, String type) {}
-    Outcome outcome =
-        switch (failure.kind()) {
-          case BAD_REQUEST -> new Outcome(400, "bad_data");
-          case EXECUTION -> new Outcome(422, "execution");
-          case CANCELLED -> new Outcome(499, "canceled");
-          case TIMEOUT -> new Outcome(503, "timeout");
-          case UNAVAILABLE -> new Outcome(503, "unavailable");
-        };
-    context
+  private record Outcome(int status, String type) {
+    static Outcome of(QueryException.Kind kind) {
+      return switch (kind) {
+        case BAD_REQUEST -> new Outcome(400, "bad_data");
+        case EXECUTION -> new Outcome(422, "execution");
+        case CANCELLED -> new Outcome(499, "canceled");
+        case TIMEOUT -> new Outcome(503, "timeout");
+        case UNAVAILABLE -> new Outcome(503, "unavailable");
+      };
+    }
+  }
+
+  private Metrics.Counter failures(Outcome outcome) {
+    return context
         .metrics()
-        .counter("skerry_gateway_read_failures_total", "Reads that failed", "type", outcome.type)
-        .increment();
-    context
+        .counter("skerry_gateway_read_failures_total", "Reads that failed", "type", outcome.type);
+  }
+
+  private Metrics.Counter failuresOf(String token) {
+    return context
         .metrics()
         .counter(
             "skerry_gateway_token_read_failures_total",
             "A token's reads that failed",
             "token",
-            exchange.caller().name())
-        .increment();
+            token);
+  }
+
+  private void fail(HttpExchange exchange, QueryException failure) {
+    Outcome outcome = Outcome.of(failure.kind());
+    failures(outcome).increment();
+    failuresOf(exchange.caller().name()).increment();
     if (exchange.answered()) {
       LOG.warn("Broke off the answer to {}: {}", exchange.path(), failure.getMessage());
       return;

@@ -20,11 +20,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP read: its parameters, its limits, and the bridge from its thread to the loop. */
@@ -39,7 +41,27 @@ final class Request implements AutoCloseable {
     boolean accept(Slice chunk) throws IOException;
   }
 
+  /** Takes each chunk of an answer into what has been gathered so far. */
+  @FunctionalInterface
+  interface Gatherer<T> {
+    /** Returns false if it wants no more. */
+    boolean add(T gathered, Slice chunk);
+  }
+
+  /** Makes an empty result, whose memory is given back if the read starts over. */
+  @FunctionalInterface
+  interface Start<T> {
+    T empty(QueryBudget memory) throws IOException;
+  }
+
   private sealed interface Event {}
+
+  /** A chunk that is on its way into the {@link Surplus}. */
+  private record Ahead(CompletableFuture<Event> outcome) implements Event {}
+
+  private record SetAside(Supplier<Slice> kept) implements Event {}
+
+  private record StartOver() implements Event {}
 
   private record Chunk(Slice bytes) implements Event {}
 
@@ -52,6 +74,7 @@ final class Request implements AutoCloseable {
   private final ClusterReader reader;
   private final ReadLimits limits;
   private final QueryBudget budget;
+  private final Surplus surplus;
 
   /** Bounded by the budget, and by the read's flow control. */
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
@@ -76,6 +99,7 @@ final class Request implements AutoCloseable {
       ClusterReader reader,
       ReadLimits limits,
       QueryBudget budget,
+      Surplus surplus,
       long defaultLookbackMillis,
       RetentionGaps gaps,
       RolledUpTimes rolledUp,
@@ -91,6 +115,7 @@ final class Request implements AutoCloseable {
     this.reader = reader;
     this.limits = limits;
     this.budget = budget;
+    this.surplus = surplus;
     exchange.onClientLeft(() -> stop(QueryException.Kind.CANCELLED, "the client left"));
   }
 
@@ -256,9 +281,20 @@ final class Request implements AutoCloseable {
     run(requestFor(task), handler);
   }
 
-  /** The same, for a task whose chunks would otherwise be held until each node has finished. */
-  void streamAsItComes(ReadTask task, ChunkHandler handler) throws IOException {
-    run(requestFor(replicas.translate(task)).streamed(), handler);
+  /**
+   * Gathers a task's chunks as they come. The client has been sent nothing meanwhile, so the read
+   * starts over if it loses a storage node in the middle of a region.
+   */
+  <T> T gather(ReadTask task, Start<T> start, Gatherer<T> gatherer) throws IOException {
+    begin(requestFor(replicas.translate(task)).streamed(), true);
+    while (true) {
+      QueryBudget memory = budget.newPart();
+      T gathered = start.empty(memory);
+      if (receive(true, chunk -> gatherer.add(gathered, chunk))) {
+        return gathered;
+      }
+      memory.close();
+    }
   }
 
   private ReadRequest requestFor(ReadTask task) {
@@ -267,23 +303,42 @@ final class Request implements AutoCloseable {
   }
 
   private void run(ReadRequest request, ChunkHandler handler) throws IOException {
+    begin(request, false);
+    receive(request.streaming(), handler);
+  }
+
+  private void begin(ReadRequest request, boolean canStartOver) {
     budget.reserve(request.task().length());
     reading = true;
-    context.loop().post(() -> read = reader.start(request, budget, listener()));
-    while (true) {
-      switch (nextEvent()) {
+    context.loop().post(() -> read = reader.start(request, budget, listener(canStartOver)));
+  }
+
+  /** Returns false if the read starts over. */
+  private boolean receive(boolean streaming, ChunkHandler handler) throws IOException {
+    for (Event event = nextEvent(); ; ) {
+      switch (event) {
+        case Ahead ahead -> event = ahead.outcome.join();
+        case SetAside(Supplier<Slice> kept) -> {
+          Slice bytes = surplus.takeBack(kept);
+          budget.reserve(bytes.length());
+          event = new Chunk(bytes);
+        }
         case Chunk(Slice bytes) -> {
           if (!handler.accept(bytes)) {
             cancelRead();
-            return;
+            return true;
           }
-          if (request.streaming()) {
+          if (streaming) {
             context.loop().post(() -> Objects.requireNonNull(read).consumed(bytes));
           }
+          event = nextEvent();
+        }
+        case StartOver _ -> {
+          return false;
         }
         case Complete _ -> {
           reading = false;
-          return;
+          return true;
         }
         case Failure(QueryException cause) -> throw cause;
       }
@@ -291,7 +346,7 @@ final class Request implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     if (deadline != null) {
       deadline.cancel(false);
     }
@@ -299,6 +354,7 @@ final class Request implements AutoCloseable {
       cancelRead();
     }
     budget.close();
+    surplus.close();
   }
 
   private void cancelRead() {
@@ -324,12 +380,43 @@ final class Request implements AutoCloseable {
     }
   }
 
-  private ReadListener listener() {
+  /** A chunk that finds no room stays in memory, and the read goes on at its client's pace. */
+  private Event setAside(Slice chunk, Read of) {
+    Optional<Supplier<Slice>> kept = surplus.setAside(chunk);
+    if (kept.isEmpty()) {
+      return new Chunk(chunk);
+    }
+    context.loop().post(() -> of.setAside(chunk.length()));
+    return new SetAside(kept.get());
+  }
+
+  private ReadListener listener(boolean canStartOver) {
     return new ReadListener() {
       @Override
       public boolean onChunk(Slice chunk) {
         events.add(new Chunk(chunk));
         return false;
+      }
+
+      @Override
+      public boolean onSurplus(Slice chunk) {
+        Read of = Objects.requireNonNull(read);
+        // The request's own thread may be waiting for its client.
+        events.add(
+            new Ahead(
+                CompletableFuture.supplyAsync(
+                    () -> setAside(chunk, of), Thread::startVirtualThread)));
+        return false;
+      }
+
+      @Override
+      public boolean canStartOver() {
+        return canStartOver;
+      }
+
+      @Override
+      public void onStartOver() {
+        events.add(new StartOver());
       }
 
       @Override

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,23 @@ final class Spool implements AutoCloseable {
   }
 
   void add(int bin, Slice entry) {
+    reserve(entry);
+    ByteWriter pending = unwritten.computeIfAbsent(bin, _ -> new ByteWriter());
+    pending.write(entry);
+    if (pending.size() >= BLOCK_BYTES) {
+      blocks.add(write(bin, pending.slice()));
+      unwritten.remove(bin);
+    }
+  }
+
+  /** Stores an entry outside any bin, and returns the way to read it back. */
+  Supplier<Slice> keep(Slice entry) {
+    reserve(entry);
+    Block block = write(0, entry);
+    return () -> readBlock(block);
+  }
+
+  private void reserve(Slice entry) {
     if (disk.reservedBytes() + entry.length() > disk.bytesMax()) {
       throw QueryException.execution(
           ("the query needs more than its memory and %d MiB of temporary space: select fewer"
@@ -47,11 +65,6 @@ final class Spool implements AutoCloseable {
               .formatted(disk.bytesMax() >> 20));
     }
     disk.reserve(entry.length());
-    ByteWriter pending = unwritten.computeIfAbsent(bin, _ -> new ByteWriter());
-    pending.write(entry);
-    if (pending.size() >= BLOCK_BYTES) {
-      write(bin, unwritten.remove(bin));
-    }
   }
 
   /** A bin's entries, in runs that are read as the stream is consumed. */
@@ -61,10 +74,12 @@ final class Spool implements AutoCloseable {
         Stream.ofNullable(unwritten.get(bin)).map(ByteWriter::slice));
   }
 
-  private void write(int bin, ByteWriter entries) {
+  private Block write(int bin, Slice entries) {
     try {
-      blocks.add(new Block(bin, file().position(), entries.size()));
-      Channels.newOutputStream(file()).write(entries.array(), 0, entries.size());
+      var block = new Block(bin, file().size(), entries.length());
+      Channels.newOutputStream(file().position(block.position))
+          .write(entries.array(), entries.offset(), entries.length());
+      return block;
     } catch (IOException e) {
       throw unusable(e);
     }

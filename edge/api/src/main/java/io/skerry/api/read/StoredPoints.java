@@ -49,11 +49,11 @@ public final class StoredPoints {
   public PointCount countWithin(
       List<ReadTask.Filter> filters, Function<SeriesKey, TimeRanges> wanted) throws IOException {
     var counter = new Counter(wanted);
-    var reader = new SeriesStreamReader(counter);
     try {
-      request.stream(
+      request.gather(
           new ReadTask.StreamPoints(filters, true, true),
-          chunk -> {
+          _ -> new SeriesStreamReader(counter.reset()),
+          (reader, chunk) -> {
             for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
               reader.readEntry(in);
             }
@@ -115,9 +115,10 @@ public final class StoredPoints {
 
   private boolean hasPoint(List<ReadTask.Filter> filters) throws IOException {
     boolean[] found = {false};
-    request.stream(
+    request.gather(
         new ReadTask.StreamPoints(filters, true, true),
-        chunk -> {
+        _ -> found,
+        (_, chunk) -> {
           found[0] = chunk.length() > 0;
           return !found[0];
         });
@@ -135,6 +136,13 @@ public final class StoredPoints {
 
     Counter(Function<SeriesKey, TimeRanges> wanted) {
       this.wanted = wanted;
+    }
+
+    Counter reset() {
+      metrics.clear();
+      series = 0;
+      points = 0;
+      return this;
     }
 
     PointCount count() {

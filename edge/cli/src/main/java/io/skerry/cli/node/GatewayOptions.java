@@ -124,9 +124,8 @@ public final class GatewayOptions implements RoleOptions {
         DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration());
     GatewayNode gateway = new GatewayNode(context, settings);
     List<Route> routes = new ArrayList<>();
-    Supplier<List<String>> writers =
-        () -> tokens.get().writers().stream().map(Caller::name).toList();
-    Limiter limiter = new Limiter(context, gateway, writers.get());
+
+    Limiter limiter = new Limiter(context, gateway, names(tokens.get().writers()));
     WriteApi writeApi = new WriteApi(context, gateway, limiter);
     routes.addAll(writeApi.routes());
     routes.addAll(new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens).routes());
@@ -144,6 +143,16 @@ public final class GatewayOptions implements RoleOptions {
     routes.addAll(new AdminApi(context, gateway.controlLink(), readApi, limiter).routes());
     routes.addAll(new UpgradeApi(context, gateway.controlLink()).routes());
     routes.addAll(ConsoleApi.routes());
-    return new Built(gateway, routes, () -> limiter.expect(writers.get()));
+    return new Built(
+        gateway,
+        routes,
+        () -> {
+          limiter.expect(names(tokens.get().writers()));
+          readApi.expect(names(tokens.get().readers()));
+        });
+  }
+
+  private static List<String> names(List<Caller> callers) {
+    return callers.stream().map(Caller::name).toList();
   }
 }

@@ -14,7 +14,8 @@ public interface RoleOptions {
   /**
    * A node's logic, with the endpoints that it adds to {@code /metrics} and {@code /ready}.
    *
-   * @param afterReload runs on the node's loop once the tokens may have changed
+   * @param afterReload runs on the node's loop at the start, and whenever the tokens may have
+   *     changed
    */
   record Built(Node node, List<Route> routes, Runnable afterReload) {
     public Built(Node node, List<Route> routes) {

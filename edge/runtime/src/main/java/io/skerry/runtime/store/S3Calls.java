@@ -11,9 +11,11 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -61,9 +63,6 @@ final class S3Calls {
 
   private static final Duration SILENCE_MAX = Duration.ofSeconds(15);
 
-  /** A call leaves its first connection for another before an export gives up on it, at 15 s. */
-  private static final Duration FIRST_SILENCE_MAX = Duration.ofSeconds(12);
-
   /** A clash with another conditional write, and an upload that was damaged on its way. */
   private static final Set<String> PASSING_ERRORS =
       Set.of("ConditionalRequestConflict", "BadDigest");
@@ -75,7 +74,7 @@ final class S3Calls {
   static {
     ALARMS.setRemoveOnCancelPolicy(true);
     // The thread is woken for each alarm that becomes its earliest, so there is always an earlier.
-    var _ = ALARMS.scheduleWithFixedDelay(() -> {}, 0, 20, TimeUnit.SECONDS);
+    var _ = ALARMS.scheduleWithFixedDelay(() -> {}, 0, 10, TimeUnit.SECONDS);
   }
 
   /** The circuit breaker is off because first attempts, which would refill it, take no token. */
@@ -93,7 +92,10 @@ final class S3Calls {
 
   private final S3Bucket bucket;
   private final SdkHttpClient forFirstAttempts;
+
+  /** A pool of its own, since the first one's other connections may be dead too. */
   private final SdkHttpClient forRetries;
+
   private final Optional<URI> proxy;
 
   /** The paths of the latest puts of which an attempt has failed. */
@@ -103,8 +105,8 @@ final class S3Calls {
     this.bucket = bucket;
     SdkHttpRequest any = bucket.request(SdkHttpMethod.GET).build();
     proxy = new ProxyVariables(System.getenv()).proxyFor(any.protocol(), any.host(), any.port());
-    forFirstAttempts = client(FIRST_SILENCE_MAX, proxy);
-    forRetries = client(SILENCE_MAX, proxy);
+    forFirstAttempts = client(proxy);
+    forRetries = client(proxy);
   }
 
   /** To follow the text of a failure, since a proxy's refusal looks like the service's own. */
@@ -130,14 +132,14 @@ final class S3Calls {
     return settings.build();
   }
 
-  private static SdkHttpClient client(Duration silenceMax, Optional<URI> proxy) {
+  private static SdkHttpClient client(Optional<URI> proxy) {
     Apache5HttpClient.Builder client =
         Apache5HttpClient.builder()
             .proxyConfiguration(configurationOf(proxy))
             .maxConnections(MAX_CONNECTIONS)
             .expectContinueEnabled(false)
             .connectionTimeout(Duration.ofSeconds(2))
-            .socketTimeout(silenceMax);
+            .socketTimeout(SILENCE_MAX);
     AwsSettings.authorities().ifPresent(roots -> client.tlsTrustManagersProvider(() -> roots));
     return client.build();
   }
@@ -153,7 +155,11 @@ final class S3Calls {
     RetryToken token = null;
     for (int attempts = 1; ; attempts++) {
       try {
-        return attempt(token == null ? forFirstAttempts : forRetries, request, body, deadlineNanos);
+        ExecutableHttpRequest exchange =
+            prepare(token == null ? forFirstAttempts : forRetries, request, body);
+        return token == null && request.method() == SdkHttpMethod.GET
+            ? hedged(exchange, request, deadlineNanos)
+            : attempt(exchange, request.method(), deadlineNanos, UnaryOperator.identity());
       } catch (IOException | SdkException failure) {
         noteFailure(request);
         long leftNanos = deadlineNanos - System.nanoTime();
@@ -188,20 +194,46 @@ final class S3Calls {
     }
   }
 
-  private Reply attempt(SdkHttpClient http, SdkHttpRequest request, Slice body, long deadlineNanos)
+  private Reply hedged(ExecutableHttpRequest first, SdkHttpRequest get, long deadlineNanos)
+      throws IOException {
+    Callable<Reply> second =
+        () ->
+            attempt(
+                prepare(forRetries, get, Slice.EMPTY),
+                get.method(),
+                deadlineNanos,
+                UnaryOperator.identity());
+    try (var hedge = new Hedge<>(first, second, ALARMS)) {
+      try {
+        return attempt(first, get.method(), deadlineNanos, hedge::watch);
+      } catch (IOException failure) {
+        return hedge.awaitAnswer().orElseThrow(() -> failure);
+      }
+    }
+  }
+
+  private ExecutableHttpRequest prepare(SdkHttpClient http, SdkHttpRequest request, Slice body)
       throws IOException {
     HttpExecuteRequest.Builder signed = HttpExecuteRequest.builder().request(bucket.sign(request));
     if (body.length() > 0) {
       signed.contentStreamProvider(
           () -> new ByteArrayInputStream(body.array(), body.offset(), body.length()));
     }
-    ExecutableHttpRequest exchange = http.prepareRequest(signed.build());
+    return http.prepareRequest(signed.build());
+  }
+
+  private Reply attempt(
+      ExecutableHttpRequest exchange,
+      SdkHttpMethod method,
+      long deadlineNanos,
+      UnaryOperator<InputStream> watch)
+      throws IOException {
     Future<?> alarm =
         ALARMS.schedule(exchange::abort, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     Reply reply;
     try {
       HttpExecuteResponse response = exchange.call();
-      try (InputStream content = response.responseBody().orElse(null)) {
+      try (InputStream content = response.responseBody().map(watch).orElse(null)) {
         reply =
             new Reply(
                 response.httpResponse(), content == null ? new byte[0] : content.readAllBytes());
@@ -214,10 +246,10 @@ final class S3Calls {
     }
     if (!reply.head.isSuccessful()) {
       throw refusal(reply);
-    } else if (!confirms(reply, request.method())) {
+    } else if (!confirms(reply, method)) {
       throw new IOException(
           "status %d does not confirm the %s. %s"
-              .formatted(reply.head.statusCode(), request.method(), text(reply.xml(), "Code")));
+              .formatted(reply.head.statusCode(), method, text(reply.xml(), "Code")));
     }
     return reply;
   }

@@ -65,6 +65,30 @@ class S3FaultsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aSilentReadIsAskedForAgainAndEitherAnswerWillDo(int answered) throws IOException {
+    var repeated = new CompletableFuture<Void>();
+    var over = new CompletableFuture<Void>();
+    AtomicInteger seen = new AtomicInteger();
+    try (MockAws s3 =
+        new MockAws(
+            _ -> {
+              int number = seen.incrementAndGet();
+              if (number == 2) {
+                repeated.complete(null);
+              }
+              (number == answered || number > 2 ? repeated : over).join();
+              return new Reply(200, "answer " + number);
+            })) {
+      assertThat(open(s3).get("a/key").orElseThrow())
+          .asString(UTF_8)
+          .isEqualTo("answer " + answered);
+    } finally {
+      over.complete(null);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"409, ConditionalRequestConflict", "400, BadDigest"})
   void anUploadCarriesItsChecksumAndIsSentAgainAfter(int status, String code) throws IOException {
     AtomicInteger seen = new AtomicInteger();

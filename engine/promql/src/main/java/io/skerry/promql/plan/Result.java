@@ -23,6 +23,10 @@ public sealed interface Result {
 
   /** One series of an answer, with at least one point. */
   record Series(Labels labels, long[] millis, double[] values) {
+    public long heapBytes() {
+      return 96 + labels.heapBytes() + 16L * values.length;
+    }
+
     /** Puts together the answers for ranges that follow one another. */
     public static List<Series> concat(List<List<Series>> answers, QueryBudget budget) {
       List<Series> whole = new ArrayList<>();

@@ -26,7 +26,7 @@ final class NodeScan {
 
   private static final int SILENT_TICKS_UNTIL_COMPLAINT = 4;
   private static final int SILENT_TICKS_MAX = 12;
-  private static final int SILENT_TICKS_IF_FATAL = 40;
+  private static final int SILENT_TICKS_IF_BEGUN = 40;
 
   /** A queued scan is asked after once a second, since there may be thousands. */
   private static final int QUEUED_REST_TICKS = 3;
@@ -57,6 +57,7 @@ final class NodeScan {
   /** The run that page 0 came from. */
   private long run;
 
+  private boolean nodeStops;
   private boolean lastPageReceived;
   private int received;
   private int limit = ReadMessage.WINDOW_PAGES;
@@ -124,6 +125,10 @@ final class NodeScan {
       case ReadMessage.Working working -> {
         read.listener.onWorking(working.queued(), Math.max(0, working.scanNanos() - scanNanos));
         scanNanos = working.scanNanos();
+        if (working.stopping()) {
+          nodeStops = true;
+          read.pullAll();
+        }
         fruitlessTicks = working.queued() ? 0 : fruitlessTicks;
         if (working.queued() || working.lengthy()) {
           endTurn(working.delayMicros());
@@ -148,11 +153,9 @@ final class NodeScan {
     }
     fruitlessTicks = received < limit ? fruitlessTicks + 1 : 0;
     int patience =
-        !halfDelivered.isEmpty()
-            ? SILENT_TICKS_IF_FATAL
-            : silentTicks > 0 && routedElsewhere()
-                ? SILENT_TICKS_IF_MOVED
-                : SILENT_TICKS_MAX + sendingTicks;
+        !lossIsFatal() && silentTicks > 0 && routedElsewhere()
+            ? SILENT_TICKS_IF_MOVED
+            : halfDelivered.isEmpty() ? SILENT_TICKS_MAX + sendingTicks : SILENT_TICKS_IF_BEGUN;
     if (silentTicks >= SILENT_TICKS_UNTIL_COMPLAINT + sendingTicks) {
       read.reader.onSilence.run();
     }
@@ -178,7 +181,7 @@ final class NodeScan {
   void pull() {
     if (received > 0
         && !lastPageReceived
-        && read.hasRoom()
+        && read.hasRoomFor(this)
         && limit < received + ReadMessage.WINDOW_PAGES
         && !read.turns.isWaiting(this)) {
       limit = received + ReadMessage.WINDOW_PAGES;
@@ -189,6 +192,24 @@ final class NodeScan {
   void close() {
     read.reader.forget(open.scan());
     read.reader.send(node, new ReadMessage.Close(open.scan()));
+  }
+
+  /** Ends the scan, and drops what it has not passed on. */
+  void discard() {
+    close();
+    read.turns.drop(this);
+    read.budget.release(chargedBytes);
+    if (turn != null) {
+      turn.onScanFailed();
+    }
+  }
+
+  boolean nodeStops() {
+    return nodeStops;
+  }
+
+  private boolean lossIsFatal() {
+    return !halfDelivered.isEmpty() && !read.mayStartOver();
   }
 
   private void endTurn(long delayMicros) {
@@ -303,20 +324,18 @@ final class NodeScan {
 
   private void abandon(String reason, int wastedTicks) {
     String cause = "storage node " + node + ": " + reason;
-    if (!halfDelivered.isEmpty()) {
+    if (lossIsFatal()) {
       read.fail(
           new QueryException(
               QueryException.Kind.UNAVAILABLE,
               "region " + halfDelivered.nextSetBit(0) + " was cut short: " + cause));
-      return;
+    } else if (!halfDelivered.isEmpty()) {
+      read.startOver();
+    } else {
+      discard();
+      read.retry(
+          owed.stream().boxed().toList(), cause, ClusterReader.TICK.multipliedBy(wastedTicks));
+      read.onScanEnd(this);
     }
-    close();
-    read.turns.drop(this);
-    read.budget.release(chargedBytes);
-    read.retry(owed.stream().boxed().toList(), cause, ClusterReader.TICK.multipliedBy(wastedTicks));
-    if (turn != null) {
-      turn.onScanFailed();
-    }
-    read.onScanEnd(this);
   }
 }

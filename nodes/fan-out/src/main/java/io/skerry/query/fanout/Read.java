@@ -43,6 +43,9 @@ public final class Read {
   /** One for the consumer to work on, and one to follow it. */
   private static final int OUTSTANDING_PAGES_MIN = 2;
 
+  /** Each repeats all the work so far. */
+  private static final int STARTS_MAX = 4;
+
   static final int FEW_REGIONS = 8;
   private static final long REST_MILLIS_MAX = 200;
   private static final int REST_DOUBLINGS = 4;
@@ -75,6 +78,13 @@ public final class Read {
   /** The first round of {@link Confirmations} that began after this read. */
   private long round = Confirmations.NO_ROUND;
 
+  /** Those that can have a part in the answer. */
+  private int[] wanted = {};
+
+  /** Of the outstanding bytes, those that the listener has been asked to set aside, and has not. */
+  private long surplusBytes;
+
+  private int starts = 1;
   private int nodesSeen = 1;
   private int resting;
   private long outstandingBytes;
@@ -104,7 +114,25 @@ public final class Read {
   }
 
   private void askFirst(Admission.Turn turn) {
-    ask(reader.summaries.mayMatch(afterSplits(request.regions()), request.sought(), round), turn);
+    wanted = reader.summaries.mayMatch(afterSplits(request.regions()), request.sought(), round);
+    ask(wanted, turn);
+  }
+
+  boolean mayStartOver() {
+    return listener.canStartOver() && starts < STARTS_MAX;
+  }
+
+  /** Chunks mix regions, so what one region has delivered cannot be taken back alone. */
+  void startOver() {
+    starts++;
+    scans.forEach(NodeScan::discard);
+    scans.clear();
+    turns.clear();
+    ready.clear();
+    rested.clear();
+    reader.retries.add(wanted.length);
+    listener.onStartOver();
+    ask(wanted, null);
   }
 
   List<SummaryUpdate.Position> copiesBehind(int[] regions) {
@@ -125,9 +153,22 @@ public final class Read {
     outstandingBytes -= chunk.length();
     budget.release(chunk.length());
     if (hasRoom()) {
-      scans.forEach(NodeScan::pull);
+      pullAll();
       dispatch(null);
     }
+  }
+
+  /**
+   * Says that a surplus chunk has left memory. The listener charges it again as it takes it back.
+   */
+  public void setAside(int bytes) {
+    surplusBytes -= bytes;
+    budget.release(bytes);
+    pullAll();
+  }
+
+  void pullAll() {
+    scans.forEach(NodeScan::pull);
   }
 
   /** Stops the read on every node. The listener hears nothing more. */
@@ -161,6 +202,20 @@ public final class Read {
         || outstandingBytes
             < (long) shareOf(OUTSTANDING_PAGES_MAX, OUTSTANDING_PAGES_MIN)
                 * reader.settings.pageBytes();
+  }
+
+  /**
+   * A node that stops need not wait for the client, and nor need the one whose series is ahead of
+   * it.
+   */
+  boolean hasRoomFor(NodeScan scan) {
+    return hasRoom()
+        || ((scan.nodeStops() || (turns.isHeldBy(scan) && someNodeStops()))
+            && surplusBytes < (long) OUTSTANDING_PAGES_MAX * reader.settings.pageBytes());
+  }
+
+  private boolean someNodeStops() {
+    return scans.stream().anyMatch(NodeScan::nodeStops);
   }
 
   /** Asks each node for all its regions at once, unless the read streams. */
@@ -248,10 +303,12 @@ public final class Read {
     if (over || chunk.length() == 0) {
       return;
     }
-    if (listener.onChunk(chunk)) {
+    boolean surplus = !hasRoom() && someNodeStops();
+    if (surplus ? listener.onSurplus(chunk) : listener.onChunk(chunk)) {
       budget.release(chunk.length());
     } else {
       outstandingBytes += chunk.length();
+      surplusBytes += surplus ? chunk.length() : 0;
     }
   }
 
@@ -299,11 +356,15 @@ public final class Read {
     }
     reader.retries.add(refusals.size());
     resting++;
+    int start = starts;
     reader.loop.after(
         Duration.ofMillis(restMillis),
         () -> {
           resting--;
-          onRested(refusals.stream().map(ReadMessage.Refusal::region).toList());
+          onRested(
+              start == starts
+                  ? refusals.stream().map(ReadMessage.Refusal::region).toList()
+                  : List.of());
         });
   }
 

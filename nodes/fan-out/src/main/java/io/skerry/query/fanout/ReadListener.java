@@ -21,6 +21,25 @@ public interface ReadListener {
    */
   default void onWorking(boolean queued, long scanNanos) {}
 
+  /**
+   * A chunk that has been fetched ahead of time, since its storage node is stopping. A listener
+   * that moves it out of memory calls {@link Read#setAside}, and so gets more. It returns as {@link
+   * #onChunk} does.
+   */
+  default boolean onSurplus(Slice chunk) {
+    return onChunk(chunk);
+  }
+
+  /**
+   * Whether it has shown no chunk to anyone, so that a region that is cut short need not be fatal.
+   */
+  default boolean canStartOver() {
+    return false;
+  }
+
+  /** All chunks so far are void, though still to be consumed. The whole answer follows. */
+  default void onStartOver() {}
+
   /** Every region has been answered for exactly once. */
   void onComplete();
 

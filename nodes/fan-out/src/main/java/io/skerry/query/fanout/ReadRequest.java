@@ -14,7 +14,7 @@ import java.util.List;
  * @param regions those that can hold what the task selects, or could before they were split
  * @param partitions those that the task can select; none if it can select any
  * @param streaming whether chunks are passed on as they come. Then only a few nodes are asked at a
- *     time, and losing one in the middle of a region fails the read.
+ *     time, and losing one in the middle of a region fails the read or starts it over.
  * @param splitsSeries whether the chunks are a {@link io.skerry.query.protocol.SeriesStream}
  * @param concurrentMax how many reads of the client's token may run at once; 0 for any number
  * @param cached whether nodes are to use their result caches

@@ -215,7 +215,8 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
             scanNanos,
             working.lengthy,
             services.delayMicros(),
-            working.attempt == null ? 0 : working.attempt.storeSilentNanos()));
+            working.attempt == null ? 0 : working.attempt.storeSilentNanos(),
+            nodeStops));
   }
 
   /** The gateway is told at once, so that it lets its next read begin. */
@@ -243,6 +244,9 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
    * client is the gateway's to judge: it alone knows whether these pages merely wait their turn.
    */
   void onSecond() {
+    if (nodeStops && isHalfSent()) {
+      sayWorking();
+    }
     if (pages.full()) {
       services.identical().release(this);
     }

@@ -33,7 +33,7 @@ public sealed interface PeerMessage {
   @Tag(5)
   record TableLost(int region, long version) implements PeerMessage {}
 
-  /** To the leader, from a follower or a former leader whose readers may still open these. */
+  /** To whoever may delete these, from a node whose readers may still open them. */
   @Tag(6)
   record StillReading(int region, List<String> objects) implements PeerMessage {}
 }

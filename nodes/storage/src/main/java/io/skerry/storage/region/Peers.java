@@ -25,6 +25,8 @@ public final class Peers {
     if (region == null) {
       if (message instanceof PeerMessage.Took took) {
         regions.rememberLeader(took.region(), took.state());
+      } else if (message instanceof PeerMessage.StillReading reading) {
+        janitor.spare(reading.objects());
       }
       return;
     }

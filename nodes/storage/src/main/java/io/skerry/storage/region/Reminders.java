@@ -1,20 +1,38 @@
 package io.skerry.storage.region;
 
+import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.env.Address;
+import io.skerry.logclient.Log;
 import io.skerry.storage.data.Snapshots;
+import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.services.Services;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Tells the leaders of other regions which of their objects this node's readers still need. */
 public final class Reminders {
 
   private static final int PER_DELETION_DELAY = 4;
 
+  /** A node that leads a region, or has led it and may still have its objects queued. */
+  private record Deleter(int region, Address address) {}
+
   private final Services services;
   private final Regions regions;
   private final Snapshots snapshots;
   private final Peers peers;
+
+  /** Whom to remind, for each region that has readers. */
+  private final Map<Integer, Set<Deleter>> audiences = new HashMap<>();
+
+  private final List<Log.Call> inquiries = new ArrayList<>();
   private boolean scheduled;
 
   public Reminders(Services services, Regions regions, Snapshots snapshots, Peers peers) {
@@ -35,16 +53,59 @@ public final class Reminders {
 
   private void remind() {
     scheduled = false;
-    snapshots
-        .objectsByRegion()
+    inquiries.forEach(Log.Call::cancel);
+    inquiries.clear();
+    Map<Integer, Set<String>> read = snapshots.objectsByRegion();
+    audiences.keySet().retainAll(read.keySet());
+    read.forEach((region, objects) -> remind(region, List.copyOf(objects)));
+  }
+
+  private void remind(int region, List<String> objects) {
+    onReader();
+    Set<Deleter> audience = audiences.computeIfAbsent(region, _ -> new LinkedHashSet<>());
+    if (regions.redirection(region) instanceof WriteMessage.Leader leader) {
+      audience.add(new Deleter(region, leader.address()));
+    }
+    audience.forEach(deleter -> tell(deleter, objects));
+    deleting(region, objects)
+        .filter(other -> regions.openLeader(other) == null)
         .forEach(
-            (region, objects) -> {
-              onReader();
-              if (regions.openLeader(region) == null
-                  && regions.redirection(region) instanceof WriteMessage.Leader leader) {
-                peers.send(
-                    leader.address(), new PeerMessage.StillReading(region, List.copyOf(objects)));
-              }
-            });
+            other ->
+                inquiries.add(
+                    services
+                        .log()
+                        .describe(
+                            other,
+                            state -> {
+                              var deleter = new Deleter(other, state.owner().address());
+                              if (state.owned() && audience.add(deleter)) {
+                                tell(deleter, objects);
+                              }
+                            })));
+  }
+
+  /** Whose leaders may delete a region's objects. A first child sweeps its parent's folder. */
+  private IntStream deleting(int region, List<String> objects) {
+    RegionLayout layout = services.lineage().layout();
+    return layout
+        .lineage(region)
+        .filter(
+            folder -> objects.stream().anyMatch(key -> key.startsWith(ObjectKeys.prefix(folder))))
+        .flatMap(
+            folder ->
+                IntStream.concat(
+                    IntStream.of(folder),
+                    IntStream.iterate(
+                        layout.firstChild(folder),
+                        child -> child != RegionLayout.UNSPLIT,
+                        layout::firstChild)))
+        .filter(layout::isLive)
+        .distinct();
+  }
+
+  private void tell(Deleter deleter, List<String> objects) {
+    if (!deleter.address.equals(services.context().self().address())) {
+      peers.send(deleter.address, new PeerMessage.StillReading(deleter.region, objects));
+    }
   }
 }

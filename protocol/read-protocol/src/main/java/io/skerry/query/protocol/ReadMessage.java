@@ -81,6 +81,7 @@ public sealed interface ReadMessage {
    * @param lengthy whether it has proved long, or waits for the object store
    * @param delayMicros the node's {@link QueueDelay}
    * @param storeSilentNanos how long it has waited for the object store without an answer
+   * @param stopping whether the node is about to stop, so that the rest must be fetched at once
    */
   @Tag(4)
   record Working(
@@ -89,7 +90,8 @@ public sealed interface ReadMessage {
       long scanNanos,
       boolean lengthy,
       long delayMicros,
-      long storeSilentNanos)
+      long storeSilentNanos,
+      boolean stopping)
       implements ReadMessage {}
 
   /**

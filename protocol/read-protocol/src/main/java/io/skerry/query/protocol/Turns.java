@@ -30,6 +30,11 @@ public final class Turns<S> {
     return waiting.stream().anyMatch(one -> one.sender.equals(sender));
   }
 
+  /** Whether the others must wait until this sender has ended its series. */
+  public boolean isHeldBy(S sender) {
+    return sender.equals(holder);
+  }
+
   /** Forgets the chunks of a sender that is not inside a series. */
   public void drop(S sender) {
     waiting.removeIf(one -> one.sender.equals(sender));
@@ -38,6 +43,7 @@ public final class Turns<S> {
   /** Forgets every chunk. */
   public void clear() {
     waiting.clear();
+    holder = null;
   }
 
   private @Nullable Waiting<S> takeNext() {
