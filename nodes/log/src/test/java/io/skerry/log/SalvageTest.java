@@ -10,6 +10,7 @@ import io.skerry.log.store.UnflushedEntries;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.Waiver;
+import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
 import java.time.Duration;
@@ -143,6 +144,28 @@ class SalvageTest {
 
     assertThat(client.takeOver(0).committed).isEqualTo(10);
     assertThat(client.takeOver(1).committed).isEqualTo(10);
+    awaitNoRemnant();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEntryBehindOneDisksDamageFillsTheGapInAnothersWholeLog(boolean forced) throws IOException {
+    SimDisk.Image earlier = cluster.host("l2").disk().image();
+    cluster.ids().forEach(cluster::start);
+    cluster.awaitReady();
+    world.runFor(Duration.ofSeconds(2));
+    cluster.ids().forEach(id -> cluster.host(id).losePower());
+    cluster.host("l2").disk().restore(earlier);
+    damage("l1", 7);
+    damage("l2", 3);
+    damage("l3", forced ? 0 : 7);
+
+    if (forced) {
+      force(List.of("l1", "l2"));
+    }
+    cluster.ids().forEach(cluster::start);
+
+    assertThat(client.takeOver(0).committed).isEqualTo(10);
     awaitNoRemnant();
   }
 

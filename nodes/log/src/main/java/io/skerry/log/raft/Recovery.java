@@ -129,7 +129,9 @@ public final class Recovery implements Phase {
     if (adoption != null) {
       adoption.tick();
       proceed();
-    } else if (!adopted) {
+    } else if (adopted) {
+      proceed();
+    } else {
       ask();
       decide();
       if (stored == null && ticks >= TICKS_UNTIL_BORN_AS_PAIR) {
@@ -334,7 +336,8 @@ public final class Recovery implements Phase {
       adoption = null;
       adopted = true;
     }
-    if (adopted) {
+    boolean forced = stored != null && stored.forced();
+    if (adopted && ((log.whole() && !forced) || replica.salvage().keepCommitted(forced))) {
       log.markWhole();
       if (log.whole() && log.termDurable() && log.durableIndex() == log.lastIndex()) {
         LOG.info("topic {} has recovered, at {} in term {}", log.topic(), log.last(), log.term());

@@ -44,6 +44,8 @@ final class Salvage {
   private final TopicLog log;
   private @Nullable Graft graft;
   private int copying;
+  private boolean keeping;
+  private boolean copyFailed;
 
   Salvage(Replica replica, TopicLog log) {
     this.replica = replica;
@@ -79,6 +81,7 @@ final class Salvage {
   void abandon() {
     graft = null;
     pulls.clear();
+    keeping = false;
   }
 
   void tick() {
@@ -143,7 +146,24 @@ final class Salvage {
     others.forEach(pull -> copies.add(pull.pieces));
     Graft begun = Remnant.of(copies).graftOn(log);
     graft = begun;
-    for (Graft.Run run : begun.runs()) {
+    copy(begun.runs());
+  }
+
+  /**
+   * Copies out what the adopted log has committed of the remnant, since the peer's copies may be
+   * damaged. Says whether that is over. Unless it must succeed, one attempt is enough.
+   */
+  boolean keepCommitted(boolean mustSucceed) {
+    if (!copying() && (!keeping || (copyFailed && mustSucceed))) {
+      keeping = true;
+      copy(Remnant.runsCommittedBy(log, replica.cluster()));
+    }
+    return !copying() && !(copyFailed && mustSucceed);
+  }
+
+  private void copy(List<Graft.Run> runs) {
+    copyFailed = false;
+    for (Graft.Run run : runs) {
       RegionIndex region = Objects.requireNonNull(log.region(run.region()));
       copying++;
       replica.host().store().keepCopy(region, run.from(), run.entries().slice(), this::onCopied);
@@ -153,7 +173,8 @@ final class Salvage {
   private void onCopied(boolean kept) {
     copying--;
     if (!kept) {
-      abandon();
+      graft = null;
+      copyFailed = true;
     }
   }
 

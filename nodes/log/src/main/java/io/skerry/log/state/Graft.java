@@ -36,6 +36,13 @@ public final class Graft {
     /** The first sequence that a lost claim may have fenced. */
     long doubtfulFrom;
 
+    /**
+     * Whether its owner's first record, which shows where the earlier owner's end, is yet to come.
+     */
+    boolean awaitsFirst;
+
+    boolean firstMissed;
+
     Region(RegionState before) {
       this.before = before;
       epoch = before.epoch();
@@ -46,6 +53,7 @@ public final class Graft {
     void reach(long later) {
       if (later > epoch) {
         entries.tailMap(doubtfulFrom).clear();
+        firstMissed = !entries.isEmpty();
         epoch = later;
         owner = Owner.NONE;
       }
@@ -82,7 +90,10 @@ public final class Graft {
     boolean behindGap = false;
     for (Patchwork.Piece piece : pieces) {
       if (piece.index() > baseIndex() && piece.entry().term() >= base.position().term()) {
-        behindGap |= piece.index() > last + 1;
+        if (piece.index() > last + 1) {
+          behindGap = true;
+          regions.values().forEach(region -> region.firstMissed |= region.awaitsFirst);
+        }
         last = piece.index();
         if (piece.entry().command() instanceof Command.Records(Slice records)) {
           append(records, behindGap);
@@ -105,6 +116,7 @@ public final class Graft {
       Region region = regions.get(record.region());
       if (region != null && record.epoch() >= region.epoch && !isBlanked(record.entry())) {
         region.reach(record.epoch());
+        region.awaitsFirst = false;
         if (record.sequence() >= region.before.nextSequence()) {
           region.entries.put(record.sequence(), new Appended(record.epoch(), record.entry()));
           region.doubtfulFrom = behindGap ? region.doubtfulFrom : region.entries.lastKey() + 1;
@@ -123,8 +135,25 @@ public final class Graft {
     if (region != null && claim.expectedEpoch() >= region.epoch) {
       region.reach(claim.expectedEpoch());
       region.epoch++;
+      region.awaitsFirst = true;
       region.owner = claim.owner();
     }
+  }
+
+  /**
+   * Keeps only the records that a later state has stored for certain, and not flushed. An owner
+   * sends the same bytes for a sequence each time, so any copy of the present one's will do.
+   */
+  public void keepThoseStoredBy(TopicState state) {
+    regions.forEach(
+        (id, region) -> {
+          RegionState now = state.region(id);
+          boolean earlierCount =
+              region.epoch == now.epoch() && !region.awaitsFirst && !region.firstMissed;
+          region.entries.headMap(now.checkpoint().sequence(), true).clear();
+          region.entries.tailMap(now.nextSequence()).clear();
+          region.entries.values().removeIf(it -> it.epoch != now.epoch() && !earlierCount);
+        });
   }
 
   public List<Run> runs() {

@@ -1,5 +1,6 @@
 package io.skerry.log.store;
 
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.Disk;
@@ -9,6 +10,7 @@ import io.skerry.log.state.Entry;
 import io.skerry.log.state.Graft;
 import io.skerry.log.state.Patchwork;
 import io.skerry.log.state.Position;
+import io.skerry.log.state.Snapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,8 +72,23 @@ public record Remnant(
     while (agreed < log.lastIndex() && patchwork.admits(log.positionAt(agreed + 1))) {
       agreed++;
     }
-    List<Integer> ids = log.regions().stream().map(RegionIndex::region).toList();
-    return new Graft(log.projectedTo(agreed).snapshot(), ids, patchwork.pieces());
+    return new Graft(log.projectedTo(agreed).snapshot(), regionsOf(log), patchwork.pieces());
+  }
+
+  /** The records that a log's remnant has, and the log has since committed from a peer's. */
+  public static List<Graft.Run> runsCommittedBy(TopicLog log, ClusterSpec cluster) {
+    List<Patchwork.Piece> pieces = log.remnant.map(Remnant::pieces).orElse(List.of());
+    Snapshot committed = log.state().snapshot();
+    if (pieces.stream().noneMatch(piece -> committed.commits(piece.position()))) {
+      return List.of();
+    }
+    Graft graft = new Graft(Snapshot.initial(cluster, log.topic()), regionsOf(log), pieces);
+    graft.keepThoseStoredBy(log.state());
+    return graft.runs();
+  }
+
+  private static List<Integer> regionsOf(TopicLog log) {
+    return log.regions().stream().map(RegionIndex::region).toList();
   }
 
   static String nameOf(int topic) {
