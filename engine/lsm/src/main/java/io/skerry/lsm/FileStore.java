@@ -159,8 +159,18 @@ public final class FileStore {
 
   /** Prepares a compaction, of which nothing is read or written yet. */
   public Merge merge(Compaction compaction) {
+    return merge(compaction, true);
+  }
+
+  /** The same, for a node whose cluster may be below format level 5. */
+  public Merge merge(Compaction compaction, boolean atLevel5) {
     return new Merge(
-        compaction, objects, mergeHeapBytes, pace, (name, image) -> store(name, image, compacted));
+        compaction,
+        atLevel5,
+        objects,
+        mergeHeapBytes,
+        pace,
+        (name, image) -> store(name, image, compacted));
   }
 
   /** Prepares the next step of indexing a region's files. Nothing is read or written yet. */

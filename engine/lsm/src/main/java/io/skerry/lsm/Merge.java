@@ -45,6 +45,7 @@ public final class Merge {
   private final OpenFiles files;
   private final List<FileInfo> outputs = new ArrayList<>();
   private final Compaction compaction;
+  private final boolean atLevel5;
   private final long heapBytes;
   private final UploadPace pace;
   private final Sink sink;
@@ -55,7 +56,14 @@ public final class Merge {
   /** That of the first pass, once it has begun. */
   private @Nullable FileMerge merge;
 
-  Merge(Compaction compaction, CachedObjects objects, long heapBytes, UploadPace pace, Sink sink) {
+  Merge(
+      Compaction compaction,
+      boolean atLevel5,
+      CachedObjects objects,
+      long heapBytes,
+      UploadPace pace,
+      Sink sink) {
+    this.atLevel5 = atLevel5;
     files = uncachedFiles(objects, heapBytes);
     this.compaction = compaction;
     this.heapBytes = heapBytes - heapBytes / CACHE_DIVISOR;
@@ -93,7 +101,8 @@ public final class Merge {
     List<Overwritten> overwritten =
         Overwritten.in(
             IntStream.range(0, compaction.inputs().size()).mapToObj(this::sourceOf).toList(),
-            heapBytes / 4);
+            heapBytes / 4,
+            atLevel5);
     List<Supplier<FileMerge.Input>> inputs = new ArrayList<>();
     for (int index = 0; index < compaction.inputs().size(); index++) {
       FileInfo file = compaction.inputs().get(index);

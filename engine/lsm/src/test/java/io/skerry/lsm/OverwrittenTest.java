@@ -45,7 +45,7 @@ class OverwrittenTest {
             return source;
           });
     }
-    Overwritten ofReplica = Overwritten.in(sources, heapBytes).getFirst();
+    Overwritten ofReplica = Overwritten.in(sources, heapBytes, true).getFirst();
     opened = 0;
     for (int series = 0; series < SERIES; series++) {
       Column points = new Column();

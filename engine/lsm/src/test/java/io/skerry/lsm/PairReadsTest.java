@@ -436,11 +436,52 @@ final class PairReadsTest {
     assertThat(shown()).isEqualTo(expected);
   }
 
+  /** Writes of one time, where a dash has no mark, under every pattern of flushes and merges. */
+  @ParameterizedTest
+  @CsvSource({
+    "a-b, 1",
+    "b-a, 1",
+    "a-bb, 1",
+    "a-ba, 3",
+    "ab-b, 3",
+    "-b, 1",
+    "-a-b, 2",
+    "a-a-b, 3",
+    "a-b-b, 4"
+  })
+  void aReplicaThatIsOnlyLateUndoesNoCorrection(String writers, double winner) throws IOException {
+    withClaims = false;
+    for (int flushes = 0; flushes < 1 << writers.length(); flushes++) {
+      files.clear();
+      WriteBuffer buffer = new WriteBuffer();
+      for (int at = 0; at < writers.length(); at++) {
+        write(writers.substring(at, at + 1).replace("-", ""), 60, at);
+        buffer.append(batch.build());
+        batch = new BatchBuilder();
+        if ((flushes >> at & 1) == 1) {
+          files.add(store.flush(buffer.freeze(), "f" + written++));
+          buffer = new WriteBuffer();
+        }
+      }
+      var view = store.view(files, List.of(buffer.snapshot()), Long.MIN_VALUE, () -> {});
+      assertThat(read(view, Selection.of(), SMALL).get(nameOf("m1")).values())
+          .containsExactly(winner);
+      if (!buffer.isEmpty()) {
+        files.add(store.flush(buffer.freeze(), "f" + written++));
+      }
+      while (files.size() > 1) {
+        merge(files.size() - 2);
+        view = store.view(files, List.of(), Long.MIN_VALUE, () -> {});
+        assertThat(read(view, Selection.of(), SMALL).get(nameOf("m1")).values())
+            .containsExactly(winner);
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"15, 3", "15, -3", "14, 7", "15, 0", "7200, 2400", "604800, 3600", "604800, -86400"})
   void aDeleteTakesWhatShowedInItsRangeAndUncoversNothing(int interval, int offset)
       throws IOException {
-    withClaims = false;
     declared = Duration.ofSeconds(Math.max(3600, interval));
     for (int scrape = 0; scrape < 60; scrape++) {
       if (scrape != 21 && scrape != 39) {
@@ -1126,7 +1167,9 @@ final class PairReadsTest {
     write("", 0, 6);
     write("", 15, 7);
     write("a", 15, 8);
-    flush();
+    // Only below format level 5 does this flush make a void.
+    files.add(store.flush(Fixtures.buffer(batch.build()), "old", false).withSerial(nextSerial++));
+    batch = new BatchBuilder();
     var ofA = Selector.of(List.of(Matcher.equal("replica", "a").asOnReplica()));
     tombstones = tombstones.with(1, new Deletion(List.of(ofA), Long.MIN_VALUE, Long.MAX_VALUE), 1);
     if (merged) {

@@ -12,6 +12,7 @@ import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Schema;
 import io.skerry.series.Matcher;
 import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.AuditLine;
@@ -31,6 +32,7 @@ import io.skerry.storage.backup.Workforce;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +133,32 @@ class BackupScanTest implements BackupScan.Sink {
         () -> this);
     assertThat(scan.undoneDeletes()).extracting(AuditLine::id).containsExactly(1L);
     assertThat(restored).containsExactlyInAnyOrder("a copy of kw", "a copy of kw", "volts");
+  }
+
+  @Test
+  void theBucketThatTheCutoffCutsIsRestored() throws IOException {
+    var series = new SeriesKey().set("kwh", new byte[0], 0, 0);
+    var mark = new RollupMark(3_600_000, RollupMark.Readers.ALL, RollupMark.Column.POINTS);
+    store(
+        new BatchBuilder()
+            .row(
+                Schema.of("kwh"),
+                Slice.of(mark.after(series)),
+                Duration.ofMinutes(10).toNanos(),
+                1.0));
+    var hourly = new RollupPeriods(List.of(new RollupPeriods.Kept(3_600_000, 2 * 86_400_000)));
+    Retention rolling =
+        Retention.KEEP_ALL
+            .withPolicy(Policy.KEEP_ALL.withPeriod(86_400_000, hourly))
+            .withClockAt(Duration.ofDays(2).plusMinutes(30).toMillis());
+    SettingsStore.update(source, old -> old.with(Retention.SETTING, rolling));
+    backUp()
+        .run(
+            List.of(Selection.of(Matcher.metric("kwh"))),
+            Cutoffs.NONE,
+            Workforce.SERIAL,
+            () -> this);
+    assertThat(restored).containsExactly("kwh");
   }
 
   private void writePairs() {

@@ -147,6 +147,44 @@ class PairToolsTest {
     }
   }
 
+  /**
+   * Those releases saved pairs with gaps, corrections and deletes. A whole restore is the model.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.6.0-unfinalized", "0.6.0", "0.7.0"})
+  void thePairsOfAnOlderBackupAreRestored(String release) throws Exception {
+    Path saved = Files.createDirectory(dir.resolve(release));
+    Programs.run(
+        "tar",
+        "-xzf",
+        "src/test/resources/clusters/" + release + "/saved.tar.gz",
+        "-C",
+        saved.toString());
+    String from = "--from=" + saved + "/backups";
+    String erasures = "--erasures-from=" + saved + "/cluster/store";
+    String store = "--store=" + saved + "/store";
+    Programs.run(Programs.skerry(), "restore", from, store, erasures);
+    List<String> shown;
+    List<String> copies;
+    try (var whole =
+        LocalCluster.start(
+            saved.resolve("whole"), "--small --storage 1 --controllers 1 " + store)) {
+      whole.client().post("/admin/upgrade/finalize");
+      setLabel(whole, "probe");
+      shown = export(whole, "node_load", "");
+      copies = export(whole, "node_load{probe=~'.+'}", "");
+    }
+    assertThat(shown).isNotEmpty();
+    for (String selector : List.of("node_load", "node_load{replica=~'.*'}")) {
+      cluster.client().post("/api/v1/admin/tsdb/delete_series?match[]=node_load");
+      setLabel(cluster, "replica");
+      skerry("restore", from, erasures, "--match=" + selector);
+      setLabel(cluster, "probe");
+      assertThat(export(cluster, "node_load", "")).isEqualTo(shown);
+    }
+    assertThat(export(cluster, "node_load{probe=~'.+'}", "")).isEqualTo(copies);
+  }
+
   @Test
   void aRestoreSelectsByTheReceiversLabelThoughTheBackupHasNone() throws Exception {
     clear("replica");

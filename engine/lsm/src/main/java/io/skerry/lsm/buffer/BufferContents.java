@@ -256,7 +256,8 @@ public final class BufferContents implements Source {
     if (!texts.mayHaveCopies()) {
       return image;
     }
-    Overwritten overwritten = Overwritten.in(List.of(() -> this), Long.MAX_VALUE).getFirst();
+    Overwritten overwritten =
+        Overwritten.in(List.of(() -> this), Long.MAX_VALUE, withSpellings).getFirst();
     return overwritten.isEmpty() ? image : FileMerge.without(image, overwritten);
   }
 

@@ -5,6 +5,7 @@ import io.skerry.series.ScanGuard;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 
 /**
  * The order of one series' writes in a buffer. Rows link only backwards, so one walk notes where
@@ -42,7 +43,17 @@ final class RowOrder implements SourceScan.WriteOrder {
 
   @Override
   public int[] lastWrites(long[] times) {
+    return writes(times, 0, Math::max);
+  }
+
+  @Override
+  public int[] firstWrites(long[] times) {
+    return writes(times, Integer.MAX_VALUE, Math::min);
+  }
+
+  private int[] writes(long[] times, int ofNone, IntBinaryOperator choice) {
     int[] addresses = new int[times.length];
+    Arrays.fill(addresses, ofNone);
     for (Run run : runs) {
       if (run.maxNanos < times[0] || run.minNanos > times[times.length - 1]) {
         continue;
@@ -52,7 +63,7 @@ final class RowOrder implements SourceScan.WriteOrder {
       for (long row = 0; row < rowsEach && walk.next(); row++) {
         int place = Arrays.binarySearch(times, walk.nanos());
         if (place >= 0) {
-          addresses[place] = Math.max(addresses[place], walk.address());
+          addresses[place] = choice.applyAsInt(addresses[place], walk.address());
         }
       }
     }

@@ -21,9 +21,9 @@ import java.util.stream.Stream;
 /**
  * One series' pieces in a scan, by the replica that sent them.
  *
- * <p>Between a point with no mark and a replica's point of the same time, the last write wins. A
- * file does not know the order of its writes, so flushes and merges void the {@linkplain
- * Overwritten losers}.
+ * <p>Between a point with no mark and a replica's point of the same time, the last write wins,
+ * {@linkplain Overruling unless the replica is only late}. A file does not know the order of its
+ * writes, so flushes and merges void the {@linkplain Overwritten losers}.
  */
 final class Copies {
   /** How many points are held at once where a series is only looked through. */
@@ -140,8 +140,7 @@ final class Copies {
 
   /** A piece's stretches, without the points that later writes of the other kind replace. */
   private List<Stretch> surviving(Piece piece) {
-    List<Piece> rivals = rivalsOf(piece);
-    if (rivals.isEmpty()) {
+    if (rivalsOf(piece).isEmpty()) {
       return piece.stretches;
     }
     return piece.stretches.stream()
@@ -155,7 +154,7 @@ final class Copies {
                       boolean complete = stretch.reader().read(fromNanos, toNanos, weightMax, into);
                       long[] times =
                           Arrays.stream(into.times(), first, into.size()).sorted().toArray();
-                      BitSet lost = replaced(piece, rivals, times);
+                      BitSet lost = lost(piece, times, true);
                       if (!lost.isEmpty()) {
                         Overwritten.takeOut(
                             into, first, nanos -> lost.get(Arrays.binarySearch(times, nanos)));
@@ -165,12 +164,14 @@ final class Copies {
         .toList();
   }
 
-  /** The pieces that may replace some of this one's points, though they have another key. */
+  /**
+   * The pieces that bear on which of this one's points are replaced, though they have another key.
+   */
   List<Piece> rivalsOf(Piece piece) {
     if (!mixed || piece.isClaim()) {
       return List.of();
     }
-    return mayFollow(piece)
+    return (piece.isMarked() ? mayFollow(piece) : pieces.stream())
         .filter(other -> !other.isClaim() && other.isMarked() != piece.isMarked())
         .toList();
   }
@@ -184,29 +185,46 @@ final class Copies {
                     || (other.source == piece.source && piece.scan.ordersWrites()));
   }
 
-  /** The places, as a binary search finds them, of the ascending times that a rival wrote later. */
-  BitSet replaced(Piece piece, List<Piece> rivals, long[] times) {
-    BitSet lost = new BitSet();
-    if (times.length == 0) {
-      return lost;
+  /**
+   * The places, as a binary search finds them, of the ascending times at which a piece's points are
+   * replaced. See {@link Overruling#lost}.
+   */
+  BitSet lost(Piece piece, long[] times, boolean hasAllWrites) {
+    return piece.isMarked()
+        ? replaced(piece, rivalsOf(piece), times)
+        : new Overruling(this, piece, times).lost(hasAllWrites);
+  }
+
+  interface PointSink {
+    void accept(int place, Column column, int at);
+  }
+
+  /** Gives a piece's points at some ascending times. */
+  void forEachAt(Piece piece, long[] times, PointSink sink) {
+    List<Stretch> near =
+        times.length == 0
+            ? List.of()
+            : Stretch.within(piece.stretches, times[0], times[times.length - 1]);
+    if (near.isEmpty()) {
+      return;
     }
     Column column = new Column();
-    for (Piece rival : rivals) {
-      BitSet shared = new BitSet();
-      Windows windows =
-          new Windows(
-              Stretch.within(rival.stretches, times[0], times[times.length - 1]),
-              WINDOW_POINTS,
-              guard);
-      while (windows.next(column)) {
-        for (int at = 0; at < column.size(); at++) {
-          int place = Arrays.binarySearch(times, column.times()[at]);
-          // A replica's void has lost already, though a merge may have put it in a later file.
-          if (place >= 0 && !(rival.isMarked() && Overwritten.isVoid(column, at))) {
-            shared.set(place);
-          }
+    for (Windows windows = new Windows(near, WINDOW_POINTS, guard); windows.next(column); ) {
+      for (int at = 0; at < column.size(); at++) {
+        int place = Arrays.binarySearch(times, column.times()[at]);
+        if (place >= 0) {
+          sink.accept(place, column, at);
         }
       }
+    }
+  }
+
+  /** Those that a rival with no mark wrote later. */
+  private BitSet replaced(Piece piece, List<Piece> rivals, long[] times) {
+    BitSet lost = new BitSet();
+    for (Piece rival : rivals) {
+      BitSet shared = new BitSet();
+      forEachAt(rival, times, (place, _, _) -> shared.set(place));
       if (rival.source == piece.source && !shared.isEmpty()) {
         int[] own = orderOf(piece).lastWrites(times);
         int[] others = orderOf(rival).lastWrites(times);
@@ -218,7 +236,7 @@ final class Copies {
     return lost;
   }
 
-  private SourceScan.WriteOrder orderOf(Piece piece) {
+  SourceScan.WriteOrder orderOf(Piece piece) {
     return orders.computeIfAbsent(
         new Place(piece.source, piece.handle), _ -> piece.scan.writeOrder(piece.handle));
   }

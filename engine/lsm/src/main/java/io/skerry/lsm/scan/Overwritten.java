@@ -35,7 +35,7 @@ import java.util.stream.LongStream;
  * over the other replica's sample of a deleted scrape.
  */
 public final class Overwritten {
-  public static final Overwritten NONE = new Overwritten(0, new Unlisted(List.of(), 0));
+  public static final Overwritten NONE = new Overwritten(0, new Unlisted(List.of(), 0), true);
 
   private static final int HEAP_PER_ENTRY = 100;
 
@@ -66,8 +66,10 @@ public final class Overwritten {
 
   private final int source;
   private final Unlisted unlisted;
+  private final boolean atLevel5;
 
-  private Overwritten(int source, Unlisted unlisted) {
+  private Overwritten(int source, Unlisted unlisted, boolean atLevel5) {
+    this.atLevel5 = atLevel5;
     this.source = source;
     this.unlisted = unlisted;
   }
@@ -76,12 +78,15 @@ public final class Overwritten {
    * Those of each of the sources, which come oldest first. Blocks.
    *
    * @param heapBytes for lists of them. The rest are found again as they are asked for
+   * @param atLevel5 whether a point with no mark stays while its fate depends on older files. 0.7.0
+   *     would always show it
    */
-  public static List<Overwritten> in(List<Supplier<Source>> sources, long heapBytes) {
+  public static List<Overwritten> in(
+      List<Supplier<Source>> sources, long heapBytes, boolean atLevel5) {
     Unlisted unlisted = new Unlisted(sources, heapBytes);
     List<Overwritten> all =
         IntStream.range(0, sources.size())
-            .mapToObj(each -> new Overwritten(each, unlisted))
+            .mapToObj(each -> new Overwritten(each, unlisted, atLevel5))
             .toList();
     forEachMixed(
         sources,
@@ -133,7 +138,7 @@ public final class Overwritten {
   }
 
   /** The first and last times of a piece's runs in a range, until there are over so many. */
-  private static long[] runsOf(
+  private long[] runsOf(
       Copies copies, Copies.Piece piece, long minNanos, long maxNanos, long boundsMax) {
     List<Stretch> within = Stretch.within(piece.stretches(), minNanos, maxNanos);
     List<Copies.Piece> rivals = within.isEmpty() ? List.of() : copies.rivalsOf(piece);
@@ -146,7 +151,7 @@ public final class Overwritten {
     for (long count = 0; count <= boundsMax && windows.next(column); ) {
       long[] times = Arrays.copyOf(column.times(), column.size());
       BitSet lost =
-          piece.isClaim() ? overruled(copies, column) : copies.replaced(piece, rivals, times);
+          piece.isClaim() ? overruled(copies, column) : copies.lost(piece, times, !atLevel5);
       for (int first = lost.nextSetBit(0); first >= 0; count += 2) {
         int end = lost.nextClearBit(first);
         bounds.add(times[first]).add(times[end - 1]);

@@ -143,14 +143,20 @@ public final class PointsBeneath implements TakenPoints {
       boolean takesAny = false;
       boolean takesUnmarked = false;
       boolean leavesPoint = false;
+      boolean leavesVoid = false;
       for (Walk copy : here) {
         takesAny |= copy.isDeleted;
         takesUnmarked |= copy.isDeleted && !copy.isMarked;
+        leavesVoid |= !copy.isDeleted && copy.isAtVoid();
         leavesPoint |= !copy.isDeleted && !copy.isAtVoid();
       }
       // Only an unmarked point overwrites a replica's, but any replica's an unmarked one.
       boolean takesVoids = takesUnmarked || (takesAny && !leavesPoint);
-      here.forEach(copy -> copy.pass(takesVoids && !copy.isDeleted && copy.isAtVoid()));
+      // Without the sample that it corrected, a correction would lose to a late replica's.
+      boolean takesLate = !here.getFirst().isMarked && !takesUnmarked && !leavesVoid;
+      for (Walk copy : here) {
+        copy.pass(!copy.isDeleted && (copy.isAtVoid() ? takesVoids : takesLate && copy.isMarked));
+      }
     }
     for (Walk copy : all) {
       long[] bounds = copy.finish();

@@ -146,6 +146,9 @@ public interface SourceScan {
      * to it was. It is at the place that a binary search finds.
      */
     int[] lastWrites(long[] times);
+
+    /** The same for the first write to each. */
+    int[] firstWrites(long[] times);
   }
 
   /** Gathers each series' latest point, from the newest source to the oldest. */

@@ -58,8 +58,7 @@ final class Twins {
 
   /** Reports the mark and the time of each in the cursor's series. */
   void find(MergingCursor cursor, Copies copies, ObjLongConsumer<Slice> sink) {
-    NavigableMap<Slice, List<Stretch>> before = copies.stored();
-    before.keySet().removeIf(ReplicaMarks::isClaim);
+    NavigableMap<Slice, List<Stretch>> before = copies.bySender();
     // A sample that only a point with no mark hides is the one reading of its scrape, and stays.
     NavigableMap<Slice, List<Stretch>> ofReplicas = new TreeMap<>(before);
     ofReplicas.put(Slice.EMPTY, List.of());
@@ -75,6 +74,9 @@ final class Twins {
             && !shows(cursor, ofReplicas, nanos)
             && isOfDeletedScrape(ofReplicas, mark, nanos)) {
           sink.accept(mark, nanos);
+          if (ReplicaMarks.isClaim(mark)) {
+            sink.accept(Slice.EMPTY, nanos);
+          }
           after.put(mark, without(copy, nanos, nanos));
         }
       }

@@ -238,7 +238,7 @@ public final class Compactor {
               if (rewrites.list().isEmpty() || region.closed()) {
                 finish(region, List.of(), List.of(), outcome);
               } else {
-                writeNext(region, new MergeBatch(services.files(), rewrites.list()), outcome);
+                writeNext(region, new MergeBatch(services, rewrites.list()), outcome);
               }
             },
             failure -> rest(region, "search its files", failure));
@@ -325,7 +325,7 @@ public final class Compactor {
     RollingUp step = services.files().rollUp(plan.get());
     writeNext(
         region,
-        new MergeBatch(services.files(), step, services.removals().stamp()),
+        new MergeBatch(services, step, services.removals().stamp()),
         _ -> RollupSchedule.finish(pass, step));
     return true;
   }
@@ -413,7 +413,7 @@ public final class Compactor {
         Compaction.inputsOf(compactions),
         cutoffs,
         cutoffs.latestNanos(),
-        () -> writeNext(region, new MergeBatch(services.files(), compactions), outcome));
+        () -> writeNext(region, new MergeBatch(services, compactions), outcome));
   }
 
   /** Each output is a job of its own, so flushes get the pool in between and a move ends it. */

@@ -2,9 +2,9 @@ package io.skerry.storage.files;
 
 import io.skerry.lsm.Compaction;
 import io.skerry.lsm.FileInfo;
-import io.skerry.lsm.FileStore;
 import io.skerry.lsm.Merge;
 import io.skerry.lsm.RollingUp;
+import io.skerry.storage.services.Services;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,22 +22,22 @@ final class MergeBatch {
     Optional<FileInfo> writeNext(String name) throws IOException;
   }
 
-  private final FileStore store;
+  private final Services services;
   private final @Nullable RollingUp rollingUp;
   private final List<List<FileInfo>> finished = new ArrayList<>();
   private List<Compaction> compactions = List.of();
   private @Nullable Merge merge;
   private int lapsesBefore;
 
-  MergeBatch(FileStore store, List<Compaction> compactions) {
-    this.store = store;
+  MergeBatch(Services services, List<Compaction> compactions) {
+    this.services = services;
     this.compactions = compactions;
     rollingUp = null;
     beginMerge();
   }
 
-  MergeBatch(FileStore store, RollingUp rollingUp, int lapsesBefore) {
-    this.store = store;
+  MergeBatch(Services services, RollingUp rollingUp, int lapsesBefore) {
+    this.services = services;
     this.rollingUp = rollingUp;
     this.lapsesBefore = lapsesBefore;
   }
@@ -70,7 +70,7 @@ final class MergeBatch {
   private void beginMerge() {
     Compaction next = compactions.get(finished.size());
     lapsesBefore = next.lapsesBefore();
-    merge = store.merge(next);
+    merge = services.files().merge(next, services.context().formats().level() >= 5);
   }
 
   /** Every file that is written so far. */

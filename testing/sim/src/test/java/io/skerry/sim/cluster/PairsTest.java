@@ -37,6 +37,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,6 +146,9 @@ final class PairsTest {
     List<String> replicas = List.of("", "a", "b");
     Map<String, Map<Integer, Integer>> expected = new HashMap<>();
     replicas.forEach(replica -> expected.put(replica, new TreeMap<>()));
+    // By time, the replicas whose samples a point with no mark has overwritten.
+    Map<Integer, Set<String>> corrected = new HashMap<>();
+    IntStream.range(0, 6).forEach(at -> corrected.put(at, new TreeSet<>()));
     for (int value = 0; value < 150; value++) {
       String replica = replicas.get(random.nextInt(3));
       int scrape = random.nextInt(4);
@@ -153,13 +157,30 @@ final class PairsTest {
         case 3 -> {
           int last = scrape + random.nextInt(3);
           deleteCopy(replica, scrape, last);
+          for (int at : IntStream.rangeClosed(scrape, last).toArray()) {
+            corrected.get(at).remove(replica);
+            if (replica.isEmpty()) {
+              corrected.get(at).clear();
+            } else if (corrected.get(at).isEmpty() && expected.get("").containsKey(at)) {
+              expected.get("a").remove(at);
+              expected.get("b").remove(at);
+            } else if (replicas.stream()
+                .allMatch(each -> each.equals(replica) || !expected.get(each).containsKey(at))) {
+              corrected.get(at).clear();
+            }
+          }
           expected.get(replica).keySet().removeIf(each -> scrape <= each && each <= last);
         }
         default -> {
           write(replica, scrape, value, DEVICES);
-          replicas.stream()
-              .filter(other -> other.isEmpty() != replica.isEmpty())
-              .forEach(other -> expected.get(other).remove(scrape));
+          Set<String> beneath = corrected.get(scrape);
+          if (replica.isEmpty()) {
+            Stream.of("a", "b")
+                .filter(each -> expected.get(each).remove(scrape) != null)
+                .forEach(beneath::add);
+          } else if (beneath.remove(replica) || beneath.isEmpty()) {
+            expected.get("").remove(scrape);
+          }
           expected.get(replica).put(scrape, value);
         }
       }
