@@ -268,6 +268,7 @@ public final class Cutoffs {
   /** Whether there can be a series that these policies keep for longer than the others do. */
   boolean mayKeepLongerThan(Cutoffs others) {
     return policies.stream()
+        .filter(own -> !others.policies.contains(own))
         .anyMatch(own -> others.policies.stream().allMatch(other -> other.shortens(own)));
   }
 

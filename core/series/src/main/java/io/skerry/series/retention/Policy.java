@@ -1,6 +1,7 @@
 package io.skerry.series.retention;
 
 import io.skerry.base.format.Since;
+import io.skerry.series.Matcher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -171,10 +172,23 @@ public record Policy(long periodMillis, List<Rule> rules, @Since(4) List<Rollup>
   public boolean shortens(Policy old) {
     return periodMillis < old.periodMillis
         || old.rules.stream()
-            .anyMatch(rule -> periodOf(rule.selector).orElse(shortestMillis()) < rule.periodMillis)
+            .anyMatch(
+                rule ->
+                    periodOf(rule.selector).orElseGet(() -> shortestMillisFor(rule))
+                        < rule.periodMillis)
         || rules.stream()
             .anyMatch(
                 rule -> rule.periodMillis < old.periodOf(rule.selector).orElse(old.periodMillis));
+  }
+
+  /** Of the default, and the rules that may share a series with another policy's rule. */
+  private long shortestMillisFor(Rule other) {
+    List<Matcher> series = other.selector.compile().matchers();
+    return rules.stream()
+        .filter(
+            rule -> StoredNames.ofRule(series).mayBeGovernedBy(rule.selector.compile().matchers()))
+        .mapToLong(Rule::periodMillis)
+        .reduce(periodMillis, Math::min);
   }
 
   /** With the audit's digests in place of label values, since no purge reaches what is printed. */

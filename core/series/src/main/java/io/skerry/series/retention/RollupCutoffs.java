@@ -128,7 +128,7 @@ public final class RollupCutoffs {
           policy.rules().stream().filter(rule -> selectsAll(rule, known)).toList();
       List<Policy.Rule> possible =
           (sure.isEmpty() ? policy.rulesAndDefault() : policy.rules().stream())
-              .filter(rule -> mayGovern(rule, asked, StoredNames.ofRead(asked)))
+              .filter(rule -> StoredNames.ofRead(asked).mayBeGovernedBy(matchersOf(rule)))
               .toList();
       long periodMillis =
           sure.isEmpty()
@@ -209,13 +209,7 @@ public final class RollupCutoffs {
 
   /** Whether both may govern one series. */
   private boolean mayOverlap(Policy.Rule one, Policy.Rule other) {
-    return mayGovern(one, matchersOf(other), StoredNames.ofRule(matchersOf(other)));
-  }
-
-  private boolean mayGovern(Policy.Rule rule, List<Matcher> series, StoredNames names) {
-    List<Matcher> onLabels = series.stream().filter(each -> !each.onMetricName()).toList();
-    return Selector.mayOverlap(matchersOf(rule), onLabels)
-        && StoredNames.ofRule(matchersOf(rule)).mayMeet(names);
+    return StoredNames.ofRule(matchersOf(other)).mayBeGovernedBy(matchersOf(one));
   }
 
   /**

@@ -14,10 +14,12 @@ final class StoredNames {
   private static final Pattern PREFIX_AND_ANYTHING = Pattern.compile("\\w*\\.[*+]");
 
   private final List<Matcher> matchers;
+  private final List<Matcher> onLabels;
   private final boolean alsoAsSent;
 
   private StoredNames(List<Matcher> all, boolean alsoAsSent) {
     matchers = all.stream().filter(Matcher::onMetricName).toList();
+    onLabels = all.stream().filter(each -> !each.onMetricName()).toList();
     this.alsoAsSent = alsoAsSent;
   }
 
@@ -44,8 +46,12 @@ final class StoredNames {
         .isPresent();
   }
 
-  /** False only if no name is among both. */
-  boolean mayMeet(StoredNames other) {
+  /** False only if a rule governs none of its series. */
+  boolean mayBeGovernedBy(List<Matcher> rule) {
+    return Selector.mayOverlap(rule, onLabels) && mayMeet(ofRule(rule));
+  }
+
+  private boolean mayMeet(StoredNames other) {
     return !isRuledOutBy(other)
         && !other.isRuledOutBy(this)
         && prefixes()

@@ -286,6 +286,17 @@ class RollupRulesTest {
   }
 
   @Test
+  void aRuleForAnotherMetricLengthensNothing() {
+    set(Selector.of(List.of(Matcher.metric("aa"))), DAY, Optional.empty());
+    run(2 * DAY);
+    run(2 * DAY);
+    set(Selector.of(List.of(Matcher.metric("bb"))), 30 * DAY, Optional.empty());
+    assertThat(RetentionGaps.of(settings).warningFor(0, Long.MAX_VALUE)).isEmpty();
+    set(Selector.of(List.of(names("a.*"))), 30 * DAY, Optional.empty());
+    assertThat(RetentionGaps.of(settings).warningFor(0, Long.MAX_VALUE)).isPresent();
+  }
+
+  @Test
   void aPatternForOtherMetricsMeetsNoRollups() {
     set(Selector.of(List.of(Matcher.metric("grid_power_max"))), DAY, Optional.of(HOURLY));
     set(Selector.of(List.of(names("meter_.+"))), DAY, Optional.of(HOURLY));
