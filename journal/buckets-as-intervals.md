@@ -13,7 +13,7 @@ Only this was built. The others were dropped on these arguments.
 | --- | --- |
 | Store every column at one time | It mends no stored bucket without a rewrite of all history, and nothing before the finalize. Both layouts would need writers and readers |
 | End a bucket at its last point | Whether the first value goes then depends on another key, which may be in another file |
-| Widen every tombstone | A delete that has been answered would take buckets that show today, and two releases would apply it differently. So only deletes from level 5 are marked and widened |
+| Widen every tombstone | A delete that has been answered would take buckets that show today, and two releases would apply it differently. So only deletes from level 5 are marked and widened. Earlier ones [rewrite the files](bugs/delete_before_finalize_leaves_bucket.md) |
 | Let only the first value outlive the cutoff | A lapse would leave it behind for good, and the series would be listed with no points |
 
 A file's record does not say whether it has rollups. So reads widen their range by the coarsest resolution in the settings, and tombstones by a day.

@@ -1,7 +1,17 @@
-# Open: a replica's backlog undoes a correction
+# A replica's backlog undid a correction
 
 **Found by** an independent check of clients' records. Both replicas had the same timestamps.
 
-**Two histories.** a writes a time, a point with no label replaces it, and b writes it. Either b is late, and the correction should stay; or the pair is sending a newer value, b first, which [must show](pair_correction_never_shows.md).
+**Cause.** Any replica's later write replaced a point with no label, so that [a pair can correct older data](pair_correction_never_shows.md).
 
-**Set aside on paper.** The correction could stand until every replica that it corrected has written again. But a flush voids it without seeing older files, so files would have to keep the order of writes, which is a new format. Nothing was built.
+**Fix.** A replica's first write of a time no longer does, if the point has corrected another replica's sample. It is stored, and a matcher reads it.
+We had thought that files would need the order of writes. They have it already: an earlier sample is a void, so one that is no void is later. So from level 5 a flush or merge keeps a point whose fate depends on older files, and reads decide (`Overruling`).
+
+**Two traps.** An export gives a replaced point as the winner's value, and relies on the winner's line to replace it. So a write of the point's own value always does.
+And a delete of the corrected replica alone would let the late sample win, so it takes that too, as it would if the sample had come in time.
+
+**Cost.** A read of such a series compares its copies in every file, and not only in later ones. That was not measured.
+
+**Tests.** `PairReadsTest.aReplicaThatIsOnlyLateUndoesNoCorrection` tries nine orders of writes under every pattern of flushes. The model in `PairsTest.aDeleteByReplicaUncoversNothingThatWasOverwritten` has the new rule.
+
+**What is left** (`backlog_before_finalize_undoes_correction`). 0.7.0 would always show a point that was kept, so until the finalize a flush must decide without the older files.

@@ -1,11 +1,12 @@
-# Open: one replica matcher makes a whole restore give copies
+# One replica matcher made a whole restore give copies
 
-Found by an independent test of the fix for [match_restore_keeps_bad_value_in_gap](match_restore_keeps_bad_value_in_gap.md).
+**Found by** an independent test of the fix for [match_restore_keeps_bad_value_in_gap](match_restore_keeps_bad_value_in_gap.md).
 
 **How it showed.** With two `--match`, of which one names a replica, the other's pairs came back as copies too. A bad value that the restore should have replaced stayed.
 
-**Cause.** `BackupScan` decides once for all selections.
+**Cause.** `BackupScan` decided once for all selections.
 
-**Test.** The script `match_restore_mixed_selectors`, which is expected to fail.
+**Fix.** It decides for each. Those with no replica matcher go first, so a series that both kinds select comes back as one.
+Refusing the mix would have broken commands that 0.7.0 took. Writing such a series in both ways lets b's sample replace a's where their timestamps are equal.
 
-**Not yet tried.** It could refuse the mix, or decide for each selection.
+**Test.** `BackupScanTest.onlyTheSelectorThatNamesAReplicaGivesCopies`.

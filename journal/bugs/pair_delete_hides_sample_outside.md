@@ -17,3 +17,5 @@ A delete could record what showed beside its range, as it does for twins. That c
 **Test.** The script of this name.
 
 **Two histories.** a has 0, 60 and 225 s, and b those and 15 s. Either the pair scrapes every 15 s and the rest was deleted, so the 15 must show; or it polls about every minute, and b took its first poll twice. Only a record left by the delete could tell.
+
+**Measured since.** A sample could show whenever the first replica's neighbours both have exact twins. On traces with equal timestamps, 20% missed and a third deleted, hidden scrapes fell only from 33 in 10,000 to 26, and with any offset not at all. It was not kept.

@@ -8,6 +8,6 @@
 
 **What failed.** That hid a missed reading before an extra report (`quick_next_sample_hides_fill`). The rule now also asks that the other replica has no third sample there. The traces were not run again.
 
-**What is left.** With a at 285 and 310 s and b at 287 and 302 s, a's 310 is either the late twin of 302, or its first scrape after a restart. Only a's next tells.
+**What is left.** With a at 285 and 310 s and b at 287 and 302 s, a's 310 is either the late twin of 302, or its first scrape after a restart. Only a's next tells, and [not after a missed scrape](pair_late_scrape_after_miss_doubles.md).
 
 **Tests.** `ReplicaChoiceTest.aStallOfTheFirstReplicaAddsNoSample` and `aQuickSampleAfterAGapHidesNoFill`.

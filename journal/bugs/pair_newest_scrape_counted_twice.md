@@ -10,5 +10,3 @@
 - b may be 6 s ahead, have started a scrape later, and have outlived a by one. Then 144 is the only sample of its scrape, and must show.
 
 The samples are the same. Hiding it until a later one came was tried, and [hid a last scrape for good](pair_delete_hides_point_before.md). So the newest reading shows. The excess is one sample, at the series' end only.
-
-**Two histories.** a sends at 0, 15, … 135 s and b at 9, 24, … 144 s. If b is 9 s late, those are ten scrapes. If it is 6 s early, began one scrape later and has outlived a, they are eleven.

@@ -12,4 +12,6 @@
 
 **Tests.** `PairReadsTest.aDeleteTakesWhatShowedInItsRangeAndUncoversNothing` and `aDeleteTakesNoOtherScrapeForATwin`. Two tests in `PairsTest` delete by the shown times again.
 
-**What is left.** A twin stays in a file that is missing (`twin_survives_in_missing_file`), since waiting would stop every later erasure; beside a rollup (`deleted_last_bucket_uncovers_twin`); among claims; and where pairs were imported and no label was ever set.
+The first now runs on claimed samples too, as it did at d1346d9f, since the search takes a claim with its sample. It still declares intervals of over an hour.
+
+**What is left.** A twin stays where pairs were imported and no label was ever set.
