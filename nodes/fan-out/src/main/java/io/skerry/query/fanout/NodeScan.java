@@ -31,9 +31,6 @@ final class NodeScan {
   /** A queued scan is asked after once a second, since there may be thousands. */
   private static final int QUEUED_REST_TICKS = 3;
 
-  /** A task up to this size costs no more to repeat than to ask after. */
-  private static final int REPEATED_TASK_BYTES_MAX = 1 << 10;
-
   /** A node cannot answer until the task has arrived, on a link that may be slow and shared. */
   private static final int TASK_BYTES_PER_TICK = 64 << 10;
 
@@ -165,7 +162,7 @@ final class NodeScan {
       read.reader.send(
           node,
           received == 0
-              ? reminder()
+              ? open.withoutTask()
               : new ReadMessage.Pull(open.scan(), run, received, limit, true));
     }
   }
@@ -218,10 +215,6 @@ final class NodeScan {
     if (ended != null) {
       ended.onScanAnswered(delayMicros);
     }
-  }
-
-  private ReadMessage.Open reminder() {
-    return open.task().length() <= REPEATED_TASK_BYTES_MAX ? open : open.withoutTask();
   }
 
   private boolean isOurs(long otherRun) {

@@ -27,7 +27,8 @@ public sealed interface ReadMessage {
 
   /**
    * Starts a scan, and is repeated until a page arrives. The task is a coded {@link ReadTask}. A
-   * repeat may leave it empty, and then fails if the node does not have the scan.
+   * repeat leaves it empty, so it fails if the node does not have the scan, and never runs a
+   * finished one again.
    *
    * @param cached whether the node is to use its result cache
    * @param streamed whether the gateway uses chunks as they come, and relies on their {@link

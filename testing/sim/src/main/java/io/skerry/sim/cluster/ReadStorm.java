@@ -16,11 +16,9 @@ import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * One sender asks every node for ten times the reads that they can serve, beside a rule and another
@@ -45,7 +43,6 @@ public final class ReadStorm {
   private final ReadRequest request;
   private final QueryMemory memory = new QueryMemory(64 << 20);
   private final Map<String, Duration> owedWork = new HashMap<>();
-  private final Set<Long> scans = new HashSet<>();
   private boolean costly = true;
   private int open;
   private int refused;
@@ -72,8 +69,8 @@ public final class ReadStorm {
         .network()
         .addFilter(
             (_, to, message) -> {
-              // A repeated message only asks after its scan.
-              if (costly && message instanceof ReadMessage.Open scan && scans.add(scan.scan())) {
+              // Without a task it only asks after its scan.
+              if (costly && message instanceof ReadMessage.Open scan && scan.task().length() > 0) {
                 owedWork.merge(to, SCAN_COST, Duration::plus);
               }
               return true;
