@@ -15,32 +15,34 @@ So a region must refuse lines, or look at something that grows with its data.
 | An exact record in objects of its own | It needs the same look-ups, and its own merges, backups, splits and purges. A purge cannot tell which hashes to drop |
 | Keep it in the table of series | A table starts again at each purge, and forgets idle series |
 | Stop applying a region's log until files have answered | All reads of the region would wait for old files |
-| **Files record each series' spelling, and the first read or flush that needs a name looks it up** | Chosen. Merges, splits, backups and purges carry or drop the record with the series |
+| **Files record each series' spelling, and a read or flush that needs a name looks it up** | Chosen. Merges, splits, backups and purges carry or drop the record with the series |
 
 ## How it works
 
 A metric's directory in a file ends with runs of spellings, usually one, of two or three bytes. Merges and rollups carry them.
 
-`Spellings` decides nothing any more, but for level 4. It knows which names are *in doubt*, since the region has seen them in two ways. Other names cost no look-up, where each series cost one in each buffer.
-When it has no room for a name it lists the measurement, and when it has no room for that, all unlisted names are in doubt. Being full makes it ask more, and never makes it wrong.
+`Spellings` decides nothing any more, but for level 4. It knows which names are *in doubt*, since lines of one db have given them in two ways. Other names need no look-up.
+It lists the region's names and each db's measurements, and either list can clear a name. What does not fit stays in doubt, so being full makes it ask more, and never makes it wrong.
 
 A buffer stores rows as they were sent. `Naming` decides the streams in doubt, in log order, off the loop. It asks the buffers, then the recent files, and then those that volumes point to. A series that goes on is found in the newest file.
-A read of other names decides nothing.
+A read decides only the series that it selects, and keeps nothing. A flush decides all.
 
 Deleted points do not count, so a delete frees a name at once. Counting them until their purge was the first plan. But a purge has no place in the log, so a replay could then name a row otherwise than its first reader saw it.
-A delete flushes first, so only rows that are sent while it runs can come out either way. Copies may differ on those, so each decides its live buffer again after a flush or a delete.
+A delete flushes first, so only rows that are sent while it runs can come out either way. The flush settles those.
 
 A file of level 4 records nothing, and its series have the spelling that level 4 kept for their name. So those names now go by series too.
 
 ## Wrong turns
 
+- At first doubt was by region, and the first reader decided the whole buffer for all. [One line from another db stalled a tenant's rules](bugs/other_dbs_spelling_stalls_reads.md).
 - Charging each stream in doubt for a renamed schema doubled a wide line's memory, and `RenamedFieldsTest` caught it. A flush now leaves out schemas that no stream uses, so a schema's first stream is free.
 - A flush was to pass over any missing file. But `--purge` deletes replaced files at once, so it does that only if the region still lists the file, and otherwise tries again.
 
 ## Costs
 
-- A read of fresh points of a name in doubt can need old files, and fails if the store does not give them. So does their region's flush, which tries again.
+- Each read of fresh points of a name in doubt looks its series up. That can need old files, and fails if the store does not give them. So does their region's flush, which tries again.
 - A flush passes over a file that is damaged or missing, since one such file would otherwise stop the region's writes for good. A second spelling [can then take that file's series](bugs/missing_file_frees_its_names.md).
 - `status` reports a renamed series at its first read or flush.
 - If a series' last file expires while the first rows of a second spelling are unflushed, a read may show them renamed and the flush store them plain.
-- A manifest takes 12 bytes for each name, as in 0.7.0, and at most 1.8 MB.
+- A manifest takes 12 bytes for each name, as in 0.7.0, and as much for each measurement of each db. That is about 2 MB at most.
+- Dbs are told apart by 8 bits of a hash, so that a purge leaves no name of one. One pair of dbs in 256 shares its doubts.

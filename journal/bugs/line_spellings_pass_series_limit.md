@@ -1,10 +1,12 @@
-# Further spellings of a known series do not count as new series
+# Further spellings of a known series did not count as new series
 
-**Open.** Found while fixing [the same for OTLP](new_spellings_pass_series_limit.md). A name with 30 underscores made 30 series under a limit of 10. 0.7.0 does the same.
+Found while fixing [the same for OTLP](new_spellings_pass_series_limit.md). A name with 30 underscores made 30 series under a limit of 10. 0.7.0 did the same.
 
-**Cause.** A gateway asks the leader about the name as sent. The region renames the series after the acknowledgement.
+**Cause.** A gateway asked the leader about the name as sent. The region renames the series after the acknowledgement.
 
-**Why it stays.** The question would have to carry the spelling, and the leader learns its known series from files, which have none. If it counted every spelling that it does not know,
-it would [refuse known series after a restart](renamed_series_always_count_as_new.md). Files that record spellings would end this too.
+**Fix** (60ebaaea). From the finalize the question carries the spelling, and the leader learns those of its series from [its files](../spellings-in-files.md).
+A series with no recorded lines is known to the first spelling that asks, so that a sender can go on after an import or an upgrade.
 
-**Test.** The script `line_spellings_pass_series_limit`.
+**Cost.** Such a series takes two entries in the leader's table, which therefore loses precision sooner. A table that has lost some lets every spelling of an imported series pass, since it must call no known series new.
+
+**Test.** `SeriesCensusTest.eachFurtherSpellingOfASeriesIsNew`.

@@ -8,4 +8,4 @@
 
 **What failed.** `skerry import` cut lines within runs, which made markers (`import_turns_nan_run_into_markers`). It now quotes a run's NaNs first.
 
-**Test.** `JsonLinesTest.aLoneNanWithoutQuotesIsAStaleMarker`. The script was not run: vmctl 1.144 was not at hand, and 1.79 stops without a terminal.
+**Test.** `JsonLinesTest.aLoneNanWithoutQuotesIsAStaleMarker`. The script and its control hold with Debian's vmctl 1.79, on a pseudo-terminal. It was not rerun with the finder's 1.144.

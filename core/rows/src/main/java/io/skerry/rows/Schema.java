@@ -31,6 +31,9 @@ public final class Schema {
   /** There is one name, which came with its spelling added, as in an import. */
   static final int KEPT_APART = 3;
 
+  /** Like {@link #OF_LINE}, for points that were stored with their spelling added. */
+  static final int OF_RENAMED_LINE = 4;
+
   private final Slice bytes;
   private final int hash;
 
@@ -65,6 +68,12 @@ public final class Schema {
   /** One name, as if it came in a line with a measurement that can give it. */
   public static Schema ofSpelling(String name, String measurement) {
     return ofLine(measurement, List.of(name.substring(measurement.length() + 1)));
+  }
+
+  /** The same, but it is renamed unless lines of this measurement have the series. */
+  public static Schema ofRenamed(String name, String measurement) {
+    return of(measurement + "_", List.of(name.substring(measurement.length() + 1)))
+        .spelled(OF_RENAMED_LINE);
   }
 
   /** One {@link NameKeptApart}, under which the sender of that spelling is to go on. */
@@ -105,7 +114,7 @@ public final class Schema {
     }
     return switch (array[(int) at++]) {
       case KEPT_APART -> last == 2 && at == text.end();
-      case OF_LINE_AT_LEVEL_4, OF_LINE -> !unprefixed && at == text.end();
+      case OF_LINE_AT_LEVEL_4, OF_LINE, OF_RENAMED_LINE -> !unprefixed && at == text.end();
       default -> false;
     };
   }

@@ -22,6 +22,7 @@ public final class SpelledNames {
   /** Its names are as they were sent, also if they came {@linkplain #isKeptApart kept apart}. */
   private final Schema schema;
 
+  private final int kind;
   private final boolean keptApart;
   private final BitSet mayClash = new BitSet();
   private final long[] hashes;
@@ -31,6 +32,7 @@ public final class SpelledNames {
 
   private SpelledNames(Schema schema, boolean keptApart) {
     this.schema = schema;
+    kind = schema.kind();
     this.keptApart = keptApart;
     Slice prefix = schema.prefix();
     measurement = new String(prefix.array(), prefix.offset(), prefix.length() - 1, UTF_8);
@@ -109,7 +111,7 @@ public final class SpelledNames {
     return mayClash.nextSetBit(field);
   }
 
-  long hashOf(int field) {
+  public long hashOf(int field) {
     return hashes[field];
   }
 
@@ -136,15 +138,15 @@ public final class SpelledNames {
     return measurement.length();
   }
 
-  long hashOfMeasurement() {
-    return new Start(FNV_BASIS, 0).and(schema.prefix(), _ -> 0).hash;
+  long hashOfMeasurement(int db) {
+    return Start.of(db).and(schema.prefix(), _ -> 0).hash;
   }
 
   /** For each field, a sum over the {@linkplain #hashOfMeasurement hashes} that can give it. */
-  int[] sumOverMeasurements(LongToIntFunction term) {
+  int[] sumOverMeasurements(int db, LongToIntFunction term) {
     ByteReader in = new ByteReader(schema.bytes());
     int[] sums = new int[in.readCount()];
-    Start prefix = new Start(FNV_BASIS, 0).and(in.readSized(), term);
+    Start prefix = Start.of(db).and(in.readSized(), term);
     for (int field = 0; field < sums.length; field++) {
       sums[field] = prefix.and(in.readSized(), term).sum;
     }
@@ -153,6 +155,10 @@ public final class SpelledNames {
 
   /** A name up to some byte. One pass gives the hash at each of its underscores. */
   private record Start(long hash, int sum) {
+    static Start of(int db) {
+      return new Start((FNV_BASIS ^ db) * FNV_PRIME, 0);
+    }
+
     Start and(Slice more, LongToIntFunction term) {
       long next = hash;
       int total = sum;
@@ -165,7 +171,12 @@ public final class SpelledNames {
   }
 
   boolean isOfLevel4() {
-    return schema.kind() == Schema.OF_LINE_AT_LEVEL_4;
+    return kind == Schema.OF_LINE_AT_LEVEL_4;
+  }
+
+  /** Whether it {@link #isKeptApart}, or is {@linkplain Schema#ofRenamed a line that was}. */
+  public boolean cameRenamed() {
+    return keptApart || kind == Schema.OF_RENAMED_LINE;
   }
 
   /** See {@link Schema#ofKeptApart}. */

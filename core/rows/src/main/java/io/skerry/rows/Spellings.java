@@ -2,6 +2,7 @@ package io.skerry.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.NameKeptApart;
 import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.ByteWriter;
@@ -13,15 +14,20 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows which names a region's lines may have given in two ways, as {@code grid_power max} and
- * {@code grid power_max} do. Such a name is <em>in doubt</em>, and the stored series then say whose
- * it is under each key. Every other name is stored without that look.
+ * Knows which names a region's lines of one db may have given in two ways, as {@code grid_power
+ * max} and {@code grid power_max} do. Such a name is <em>in doubt</em>, and the stored series then
+ * say whose it is under each key. Every other name is stored without that look.
  *
- * <p>It lists names, and when it has no room for more, the measurements of the others. Once it has
- * no room for those either, all the others are in doubt. So its bounds cost only time. It sees
- * schemas in the order of the log. Any thread may call it.
+ * <p>Either of two lists can clear a name: that of the region's names with their spellings, and
+ * that of each db's measurements. What does not fit stays in doubt, so the bounds cost only time.
+ * It sees schemas in the order of the log. Any thread may call it.
  */
 public final class Spellings {
+  /** Each result of {@link #dbOf} is lower. */
+  public static final int DBS = 256;
+
+  private static final Slice DB = Slice.of("db".getBytes(UTF_8));
+
   static final int NAMES_MAX = 16_384;
   static final int MEASUREMENTS_MAX = 32_768;
 
@@ -31,7 +37,8 @@ public final class Spellings {
    *
    * @param ofLevel4 the first spellings at level 4, when every other one was renamed
    * @param names the first spellings since
-   * @param contested the names that have had another, and what has come renamed
+   * @param contested the names that have had another, and the names and measurements of what has
+   *     come renamed
    */
   private record Parts(
       FirstSpellings ofLevel4,
@@ -93,6 +100,18 @@ public final class Spellings {
     parts = Parts.of(saved);
   }
 
+  /** A few bits of a key's db, which are too few to tell whose series a purge has taken. */
+  public static int dbOf(Slice key) {
+    for (var in = new ByteReader(ReplicaMarks.seriesOf(key)); in.hasRemaining(); ) {
+      Slice name = in.readSized();
+      Slice value = in.readSized();
+      if (name.equals(DB)) {
+        return Math.floorMod(Partitioner.hash(value.array(), value.offset(), value.length()), DBS);
+      }
+    }
+    return 0;
+  }
+
   public synchronized Slice save() {
     if (saved == null) {
       saved = parts.save();
@@ -108,7 +127,7 @@ public final class Spellings {
   }
 
   /** Takes in the schema of the next row in the log. Returns the fields that level 4 renames. */
-  public synchronized BitSet note(SpelledNames names) {
+  public synchronized BitSet note(SpelledNames names, int db) {
     BitSet renamed = new BitSet(0);
     boolean byName = names.isOfLevel4() && parts.areOfLevel4();
     for (int field = names.next(0); field >= 0; field = names.next(field + 1)) {
@@ -122,6 +141,12 @@ public final class Spellings {
         add(parts.ofLevel4, name, names);
       }
     }
+    if (!byName && parts.measurements.size() < MEASUREMENTS_MAX) {
+      add(parts.measurements, names.hashOfMeasurement(db), names);
+      if (names.cameRenamed()) {
+        add(parts.contested, names.hashOfMeasurement(db), names);
+      }
+    }
     return renamed;
   }
 
@@ -129,13 +154,8 @@ public final class Spellings {
     Integer first = early != null ? early : parts.names.get(name);
     if (first != null || parts.names.size() < NAMES_MAX) {
       add(parts.names, name, names);
-      if (names.isKeptApart() || (first != null && first != names.measurementLength())) {
+      if (names.cameRenamed() || (first != null && first != names.measurementLength())) {
         add(parts.contested, name, names);
-      }
-    } else if (parts.measurements.size() < MEASUREMENTS_MAX) {
-      add(parts.measurements, names.hashOfMeasurement(), names);
-      if (names.isKeptApart()) {
-        add(parts.contested, names.hashOfMeasurement(), names);
       }
     }
   }
@@ -149,7 +169,7 @@ public final class Spellings {
   }
 
   public synchronized boolean mayHaveDoubts() {
-    return parts.contested.size() + parts.measurements.size() > 0;
+    return parts.contested.size() > 0 || parts.names.size() >= NAMES_MAX;
   }
 
   /** While this stays the same, no further name is in doubt. */
@@ -158,7 +178,7 @@ public final class Spellings {
   }
 
   /** The fields whose names are in doubt, of a schema that it has {@linkplain #note noted}. */
-  public synchronized BitSet inDoubt(SpelledNames names) {
+  public synchronized BitSet inDoubt(SpelledNames names, int db) {
     BitSet doubted = new BitSet(0);
     if (!mayHaveDoubts()) {
       return doubted;
@@ -166,12 +186,16 @@ public final class Spellings {
     int[] senders = null;
     for (int field = names.next(0); field >= 0; field = names.next(field + 1)) {
       long name = names.hashOf(field);
-      if (parts.names.get(name) != null) {
-        doubted.set(field, parts.contested.get(name) != null);
-      } else if (parts.measurements.size() == MEASUREMENTS_MAX) {
+      if (parts.names.get(name) != null && parts.contested.get(name) == null) {
+        continue;
+      }
+      // Level 4 did not note which dbs had a name.
+      Integer early = parts.ofLevel4.get(name);
+      if (parts.measurements.size() == MEASUREMENTS_MAX
+          || (early != null && early != names.measurementLength())) {
         doubted.set(field);
       } else {
-        senders = senders == null ? names.sumOverMeasurements(this::sendersOf) : senders;
+        senders = senders == null ? names.sumOverMeasurements(db, this::sendersOf) : senders;
         doubted.set(field, senders[field] > 1);
       }
     }
@@ -189,6 +213,9 @@ public final class Spellings {
   public synchronized int of(String metric, int recorded) {
     if (recorded != Spelling.UNRECORDED) {
       return recorded;
+    }
+    if (NameKeptApart.mayBeMade(metric)) {
+      return Spelling.of(NameKeptApart.spellingOf(metric));
     }
     byte[] name = metric.getBytes(UTF_8);
     Integer length = parts.ofLevel4.get(Partitioner.hash(name, 0, name.length));

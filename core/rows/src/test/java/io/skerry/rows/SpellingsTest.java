@@ -8,6 +8,7 @@ import io.skerry.base.bytes.ByteWriter;
 import java.lang.management.ManagementFactory;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,14 @@ class SpellingsTest {
   }
 
   @Test
+  void anotherDbPutsNoNameInDoubt() {
+    assertThat(isInDoubt(LONG, "one")).isFalse();
+    assertThat(isInDoubt(SHORT, "two")).isFalse();
+    assertThat(isInDoubt(LONG, "two")).isTrue();
+    assertThat(isInDoubt(LONG, "one")).isFalse();
+  }
+
+  @Test
   void withNoRoomLeftEveryFurtherNameIsInDoubt() {
     isInDoubt(LONG);
     for (int count = 0; count < 2 * Spellings.MEASUREMENTS_MAX; count++) {
@@ -49,7 +58,7 @@ class SpellingsTest {
     Schema second = Schema.ofLineAtLevel4("a", List.of("b_c"));
     assertThat(isInDoubt(Schema.ofLineAtLevel4("a_b", List.of("c")))).isFalse();
     assertThat(isInDoubt(second)).isFalse();
-    assertThat(spellings.note(SpelledNames.of(second)).get(0)).isTrue();
+    assertThat(spellings.note(SpelledNames.of(second), 0).get(0)).isTrue();
     ByteWriter entry = new ByteWriter();
     entry.writeLong(Partitioner.hash("a_b_c".getBytes(UTF_8), 0, 5));
     entry.writeInt(3);
@@ -57,7 +66,7 @@ class SpellingsTest {
 
     assertThat(isInDoubt(LONG)).isFalse();
     restart();
-    assertThat(spellings.note(SpelledNames.of(second)).get(0)).isFalse();
+    assertThat(spellings.note(SpelledNames.of(second), 0).get(0)).isFalse();
     assertThat(isInDoubt(second)).isTrue();
   }
 
@@ -91,11 +100,16 @@ class SpellingsTest {
   }
 
   private boolean isInDoubt(Schema schema) {
+    return isInDoubt(schema, "one");
+  }
+
+  private boolean isInDoubt(Schema schema, String dbName) {
+    int db = Spellings.dbOf(Keys.encode(Map.of("a", "b", "db", dbName)));
     SpelledNames names = SpelledNames.of(schema);
     if (names == null) {
       return false;
     }
-    spellings.note(names);
-    return !spellings.inDoubt(names).isEmpty();
+    spellings.note(names, db);
+    return !spellings.inDoubt(names, db).isEmpty();
   }
 }

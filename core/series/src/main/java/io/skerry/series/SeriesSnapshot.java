@@ -24,8 +24,8 @@ public interface SeriesSnapshot extends AutoCloseable {
   }
 
   /**
-   * Reports the selected series with their {@linkplain SeriesKey#spelling spellings}, maybe
-   * repeatedly. Those whose points have expired but are still stored count too.
+   * Reports each selected series with the {@linkplain SeriesKey#spelling spelling} that each of its
+   * files and buffers records. Points that have expired but are still stored count too.
    */
   default void spellings(Selection selection, ScanGuard guard, Consumer<SeriesKey> found) {
     try (SeriesCursor series = open(selection, guard)) {

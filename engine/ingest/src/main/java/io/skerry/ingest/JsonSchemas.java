@@ -54,9 +54,12 @@ final class JsonSchemas {
         NameKeptApart.isMeasurementOf(sent, spelling)
             && (metric.equals(sent) || metric.equals(keptApart)),
         "spelling does not fit the metric name");
-    return spellsBySeries
+    if (!spellsBySeries) {
+      return Schema.ofLineAtLevel4(spelling, List.of(sent.substring(spelling.length() + 1)));
+    }
+    return metric.equals(sent)
         ? Schema.ofSpelling(sent, spelling)
-        : Schema.ofLineAtLevel4(spelling, List.of(sent.substring(spelling.length() + 1)));
+        : Schema.ofRenamed(sent, spelling);
   }
 
   private void checkLength(String metric) throws Flaw {

@@ -174,7 +174,10 @@ class JsonLinesTest {
   void aLineThatStatesItsSpellingIsNamedByItsRegion(String name) {
     String line = "{'metric':{'__name__':'%s'},'spelling':'%s','values':[1],'timestamps':[1]}";
     assertThat(parse(line.formatted(name, "a"), RequestLabels.NONE).rows().schemas())
-        .containsExactly(Schema.ofLine("a", List.of("b_c")));
+        .containsExactly(
+            name.endsWith("::a")
+                ? Schema.ofRenamed("a_b_c", "a")
+                : Schema.ofLine("a", List.of("b_c")));
     assertThat(parse(line.formatted(name, "b"), RequestLabels.NONE).causes())
         .containsExactly("line 1: spelling does not fit the metric name");
     parser.setFormatLevel(4);

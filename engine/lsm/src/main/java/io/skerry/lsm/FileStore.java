@@ -133,7 +133,7 @@ public final class FileStore {
             files, volumes, sound, regionVolumes, buffers, Long.MIN_VALUE, 0, erasures, () -> {});
     while (true) {
       try {
-        new StoredSpellings(view).named(buffers.size() - 1, ScanGuard.NONE);
+        new StoredSpellings(view).nameAll();
         return;
       } catch (MalformedException | UncheckedIOException failure) {
         String message = String.valueOf(failure.getMessage());

@@ -195,15 +195,14 @@ record RegionView(
     List<Part> parts = new ArrayList<>();
     if (from <= to) {
       parts.addAll(fileParts(retained(selection), erasures, erasedFrom, erasedTo));
-      for (int buffer = 0; buffer < buffers.size(); buffer++) {
-        BufferContents stored = buffers.get(buffer).contents();
-        if (stored.overlaps(from, to)) {
-          parts.add(
-              Part.of(
-                  stored.wantsNames(selection)
-                      ? new StoredSpellings(this).named(buffer, guard)
-                      : stored,
-                  erasures.of(buffers.get(buffer), erasedFrom)));
+      int count = buffers.size();
+      while (count > 0 && !buffers.get(count - 1).contents().overlaps(from, to)) {
+        count--;
+      }
+      List<BufferContents> named = new StoredSpellings(this).buffersFor(count, selection, guard);
+      for (int buffer = 0; buffer < count; buffer++) {
+        if (named.get(buffer).overlaps(from, to)) {
+          parts.add(Part.of(named.get(buffer), erasures.of(buffers.get(buffer), erasedFrom)));
         }
       }
     }

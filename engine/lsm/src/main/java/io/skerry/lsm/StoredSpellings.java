@@ -1,37 +1,62 @@
 package io.skerry.lsm;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.BufferContents;
 import io.skerry.lsm.scan.CopiesApart;
 import io.skerry.lsm.scan.SpellingSearch;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import org.agrona.collections.LongHashSet;
 
 /**
  * The spellings of a region's series, as its buffers and files record them. Expired points count,
  * since a longer period may show them again. Deleted ones do not.
  */
 record StoredSpellings(RegionView view) {
-  /** Blocks. One of the view's buffers, with all of its names decided. */
-  BufferContents named(int buffer, ScanGuard guard) {
-    return view.buffers()
-        .get(buffer)
-        .contents()
-        .named(search -> read(search, buffer, guard), guard);
+  /** Decides a buffer's names, given a way to search what is older. */
+  private interface Namer {
+    BufferContents name(BufferContents buffer, Consumer<SpellingSearch> older);
   }
 
-  /** Reads so many of the oldest buffers, and then the files, until nothing is open. */
-  private void read(SpellingSearch search, int buffers, ScanGuard guard) {
-    IntStream.range(0, buffers)
-        .mapToObj(each -> named(each, guard))
-        .toList()
-        .reversed()
-        .forEach(search::read);
+  /** Blocks. Decides all names of the view's buffers, for good. */
+  void nameAll() {
+    named(view.buffers(), ScanGuard.NONE, (buffer, older) -> buffer.named(older, ScanGuard.NONE));
+  }
+
+  /** May block. So many of the oldest buffers, in which a selection's series have their names. */
+  List<BufferContents> buffersFor(int count, Selection selection, ScanGuard guard) {
+    List<BufferSnapshot> buffers = view.buffers().subList(0, count);
+    LongHashSet names = new LongHashSet();
+    buffers.forEach(buffer -> buffer.contents().namesInDoubt(selection, names::add));
+    if (names.isEmpty()) {
+      return named(buffers, guard, (buffer, _) -> buffer);
+    }
+    Selection keys =
+        Selection.of()
+            .and(
+                CopiesApart.ofAllCopies(selection).matchers().stream()
+                    .filter(each -> !each.onMetricName())
+                    .toList());
+    return named(
+        buffers, guard, (buffer, older) -> buffer.namedFor(keys, names::contains, older, guard));
+  }
+
+  private List<BufferContents> named(List<BufferSnapshot> buffers, ScanGuard guard, Namer namer) {
+    List<BufferContents> named = new ArrayList<>();
+    for (BufferSnapshot buffer : buffers) {
+      named.add(namer.name(buffer.contents(), search -> read(search, named, guard)));
+    }
+    return named;
+  }
+
+  /** Reads some buffers, and then the files, until nothing is open. */
+  private void read(SpellingSearch search, List<BufferContents> buffers, ScanGuard guard) {
+    buffers.reversed().forEach(search::read);
     List<Part> parts = search.selection() == null ? List.of() : parts(Selection.of()).reversed();
     parts.stream().filter(part -> part.place() == null).forEach(part -> search.read(part.shown()));
     for (DescribedParts described : DescribedParts.among(parts, view.indexes())) {
@@ -51,28 +76,18 @@ record StoredSpellings(RegionView view) {
 
   /** Implements {@link io.skerry.series.SeriesSnapshot#spellings}. */
   void list(Selection asked, ScanGuard guard, Consumer<SeriesKey> found) {
-    var search = new SpellingSearch(guard);
-    Runnable answer =
-        () -> {
-          read(search, view.buffers().size(), guard);
-          search.forEach(found);
-          search.clear();
-        };
-    Consumer<SeriesKey> ask =
-        stored -> {
-          Slice key = new Slice(stored.bytes(), stored.offset(), stored.length());
-          search.add(stored.metric(), Slice.of(key.toArray())).found(stored.spelling());
-          if (search.isFull()) {
-            answer.run();
-          }
+    var series = new SeriesKey();
+    Consumer<SeriesKey> unmark =
+        key -> {
+          int length = ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length());
+          found.accept(
+              series.set(key.metric(), key.bytes(), key.offset(), length).spelled(key.spelling()));
         };
     Selection selection = CopiesApart.ofAllCopies(asked);
     Selection ofPoints = selection.withNeed(Selection.Need.ALL_POINTS);
     DescribedParts.leftToOpen(parts(selection), view.indexes(), each -> each.ask(ofPoints, guard))
-        .forEach(part -> SpellingSearch.list(part.shown(), selection, guard, ask));
-    for (int buffer = 0; buffer < view.buffers().size(); buffer++) {
-      SpellingSearch.list(named(buffer, guard), selection, guard, ask);
-    }
-    answer.run();
+        .forEach(part -> SpellingSearch.list(part.shown(), selection, guard, unmark));
+    buffersFor(view.buffers().size(), selection, guard)
+        .forEach(buffer -> SpellingSearch.list(buffer, selection, guard, unmark));
   }
 }

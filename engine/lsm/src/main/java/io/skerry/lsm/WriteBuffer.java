@@ -122,14 +122,6 @@ public final class WriteBuffer {
     return snapshot;
   }
 
-  /** Has later snapshots decide anew the names that are {@linkplain Spellings in doubt}. */
-  public void reopenNames() {
-    if (inbox != null) {
-      inbox.reopenNames();
-      snapshot = null;
-    }
-  }
-
   /** Ends the appending and returns the last snapshot. */
   public BufferSnapshot freeze() {
     frozen = true;

@@ -80,7 +80,10 @@ final class StoredSpellingsTest {
           owners.remove(labels("a_b_c_d", site));
         }
         case 8 -> model.check(view(), Selection.of(Matcher.metric("a_b_c_d::a")));
-        case 9, 10 -> view().open(CLASHING, new Steps(random.nextInt(6000))).close();
+        case 9 -> model.check(view(), CLASHING.and(List.of(Matcher.equal("site", site))));
+        case 10 ->
+            assertThat(stored(CLASHING, new Steps(random.nextInt(6000))))
+                .containsExactlyInAnyOrderElementsOf(stored());
         default -> {
           String measurement = List.of("a", "a_b", "a_b_c").get(random.nextInt(3));
           boolean isLine = random.nextInt(5) > 0;
@@ -165,6 +168,28 @@ final class StoredSpellingsTest {
   }
 
   @Test
+  void aRestoredRenamedSeriesJoinsItsSpellingOrKeepsItsName() {
+    write(SHORT, "resumed");
+    write(Schema.ofRenamed("a_b_c", "a"), "resumed");
+    write(Schema.ofRenamed("a_b_c", "a"), "silent");
+    assertThat(stored()).containsExactly("a_b_c resumed", "a_b_c::a silent");
+  }
+
+  @Test
+  void aReadLooksUpOnlyItsOwnSeries() throws IOException {
+    write(LONG, "lost");
+    restart();
+    write(SHORT, "sound");
+    restart();
+    fixtures.objects.delete(files.getFirst().name());
+    store = start();
+    write(LONG, key("lost"), Long.MAX_VALUE / 2, 1);
+    write(SHORT, key("sound"), Long.MAX_VALUE / 2, 1);
+    assertThat(stored(Selection.of(Matcher.equal("site", "sound")).from(Long.MAX_VALUE / 2)))
+        .containsExactly("a_b_c sound");
+  }
+
+  @Test
   void aDeleteOfOneSpellingSparesAnother() throws IOException {
     write(LONG, "meant");
     write(SHORT, "other");
@@ -194,7 +219,9 @@ final class StoredSpellingsTest {
     Map<String, Integer> found = new TreeMap<>();
     view()
         .spellings(
-            CLASHING, ScanGuard.NONE, key -> found.put(key.toLabels().get("site"), key.spelling()));
+            CLASHING,
+            ScanGuard.NONE,
+            key -> found.merge(key.toLabels().get("site"), key.spelling(), Spelling::join));
     assertThat(found)
         .isEqualTo(
             Map.of(
@@ -230,11 +257,15 @@ final class StoredSpellingsTest {
   }
 
   private static Labels labels(String metric, String site) {
-    return Labels.of(Labels.METRIC_NAME, metric, "site", site);
+    return Labels.of(Labels.METRIC_NAME, metric, "db", dbOf(site), "site", site);
   }
 
   private static Slice key(String site) {
-    return Keys.encode(Map.of("site", site));
+    return Keys.encode(Map.of("db", dbOf(site), "site", site));
+  }
+
+  private static String dbOf(String site) {
+    return site.matches("s\\d+") ? "db" + site.hashCode() % 7 : "db";
   }
 
   private WriteBuffer newBuffer() {
@@ -320,8 +351,12 @@ final class StoredSpellingsTest {
   }
 
   private List<String> stored(Selection selection) {
+    return stored(selection, ScanGuard.NONE);
+  }
+
+  private List<String> stored(Selection selection, ScanGuard guard) {
     List<String> found = new ArrayList<>();
-    try (SeriesCursor series = view().open(selection, ScanGuard.NONE)) {
+    try (SeriesCursor series = view().open(selection, guard)) {
       while (series.next()) {
         found.add(series.key().metric() + " " + series.key().toLabels().get("site"));
       }

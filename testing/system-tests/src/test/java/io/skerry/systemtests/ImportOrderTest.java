@@ -47,6 +47,25 @@ class ImportOrderTest {
   }
 
   @Test
+  void aRestoredSeriesJoinsItsOwnSpelling(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1")) {
+      String url = "--url=" + cluster.url();
+      String backup = dir.resolve("backup").toString();
+      cluster.write("a_b,k=v c=1 1000000\na,k=v b_c=2 1000000");
+      Programs.run(Programs.skerry(), "backup", url, "--to", backup);
+      cluster
+          .client()
+          .open("POST", "/api/v1/admin/tsdb/delete_series?match=a_b_c&match=a_b_c::a")
+          .close();
+      cluster.write("a,k=v b_c=2 2000000\na_b,k=v c=1 2000000");
+      Programs.run(Programs.skerry(), "restore", url, "--from", backup, "--match", "{k='v'}");
+      Path back = dir.resolve("back.jsonl");
+      Programs.run(Programs.skerry(), "export", url, "{k='v'}", "-o", back.toString());
+      assertThat(Files.readString(back).replace(".0", "")).contains("[1,1]", "[2,2]");
+    }
+  }
+
+  @Test
   void whicheverWayItsLabelsAreSpelled(@TempDir Path dir) throws Exception {
     List<String> lines = new ArrayList<>();
     for (int value = 0; value < 2; value++) {

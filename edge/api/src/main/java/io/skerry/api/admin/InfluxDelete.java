@@ -152,9 +152,9 @@ record InfluxDelete(
       refuseIfAny(
           points.spelledOtherwise(certain, measurement, SERIES_SHOWN + 1),
           SERIES_SHOWN,
-          "a metric is named measurement_field, and these came from another measurement, or by an"
-              + " import, a restore or a protocol that has none: %s. Leave them out by their tags,"
-              + " or select the series by name with skerry delete --match");
+          "a metric is named measurement_field, and these came from lines of another measurement,"
+              + " or by an import, a restore or a protocol that has none: %s. Leave them out by"
+              + " their tags, or select the series by name with skerry delete --match");
     }
     return certain;
   }

@@ -2,6 +2,7 @@ package io.skerry.cli.admin;
 
 import io.skerry.api.admin.ReplicaLabelRules;
 import io.skerry.api.read.ExactLines;
+import io.skerry.base.Spelling;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
@@ -119,7 +120,7 @@ final class PointRestore implements Closeable {
 
     @Override
     public void add(SeriesKey key, Points part) throws IOException {
-      lines.add(key, part);
+      lines.add(key, Spelling.measurement(key.spelling(), key.metric()), part);
       if (lines.bytes() >= BATCH_BYTES) {
         finish();
       }

@@ -10,9 +10,11 @@ import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.SpellingSearch;
 import io.skerry.rows.NumberedTexts;
+import io.skerry.rows.Spellings;
 import io.skerry.series.ChangedTimes;
 import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.ScanScope;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.lang.invoke.VarHandle;
@@ -22,6 +24,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -124,9 +128,31 @@ public final class BufferContents implements Source {
     return schemas.anyInDoubt();
   }
 
-  /** Whether a scan of this selection needs the {@link #named} contents, or has them for free. */
-  public boolean wantsNames(Selection selection) {
-    return naming.covers(streamCount) || schemas.anyInDoubt(selection);
+  /** See {@link Schemas#namesInDoubt}. */
+  public void namesInDoubt(Selection selection, LongConsumer found) {
+    schemas.namesInDoubt(selection, found);
+  }
+
+  /**
+   * Like {@link #named}, but for one read, and only as far as it needs.
+   *
+   * @param keys has no matcher on the metric or the replica
+   */
+  public BufferContents namedFor(
+      Selection keys, LongPredicate names, Consumer<SpellingSearch> older, ScanGuard guard) {
+    if (!hasNamesInDoubt() || naming.covers(streamCount)) {
+      return named(older, guard);
+    }
+    BitSet streams = new BitSet();
+    try (ScanScope scope = new ScanScope(guard)) {
+      var all = new SelectedStreams(this, new SelectedFields(schemas, keys, scope));
+      for (int key : labels.select(this, keys, all, scope)) {
+        for (int stream = firstStream(key); stream >= 0; stream = nextStream(stream)) {
+          streams.set(stream);
+        }
+      }
+    }
+    return with(naming.only(streams, names).decide(this, older, guard));
   }
 
   /**
@@ -153,6 +179,10 @@ public final class BufferContents implements Source {
     return used;
   }
 
+  Slice keyOf(int stream) {
+    return texts.text(Streams.key(records, stream), new ByteWriter());
+  }
+
   int schemaOf(int stream) {
     int[] variants = decided.variantOfStream();
     return stream < variants.length && variants[stream] > 0
@@ -168,6 +198,7 @@ public final class BufferContents implements Source {
             && stream >= decided.streams()
             && spelled != null
             && spelled.isOpen(field)
+            && spelled.dbs().get(Spellings.dbOf(keyOf(stream)))
         ? SourceScan.UNNAMED
         : schemas.spelling(schema);
   }

@@ -142,13 +142,6 @@ public final class Inbox {
     array = Slice.EMPTY.array();
   }
 
-  /** Has later marks decide anew the names that are in doubt. */
-  public void reopenNames() {
-    // With no mark left, no reader comes to the table.
-    renumber(numbers);
-    table.reopenNames();
-  }
-
   private void renumber(IntUnaryOperator tableNumbers) {
     lock.lock();
     try {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.skerry.base.NameKeptApart;
 import io.skerry.base.Spelling;
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.buffer.Schemas.Spelled;
 import io.skerry.lsm.buffer.Schemas.Variant;
@@ -25,12 +24,15 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
 
 /**
  * Decides, for a buffer's streams in their order, the names that are {@linkplain Spellings in
  * doubt}. A field is renamed if lines of another measurement have its series, or if none have and
- * its own renamed series exists. That may take a look at files, so the first reader or flush that
- * needs a name decides it, and never the writer. Thread-safe: of two decisions the first stands.
+ * its own renamed series exists. That may take a look at files, so the writer decides nothing. A
+ * read decides its own series, for itself. Flushes share their decisions, of which the first
+ * stands.
  */
 final class Naming {
   /**
@@ -48,8 +50,24 @@ final class Naming {
   private final Spellings spellings;
   private final AtomicReference<Decided> decided = new AtomicReference<>(Decided.NOTHING);
 
+  /** The first stream to decide from one on, or -1. */
+  private final IntUnaryOperator nextStream;
+
+  private final LongPredicate wantedNames;
+
   Naming(Spellings spellings) {
+    this(spellings, IntUnaryOperator.identity(), _ -> true);
+  }
+
+  private Naming(Spellings spellings, IntUnaryOperator nextStream, LongPredicate wantedNames) {
     this.spellings = spellings;
+    this.nextStream = nextStream;
+    this.wantedNames = wantedNames;
+  }
+
+  /** One that leaves all else as it was sent. A series' name depends on no other labels or name. */
+  Naming only(BitSet streams, LongPredicate names) {
+    return new Naming(spellings, streams::nextSetBit, names);
   }
 
   boolean covers(int streams) {
@@ -88,6 +106,7 @@ final class Naming {
     private final List<Question> questions = new ArrayList<>();
     private final SortedMap<Integer, BitSet> renamedByStream = new TreeMap<>();
     private final SpellingSearch search;
+    private final int first;
     private boolean wasFull;
 
     Step(BufferContents contents, Decided before, Consumer<SpellingSearch> older, ScanGuard guard) {
@@ -96,12 +115,18 @@ final class Naming {
       this.older = older;
       this.guard = guard;
       search = new SpellingSearch(guard);
+      first = from(before.streams);
+    }
+
+    private int from(int stream) {
+      int next = nextStream.applyAsInt(stream);
+      return next < 0 ? contents.streamCount : next;
     }
 
     Decided run() {
-      int stream = before.streams;
+      int stream = first;
       while (stream < contents.streamCount && !wasFull && ask(stream)) {
-        stream++;
+        stream = from(stream + 1);
       }
       answer();
       renamedByStream.remove(stream);
@@ -119,16 +144,21 @@ final class Naming {
       if (spelled == null || spelled.inDoubt().isEmpty()) {
         return true;
       }
-      guard.admitKeys(spelled.inDoubt().cardinality());
-      Slice key = contents.texts.text(Streams.key(contents.records, stream), new ByteWriter());
+      guard.admitKeys(1);
+      Slice key = contents.keyOf(stream);
+      if (!spelled.dbs().get(Spellings.dbOf(key))) {
+        return true;
+      }
       SpelledNames names = spelled.names();
       names.forEachName(
           (field, name) -> {
-            if (stream == before.streams && search.isFull()) {
+            if (stream == first && search.isFull()) {
               answer();
               wasFull = true;
             }
-            if (spelled.isOpen(field) && !search.isFull()) {
+            if (spelled.isOpen(field)
+                && wantedNames.test(names.hashOf(field))
+                && !search.isFull()) {
               String sent = new String(name.array(), 0, name.size(), UTF_8);
               Wanted plain = search.add(sent, key);
               String renamed = NameKeptApart.of(sent, names.measurement());
@@ -136,7 +166,7 @@ final class Naming {
                   new Question(stream, field, names, plain, search.addUnless(plain, renamed, key)));
             }
           });
-      return stream == before.streams || !search.isFull();
+      return stream == first || !search.isFull();
     }
 
     private void answer() {
@@ -156,7 +186,9 @@ final class Naming {
       }
       int own = asked.names.spelling();
       int owner = spellings.of(asked.plain.metric(), asked.plain.spelling());
-      if (Spelling.isOfLines(owner) ? owner != own : asked.apart.exists()) {
+      if (Spelling.isOfLines(owner)
+          ? owner != own
+          : asked.apart.exists() || asked.names.cameRenamed()) {
         renamedByStream.computeIfAbsent(asked.stream, _ -> new BitSet()).set(asked.field);
         asked.apart.found(own);
       } else {

@@ -19,7 +19,9 @@ final class OwnSchemas {
   static final int NONE = -1;
 
   /** A {@link Spelled} with its sets and entries, but for their bits. */
-  private static final int SPELLED_BYTES = 192;
+  private static final int SPELLED_BYTES = 224;
+
+  private static final int ENTRY_BYTES = 24;
 
   private final NumberedTexts texts;
   private final Spellings spellings;
@@ -28,8 +30,10 @@ final class OwnSchemas {
 
   private final IntList starts = new IntList();
 
-  // All by the buffer's own number, and only for schemas with names that have other spellings.
+  /** By the buffer's own number and the db. */
   private final Int2IntHashMap changesSeen = new Int2IntHashMap(NONE);
+
+  // Both by the buffer's own number, and only for schemas with names that have other spellings.
   private final Int2IntHashMap variantsCharged = new Int2IntHashMap(0);
   private @Nullable Spelled[] spelled = {};
 
@@ -59,20 +63,24 @@ final class OwnSchemas {
   }
 
   /** Finds or makes that of a new stream. */
-  int ofNewStream(int number) {
+  int ofNewStream(int key, int number) {
     boolean isFirst = find(number) == NONE;
-    int own = isFirst ? add(number) : find(number);
+    int own = isFirst ? add(key, number) : find(number);
     Spelled known = own < spelled.length ? spelled[own] : null;
     if (known == null) {
       return own;
     }
-    int changes = spellings.changes();
-    if (changesSeen.get(own) != changes) {
-      changesSeen.put(own, changes);
-      known = new Spelled(known.names(), known.renamed(), spellings.inDoubt(known.names()));
+    int db = dbOf(key);
+    int entry = own * Spellings.DBS + db;
+    if (changesSeen.get(entry) != spellings.changes()) {
+      if (!isFirst) {
+        spellings.note(known.names(), db);
+      }
+      otherBytes += changesSeen.put(entry, spellings.changes()) == NONE ? ENTRY_BYTES : 0;
+      known = known.doubting(spellings.inDoubt(known.names(), db), db);
       spelled[own] = known;
     }
-    if (!known.inDoubt().isEmpty()) {
+    if (known.dbs().get(db)) {
       anyInDoubt = true;
       otherBytes += 2 * Integer.BYTES;
       if (!isFirst) {
@@ -91,11 +99,15 @@ final class OwnSchemas {
     }
   }
 
+  private int dbOf(int key) {
+    return Spellings.dbOf(texts.text(key, new ByteWriter()));
+  }
+
   private long flushBytes(int own) {
     return (long) BufferFlush.HEAP_PER_FIELD * now().fieldCount(own);
   }
 
-  private int add(int number) {
+  private int add(int key, int number) {
     int own = starts.size();
     Slice text = texts.text(number, new ByteWriter());
     Schema schema = new Schema(text);
@@ -108,8 +120,8 @@ final class OwnSchemas {
       if (own >= spelled.length) {
         spelled = Arrays.copyOf(spelled, 2 * own + 1);
       }
-      BitSet renamed = spellings.note(names);
-      spelled[own] = new Spelled(names, renamed, new BitSet(0));
+      BitSet renamed = spellings.note(names, dbOf(key));
+      spelled[own] = new Spelled(names, renamed, new BitSet(0), new BitSet(0));
       otherBytes += names.heapBytes() + SPELLED_BYTES;
       if (!renamed.isEmpty()) {
         spellings.report(names.keptApart(renamed.length() - 1));

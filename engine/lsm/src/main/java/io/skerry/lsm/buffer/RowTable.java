@@ -17,16 +17,13 @@ final class RowTable {
   private final OwnSchemas schemas;
   private final TableKeys keys;
   private final Object identity = new Object();
-  private final Spellings spellings;
-
-  private Naming naming;
+  private final Naming naming;
   private int rowCount;
   private long minNanos = Long.MAX_VALUE;
   private long maxNanos = Long.MIN_VALUE;
 
   RowTable(TableKeys keys, Spellings spellings) {
     this.keys = keys;
-    this.spellings = spellings;
     naming = new Naming(spellings);
     schemas = new OwnSchemas(keys.texts(), spellings);
   }
@@ -55,10 +52,6 @@ final class RowTable {
         maxNanos);
   }
 
-  void reopenNames() {
-    naming = new Naming(spellings);
-  }
-
   StreamIndex streams() {
     return streams;
   }
@@ -71,7 +64,9 @@ final class RowTable {
   /** Finds or makes the stream of a row, by its numbers in the region's table. */
   int stream(int key, int schema) {
     int stream = streams.find(key, schemas.find(schema), StreamIndex.NONE);
-    return stream == StreamIndex.NONE ? streams.make(key, schemas.ofNewStream(schema)) : stream;
+    return stream == StreamIndex.NONE
+        ? streams.make(key, schemas.ofNewStream(key, schema))
+        : stream;
   }
 
   /** Brings a stream's record into the cache. The caller must keep the result. */

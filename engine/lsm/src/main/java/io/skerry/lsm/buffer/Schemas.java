@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +28,20 @@ record Schemas(
    *
    * @param renamed the fields whose names have their spelling added
    * @param inDoubt those of which {@link Naming} decides that for each stream
+   * @param dbs the {@linkplain io.skerry.rows.Spellings#dbOf dbs} of the streams in doubt
    */
-  record Spelled(SpelledNames names, BitSet renamed, BitSet inDoubt) {
+  record Spelled(SpelledNames names, BitSet renamed, BitSet inDoubt, BitSet dbs) {
+    Spelled doubting(BitSet fields, int db) {
+      if (fields.isEmpty()) {
+        return this;
+      }
+      fields.or(inDoubt);
+      BitSet more = new BitSet();
+      more.or(dbs);
+      more.set(db);
+      return new Spelled(names, renamed, fields, more);
+    }
+
     boolean isOpen(int field) {
       return inDoubt.get(field) && !renamed.get(field);
     }
@@ -50,7 +63,7 @@ record Schemas(
       renamed.or(original.renamed);
       renamed.or(variant.renamed);
       copy.starts[schema] = starts[variant.schema];
-      copy.spelled[schema] = new Spelled(original.names, renamed, original.inDoubt);
+      copy.spelled[schema] = new Spelled(original.names, renamed, original.inDoubt, original.dbs);
     }
     return copy;
   }
@@ -65,24 +78,23 @@ record Schemas(
     return known == null ? Spelling.NO_LINE : known.names.spelling();
   }
 
-  /** Whether a selection accepts either name of a field that is in doubt. */
-  boolean anyInDoubt(Selection selection) {
-    boolean[] found = {false};
-    for (int schema = 0; anyInDoubt && schema < count && !found[0]; schema++) {
+  /** Gives the hash of each name in doubt that a selection accepts as it is or renamed. */
+  void namesInDoubt(Selection selection, LongConsumer found) {
+    for (int schema = 0; anyInDoubt && schema < count; schema++) {
       Spelled each = spelled(schema);
       if (each != null && !each.inDoubt.isEmpty()) {
         each.names.forEachName(
             (field, name) -> {
               int sent = name.size();
               name.write(each.names.suffix());
-              found[0] |=
-                  each.isOpen(field)
-                      && (selection.matchesMetric(name.array(), 0, sent)
-                          || selection.matchesMetric(name.array(), 0, name.size()));
+              if (each.isOpen(field)
+                  && (selection.matchesMetric(name.array(), 0, sent)
+                      || selection.matchesMetric(name.array(), 0, name.size()))) {
+                found.accept(each.names.hashOf(field));
+              }
             });
       }
     }
-    return found[0];
   }
 
   /** Receives a field of a schema, and where the rest of its name is. */

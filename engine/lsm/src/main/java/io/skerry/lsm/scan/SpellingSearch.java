@@ -67,8 +67,7 @@ public final class SpellingSearch {
 
     private SeriesKey key() {
       return new SeriesKey()
-          .set(series.metric, series.key.array(), series.key.offset(), series.key.length())
-          .spelled(spelling);
+          .set(series.metric, series.key.array(), series.key.offset(), series.key.length());
     }
   }
 
@@ -143,11 +142,6 @@ public final class SpellingSearch {
     wanted.clear();
     bytes = 0;
     isStale = true;
-  }
-
-  /** Gives each series with its spelling. */
-  public void forEach(Consumer<SeriesKey> action) {
-    wanted.values().forEach(each -> action.accept(each.key()));
   }
 
   /** It has the series that are still open, and few others. Null if there are none. */

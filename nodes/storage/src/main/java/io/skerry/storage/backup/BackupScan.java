@@ -9,6 +9,7 @@ import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.TombstoneIndex;
 import io.skerry.lsm.Volumes;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.Spellings;
 import io.skerry.series.Matcher;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
@@ -22,6 +23,7 @@ import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RolledUpTimes;
+import io.skerry.storage.data.LineSpellings;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.services.Lineage;
 import java.io.IOException;
@@ -165,12 +167,36 @@ public final class BackupScan {
                   pairInterval,
                   hidden,
                   () -> {})) {
-            return series.addAndGet(scan(view, selections, receiver, sinks.get()));
+            Sink sink = spelling(view, selections, manifest.spellings(), sinks.get());
+            return series.addAndGet(scan(view, selections, receiver, sink));
           } catch (UncheckedIOException failure) {
             throw new IOException(failure.getMessage(), failure);
           }
         });
     return series.get();
+  }
+
+  /** Gives each key its spelling, since the receiver may have given its name to another. */
+  private static Sink spelling(
+      SeriesSnapshot view, List<Selection> selections, Spellings ofNames, Sink sink) {
+    var spellings = new LineSpellings();
+    for (Selection selection : selections) {
+      view.spellings(
+          selection,
+          ScanGuard.NONE,
+          key -> spellings.add(key.spelled(ofNames.of(key.metric(), key.spelling()))));
+    }
+    return new Sink() {
+      @Override
+      public void add(SeriesKey key, Points part) throws IOException {
+        sink.add(key.spelled(spellings.of(key)), part);
+      }
+
+      @Override
+      public void finish() throws IOException {
+        sink.finish();
+      }
+    };
   }
 
   private long scan(SeriesSnapshot view, List<Selection> selections, Cutoffs receiver, Sink sink)

@@ -90,10 +90,6 @@ public final class Buffer {
     shown = null;
   }
 
-  void reopenNames() {
-    Objects.requireNonNull(writable).reopenNames();
-  }
-
   void freeze() {
     frozen = Objects.requireNonNull(writable).freeze();
     writable = null;

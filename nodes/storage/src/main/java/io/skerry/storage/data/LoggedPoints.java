@@ -13,7 +13,6 @@ import io.skerry.lsm.SeriesTable;
 import io.skerry.lsm.Volumes;
 import io.skerry.lsm.WriteBuffer;
 import io.skerry.rows.Digests;
-import io.skerry.rows.Partitioner;
 import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.series.SeriesKey;
@@ -23,14 +22,12 @@ import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.StoredRegion;
 import io.skerry.storage.manifest.StoredTable;
 import io.skerry.write.PartEntry;
-import io.skerry.write.SeriesHashes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a region's log entries into points outside a storage node, for an export. */
@@ -49,9 +46,7 @@ public final class LoggedPoints {
   private final Manifest latest;
   private final Spellings spellings;
 
-  /** Those of the last batch's series, by hash. */
-  private final Long2LongHashMap ofLines = new Long2LongHashMap(Spelling.NO_LINE);
-
+  private LineSpellings ofLastBatch = new LineSpellings();
   private final List<Lender> lenders = new ArrayList<>();
   private @Nullable WriteBuffer buffer;
   private long last;
@@ -123,13 +118,7 @@ public final class LoggedPoints {
    * region may have given the names otherwise.
    */
   public String spellingOf(SeriesKey stored) {
-    return Spelling.measurement((int) ofLines.get(hashOf(stored)), stored.metric());
-  }
-
-  private static long hashOf(SeriesKey key) {
-    return SeriesHashes.ofSeries(
-        Partitioner.hash(key.bytes(), key.offset(), key.length()),
-        SeriesHashes.ofName(key.metric()));
+    return Spelling.measurement(ofLastBatch.of(stored), stored.metric());
   }
 
   /** Takes the next entry that is left. */
@@ -179,13 +168,8 @@ public final class LoggedPoints {
       BufferSnapshot batch = buffer.freeze();
       var erasures = new Erasures(Cutoffs.NONE, latest.tombstones());
       files.decideNames(latest.files(), Volumes.NONE, List.of(batch), erasures, _ -> true);
-      ofLines.clear();
-      batch.spellings(
-          key -> {
-            if (Spelling.isOfLines(key.spelling()) && Spelling.mayDiffer(key.metric())) {
-              ofLines.put(hashOf(key), key.spelling());
-            }
-          });
+      ofLastBatch = new LineSpellings();
+      batch.spellings(ofLastBatch::add);
       sink.accept(batch);
       buffer = null;
     }

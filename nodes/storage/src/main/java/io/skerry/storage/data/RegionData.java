@@ -680,7 +680,6 @@ public final class RegionData {
         next.sequence() > applied,
         next.version() == checkpoint.version() + 1);
     boolean inherits = awaitsParent();
-    boolean flushes = next.sequence() > checkpoint.sequence();
     boolean deletes =
         nextManifest.tombstones().appliedThrough() > manifest.tombstones().appliedThrough();
     long covered = checkpoint.sequence();
@@ -709,12 +708,9 @@ public final class RegionData {
             .sum();
     if (inherits || covered != next.sequence() || !sameState) {
       dropBuffers();
-    } else if (live != null && (deletes || flushes) && spellings.mayHaveDoubts()) {
-      // A delete frees names, and each copy may have decided before or after it.
-      live.reopenNames();
-      if (deletes) {
-        changes.onUnknownChange();
-      }
+    } else if (deletes && spellings.mayHaveDoubts()) {
+      // A delete frees names for the buffers' rows, whatever their times.
+      changes.onUnknownChange();
     }
   }
 

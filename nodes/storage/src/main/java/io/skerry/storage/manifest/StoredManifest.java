@@ -7,6 +7,7 @@ import io.skerry.logclient.Origin;
 import io.skerry.lsm.Compaction;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
+import io.skerry.rows.Spellings;
 import io.skerry.series.retention.Deletes.Delete;
 import java.io.IOException;
 import java.util.List;
@@ -70,6 +71,10 @@ public final class StoredManifest {
             List.of(),
             Optional.empty(),
             Optional.empty()));
+  }
+
+  public Spellings spellings() {
+    return new Spellings(manifest.spellings(), _ -> {});
   }
 
   public Tombstones tombstones() {
