@@ -1,6 +1,7 @@
 package io.skerry.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Role;
@@ -17,8 +18,11 @@ import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** How the cluster's settings are stored and reach the nodes. */
@@ -74,7 +78,29 @@ class SettingsTest {
         List.of(AuditLine.ofPurge(1_000, 1_500, ""), AuditLine.ofPurge(2_000, 2_500, ""), recent)) {
       AuditLog.store(store, new AuditLog.Page(List.of(line)));
     }
-    assertThat(AuditLog.since(store, 8_000)).containsExactly(recent);
+    List<AuditLine> listed = new ArrayList<>();
+    AuditLog.readSince(store, 8_000, listed::add);
+    assertThat(listed).containsExactly(recent);
+  }
+
+  @Test
+  void aLargeAuditIsStoredAndReadInPages() throws IOException {
+    List<AuditLine> lines =
+        LongStream.range(1, 40)
+            .mapToObj(id -> AuditLine.ofPurge(id / 3, id, "x".repeat(100_000)))
+            .toList();
+    AuditLog.storeInPages(store, lines, AuditLog.CHAINED_LEVEL);
+    assertThat(AuditLog.pages(store)).hasSize(4);
+    // As when a controller ends in the middle of a move.
+    AuditLog.store(store, new AuditLog.Page(lines.subList(8, 25)));
+    assertThat(AuditLog.load(store, 0))
+        .extracting(AuditLine::askedAtMillis)
+        .isEqualTo(lines.stream().map(AuditLine::askedAtMillis).toList());
+
+    String oldest = AuditLog.pages(store).getFirst();
+    assertThatThrownBy(() -> AuditLog.readFrom(store, 0, _ -> store.delete(oldest)))
+        .as("the oldest page is read after the newest lines are given")
+        .isInstanceOf(NoSuchFileException.class);
   }
 
   /** A second line, without the selectors, would stand for the erasure in the next restore. */

@@ -5,6 +5,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.codec.Codec;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.base.format.Since;
@@ -18,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A cluster's {@link AuditLine}s. A line is born in the settings, in the same version as its
@@ -67,6 +69,7 @@ public final class AuditLog {
   public static final Setting<String> MASKED_IN = Setting.of("audit-masked-in", String.class, "");
 
   private static final int PAGES_PER_READ = 64;
+  private static final int FULL_PAGE_BYTES = 1 << 20;
 
   private static final Pattern KEY = Pattern.compile(PREFIX + "[0-9a-f]{16}-[0-9a-f]{8}");
 
@@ -85,6 +88,19 @@ public final class AuditLog {
     int checksum = Bytes.crc32c(bytes.array(), bytes.offset(), bytes.length() - Integer.BYTES);
     String key = "%s-%08x".formatted(keyOf(page.lines.getLast().id()), checksum);
     store.put(key, bytes);
+    return key;
+  }
+
+  /** Stores a whole audit, oldest first. Returns the key of its last page, or empty. */
+  public static String storeInPages(ObjectStore store, List<AuditLine> lines, int formatLevel)
+      throws IOException {
+    String key = "";
+    for (int from = 0, to = 0; from < lines.size(); from = to) {
+      for (long bytes = 0; to < lines.size() && bytes < FULL_PAGE_BYTES; to++) {
+        bytes += Codec.of(AuditLine.class).encode(lines.get(to)).length;
+      }
+      key = store(store, new Page(lines.subList(from, to)).after(key, formatLevel));
+    }
     return key;
   }
 
@@ -110,36 +126,63 @@ public final class AuditLog {
     }
   }
 
+  /** Takes lines one at a time. */
+  public interface Sink {
+    void accept(AuditLine line) throws IOException;
+  }
+
   /** The lines whose id is at least {@code fromId}, oldest first. */
   public static List<AuditLine> load(ObjectStore store, long fromId) throws IOException {
+    List<AuditLine> lines = new ArrayList<>();
+    readFrom(store, fromId, lines::add);
+    return lines.reversed();
+  }
+
+  /** The same, newest first. It holds about one page at a time. */
+  public static void readFrom(ObjectStore store, long fromId, Sink sink) throws IOException {
     // The settings come first, since a line leaves them only once it is in an object.
-    List<AuditLine> lines = new ArrayList<>(SettingsStore.load(store).get(RECENT).lines);
-    for (String key : pages(store)) {
-      if (key.compareTo(keyOf(fromId)) >= 0) {
-        lines.addAll(pageAt(store, key).lines);
+    List<AuditLine> held = SettingsStore.load(store).get(RECENT).lines;
+    for (String key : pages(store).reversed()) {
+      if (lastIdOf(key) >= fromId) {
+        held = giveAfter(lastIdOf(key), held, sink);
+        held = Stream.concat(pageAt(store, key).lines.stream(), held.stream()).toList();
       }
     }
+    var _ = giveAfter(fromId - 1, held, sink);
+  }
+
+  /** Gives each line with a higher id once, newest first, and returns the others. */
+  private static List<AuditLine> giveAfter(long id, List<AuditLine> lines, Sink sink)
+      throws IOException {
     Set<AuditLine> seen = new HashSet<>();
-    return lines.stream()
-        .filter(line -> line.id() >= fromId && seen.add(line.withPatternsMasked()))
-        .sorted(OLDEST_FIRST)
-        .toList();
+    List<AuditLine> rest = new ArrayList<>(lines);
+    rest.removeIf(line -> !seen.add(line.withPatternsMasked()));
+    rest.sort(OLDEST_FIRST);
+    while (!rest.isEmpty() && rest.getLast().id() > id) {
+      sink.accept(rest.removeLast());
+    }
+    return rest;
   }
 
   /**
-   * The lines of what was asked for from a time on, oldest first. A purge has the id of the delete
-   * before it, however old that is, so the last pages from before that time count too.
+   * Gives the lines of what was asked for from a time on, newest first. A purge has the id of the
+   * delete before it, however old that is, so the last pages from before that time count too.
    */
-  public static List<AuditLine> since(ObjectStore store, long millis) throws IOException {
+  public static void readSince(ObjectStore store, long millis, Sink sink) throws IOException {
     long fromId =
         pages(store).stream()
             .mapToLong(AuditLog::lastIdOf)
             .filter(id -> id < millis)
             .max()
             .orElse(0);
-    return load(store, fromId).stream()
-        .filter(line -> Math.max(line.id(), line.askedAtMillis()) >= millis)
-        .toList();
+    readFrom(
+        store,
+        fromId,
+        line -> {
+          if (Math.max(line.id(), line.askedAtMillis()) >= millis) {
+            sink.accept(line);
+          }
+        });
   }
 
   /** The keys of the stored pages, oldest first, and of no stray file. */

@@ -36,6 +36,9 @@ public final class AdminApi {
   private final ReadApi reads;
   private final Limiter limiter;
 
+  /** Its readers need not wait for a slow client of the audit's listing. */
+  private final AuditApi auditForDbs;
+
   /** Built on first use, since that takes longer than the rest of a gateway's start. */
   private static final class Json {
     static final JsonMapper MAPPER =
@@ -51,6 +54,7 @@ public final class AdminApi {
     this.context = context;
     this.link = link;
     this.reads = reads;
+    auditForDbs = new AuditApi(context);
   }
 
   public List<Route> routes() {
@@ -254,7 +258,7 @@ public final class AdminApi {
       case AdminReply.Done()
           when request instanceof AdminRequest.Delete || request instanceof AdminRequest.Purge ->
           exchange.respond(204);
-      case AdminReply.DeleteList deletes -> DeleteApi.list(deletes, context.store(), exchange);
+      case AdminReply.DeleteList deletes -> DeleteApi.list(deletes, auditForDbs, exchange);
       case AdminReply.Done() -> respond(exchange, Map.of("status", "done"));
       case AdminReply.Flushed(var manifests) ->
           respond(exchange, Map.of("status", "done", "manifests", manifests));
@@ -282,6 +286,10 @@ public final class AdminApi {
   }
 
   static void respond(HttpExchange exchange, Object body) {
-    exchange.respond(200, HttpExchange.JSON, Json.MAPPER.writeValueAsString(body) + "\n");
+    exchange.respond(200, HttpExchange.JSON, json(body) + "\n");
+  }
+
+  static String json(Object value) {
+    return Json.MAPPER.writeValueAsString(value);
   }
 }

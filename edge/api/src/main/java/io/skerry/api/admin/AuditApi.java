@@ -1,20 +1,46 @@
 package io.skerry.api.admin;
 
+import io.skerry.api.read.JsonResponse;
 import io.skerry.base.cluster.NodeContext;
-import io.skerry.base.env.Loop;
+import io.skerry.base.env.ObjectStore;
 import io.skerry.promql.syntax.Durations;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.ScanGuard;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.AuditLog;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Lists who asked for each delete and purge. */
-record AuditApi(NodeContext context) {
+final class AuditApi {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditApi.class);
   private static final Duration DEFAULT_PERIOD = Duration.ofDays(30);
+  private static final Duration WAIT_FOR_TURN = Duration.ofMinutes(1);
+
+  private static final int WAITING_MAX = 64;
+
+  private final NodeContext context;
+
+  /** A page can have megabytes, and is charged to no budget. */
+  private final Semaphore turn = new Semaphore(1, true);
+
+  AuditApi(NodeContext context) {
+    this.context = context;
+  }
+
+  /** Reads the audit, and answers a request. */
+  interface Reader {
+    void run(ObjectStore store) throws IOException;
+  }
 
   /**
    * One request.
@@ -39,20 +65,50 @@ record AuditApi(NodeContext context) {
     if (millis < 0) {
       throw new HttpException(400, "last must be a time such as 90d");
     }
-    Loop loop = context.loop();
-    long fromMillis = Math.max(0, loop.wallMillis() - millis);
-    loop.post(
-        () ->
-            loop.offload(
-                Loop.Pool.IO,
-                () -> {
-                  List<AuditLine> lines = AuditLog.since(context.store(), fromMillis);
-                  AdminApi.respond(
-                      exchange, lines.reversed().stream().map(AuditApi::view).toList());
-                  return lines;
-                },
-                _ -> {},
-                failure -> exchange.fail(503, "the object store failed: " + failure.getMessage())));
+    long fromMillis = Math.max(0, context.loop().wallMillis() - millis);
+    read(exchange, store -> send(store, fromMillis, exchange));
+  }
+
+  /** Runs one reader at a time, on a thread that may block. */
+  void read(HttpExchange exchange, Reader reader) {
+    Thread.ofVirtual().name("audit-read").start(() -> readInTurn(exchange, reader));
+  }
+
+  private void readInTurn(HttpExchange exchange, Reader reader) {
+    try {
+      if (turn.getQueueLength() >= WAITING_MAX
+          || !turn.tryAcquire(WAIT_FOR_TURN.toSeconds(), TimeUnit.SECONDS)) {
+        exchange.fail(503, "other requests are reading the audit; try again later");
+        return;
+      }
+      try {
+        if (!exchange.clientLeft()) {
+          reader.run(context.store());
+        }
+      } finally {
+        turn.release();
+      }
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      // An answer that has begun can only break off.
+      LOG.warn("cannot list the audit: {}", failure.toString());
+      exchange.fail(503, "the object store failed: " + failure.getMessage());
+    }
+  }
+
+  private static void send(ObjectStore store, long fromMillis, HttpExchange exchange)
+      throws IOException {
+    try (var answer = new JsonResponse(exchange, HttpExchange.JSON, ScanGuard.NONE)) {
+      var first = new AtomicBoolean(true);
+      answer.append("[");
+      AuditLog.readSince(
+          store,
+          fromMillis,
+          line -> {
+            answer.append((first.getAndSet(false) ? "" : ",") + AdminApi.json(view(line)));
+          });
+      answer.append("]\n");
+      answer.finish();
+    }
   }
 
   private static View view(AuditLine line) {

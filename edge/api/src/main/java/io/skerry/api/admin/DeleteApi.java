@@ -211,21 +211,28 @@ record DeleteApi(
   }
 
   /** Answers with the deletes, newest first, that are confined to the caller's db. May block. */
-  static void list(AdminReply.DeleteList listing, ObjectStore store, HttpExchange exchange) {
-    List<Deletes.Delete> all = listing.deletes().list();
+  static void list(AdminReply.DeleteList listing, AuditApi audit, HttpExchange exchange) {
     String db = exchange.caller().db();
-    try {
-      LongPredicate shown = db == null ? _ -> true : idsWithin(db, all, store)::contains;
-      AdminApi.respond(
+    if (db == null) {
+      respond(listing, _ -> true, exchange);
+    } else {
+      audit.read(
           exchange,
-          IntStream.range(0, all.size())
-              .filter(index -> shown.test(all.get(index).id()))
-              .mapToObj(index -> view(listing, index))
-              .toList()
-              .reversed());
-    } catch (IOException failure) {
-      exchange.fail(503, "the object store failed: " + failure.getMessage());
+          store ->
+              respond(listing, idsWithin(db, listing.deletes().list(), store)::contains, exchange));
     }
+  }
+
+  private static void respond(
+      AdminReply.DeleteList listing, LongPredicate shown, HttpExchange exchange) {
+    List<Deletes.Delete> all = listing.deletes().list();
+    AdminApi.respond(
+        exchange,
+        IntStream.range(0, all.size())
+            .filter(index -> shown.test(all.get(index).id()))
+            .mapToObj(index -> view(listing, index))
+            .toList()
+            .reversed());
   }
 
   /** A purged delete has lost its selectors, so only its line in the audit can tell its db. */
@@ -242,7 +249,10 @@ record DeleteApi(
       }
     }
     if (firstPurged != Long.MAX_VALUE) {
-      ids.addAll(AuditSearch.deletesConfinedTo("db", db, AuditLog.load(store, firstPurged)));
+      AuditLog.readFrom(
+          store,
+          firstPurged,
+          line -> ids.addAll(AuditSearch.deletesConfinedTo("db", db, List.of(line))));
     }
     return ids;
   }

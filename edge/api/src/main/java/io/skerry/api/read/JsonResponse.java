@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A successful answer. It is held back while it is small, so that an early failure can still have
  * its own status. Once sending has begun, closing it unfinished breaks the connection.
  */
-final class JsonResponse extends JsonWriter implements AutoCloseable {
+public final class JsonResponse extends JsonWriter implements AutoCloseable {
   private static final int BUFFERED_BYTES_MAX = 128 << 10;
 
   private final HttpExchange exchange;
@@ -23,7 +23,7 @@ final class JsonResponse extends JsonWriter implements AutoCloseable {
   private final ScanGuard guard;
   private @Nullable ResponseStream stream;
 
-  JsonResponse(HttpExchange exchange, String contentType, ScanGuard guard) {
+  public JsonResponse(HttpExchange exchange, String contentType, ScanGuard guard) {
     this.guard = guard;
     this.exchange = exchange;
     this.contentType = contentType;
@@ -59,6 +59,13 @@ final class JsonResponse extends JsonWriter implements AutoCloseable {
     }
   }
 
+  /** Adds text that is JSON already. Blocks while the client lags. */
+  public void append(String json) throws IOException {
+    byte[] encoded = json.getBytes(StandardCharsets.UTF_8);
+    bytes().write(encoded, 0, encoded.length);
+    sendIfFull();
+  }
+
   /** Opens Prometheus' envelope. */
   JsonResponse beginData() {
     raw("{\"status\":\"success\",\"data\":");
@@ -79,7 +86,7 @@ final class JsonResponse extends JsonWriter implements AutoCloseable {
     raw("}\n");
   }
 
-  void finish() throws IOException {
+  public void finish() throws IOException {
     if (stream == null) {
       exchange.respond(200, contentType, bytes().toArray());
     } else {

@@ -310,9 +310,9 @@ public final class LaterErasures {
    * deletes that the restore undoes are left out, or its first purge would make erasures of them.
    *
    * @param lastId the latest delete in the settings that are restored
-   * @return the key of the page, or empty if there are no lines
+   * @return the key of the last page, or empty if there are no lines
    */
-  String storeIn(ObjectStore target, long lastId) throws IOException {
+  String storeIn(ObjectStore target, long lastId, int formatLevel) throws IOException {
     long firstForeign =
         foreign.stream()
             .filter(line -> !line.isPurge())
@@ -330,6 +330,6 @@ public final class LaterErasures {
             .distinct()
             .sorted(AuditLog.OLDEST_FIRST)
             .toList();
-    return lines.isEmpty() ? "" : AuditLog.store(target, new AuditLog.Page(lines));
+    return AuditLog.storeInPages(target, lines, formatLevel);
   }
 }

@@ -168,7 +168,7 @@ public final class Restore {
             settings,
             erasures.deletesFor(cluster, listed, draft, manifests, copier.workforce()));
     AuditLog.Page recent = placed.get(AuditLog.RECENT);
-    AuditLog.Page chained = recent.after(erasures.storeIn(draft, listed.lastId()), level);
+    AuditLog.Page chained = recent.after(erasures.storeIn(draft, listed.lastId(), level), level);
     ClusterSettings audited =
         chained.equals(recent) ? placed : placed.with(AuditLog.RECENT, chained);
     SettingsStore.update(
