@@ -69,7 +69,9 @@ final class Deleter {
   }
 
   private void begin(Leader leader, Delete delete) {
-    long acknowledged = leader.intake().logged();
+    // A region that only shares files with the owners has none of the series in its buffers.
+    boolean owns = delete.reach().mayBeOwnedBy(leader.region(), services.lineage().layout());
+    long acknowledged = owns ? leader.intake().logged() : 0;
     if (leader
         .checkpointer()
         .deletes()

@@ -112,6 +112,10 @@ public final class SimHost {
     formatLevel = level;
   }
 
+  public int formatLevel() {
+    return formatLevel;
+  }
+
   /** Has the running process, and all later ones, hear that an upgrade is finalized. */
   public void finalizeUpgrade() {
     formatLevel = Levels.OF_THIS_RELEASE.newest();

@@ -1,5 +1,6 @@
 package io.skerry.series.retention;
 
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.format.Since;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public record Deletes(
     @Since(UNLISTED_LEVEL) List<Delete> unlistedLapses) {
   public static final Deletes NONE = new Deletes(List.of(), 0, 0, 0, 0, 0, List.of());
   public static final int UNLISTED_LEVEL = 5;
+  public static final int PARTITIONS_LEVEL = 5;
   public static final Setting<Deletes> SETTING = Setting.of("deletes", Deletes.class, NONE);
 
   /** Every change sends the whole list to every node, so it must not grow with the backlog. */
@@ -58,9 +60,23 @@ public record Deletes(
    * The regions in which a delete's series can be.
    *
    * @param regions those among the first {@code outOf}, ascending. Any later region counts too
+   * @param partitions those of its series, if they are known. All that was split from one of the
+   *     regions gets the tombstone, since it may share that region's files
    */
-  public record Reach(List<Integer> regions, int outOf) {
+  public record Reach(
+      List<Integer> regions, int outOf, @Since(PARTITIONS_LEVEL) List<Integer> partitions) {
     public static final Reach EVERYWHERE = new Reach(List.of(), 0);
+
+    public Reach(List<Integer> regions, int outOf) {
+      this(regions, outOf, List.of());
+    }
+
+    /** False for a known child of a split that has none of the series as its own. */
+    public boolean mayBeOwnedBy(int region, RegionLayout layout) {
+      return partitions.isEmpty()
+          || layout.parent(region).isEmpty()
+          || partitions.stream().anyMatch(layout.range(region)::contains);
+    }
 
     public boolean includes(int region) {
       return region >= outOf || Collections.binarySearch(regions, region) >= 0;

@@ -9,6 +9,7 @@ import io.skerry.base.Spelling;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.Splits;
 import io.skerry.base.codec.Codec;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.admin.AdminReply;
@@ -191,11 +192,16 @@ record DeleteApi(
           400, "the selectors are over " + Deletion.CHARACTERS_MAX + " characters");
     }
     int level = context.formats().level();
+    // The limits on deletes count only their selectors, so the partitions must not outgrow those.
+    long partitionsMax =
+        inForce.has(Splits.SETTING) && context.formats().level() >= Deletes.PARTITIONS_LEVEL
+            ? deletion.characters() / 2
+            : 0;
     return new AdminRequest.Delete(
         deletion
             .takingWholeBuckets(level >= WHOLE_BUCKETS_LEVEL)
             .ofSpelling(level >= Spelling.LEVEL ? spelling : 0),
-        Whereabouts.reachOf(filters, context.cluster()),
+        Whereabouts.reachOf(filters, context.cluster(), partitionsMax),
         requestKey(deletion, exchange));
   }
 

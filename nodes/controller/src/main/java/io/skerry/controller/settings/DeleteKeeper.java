@@ -57,7 +57,12 @@ public final class DeleteKeeper {
     PURGED
   }
 
-  private record Waiter(long id, Goal goal, long askedAt, Consumer<AdminReply> onDone) {}
+  private record Waiter(
+      long id, Goal goal, long askedAt, Consumer<AdminReply> onDone, List<Integer> partitions) {
+    Waiter(long id, Goal goal, long askedAt, Consumer<AdminReply> onDone) {
+      this(id, goal, askedAt, onDone, List.of());
+    }
+  }
 
   private record Asked(Call call, AdminRequest.Delete request, Consumer<AdminReply> onDone) {}
 
@@ -315,7 +320,14 @@ public final class DeleteKeeper {
         int selectors = each.request.deletion().selectors().size();
         LOG.warn(
             "delete {} by {} is recorded, with {} selectors", id, each.call.asker(), selectors);
-        await(each.call.id(), new Waiter(id, Goal.HIDDEN, around.ticks().now(), each.onDone));
+        await(
+            each.call.id(),
+            new Waiter(
+                id,
+                Goal.HIDDEN,
+                around.ticks().now(),
+                each.onDone,
+                each.request.reach().partitions()));
       }
     }
   }
@@ -343,7 +355,7 @@ public final class DeleteKeeper {
 
   private Optional<AdminReply> outcome(Waiter waiter, Deletes now) {
     if (waiter.goal != Goal.PURGED) {
-      return waiter.id <= now.appliedThrough()
+      return (waiter.id <= now.appliedThrough() || onlyRelativesHoldUp(waiter))
               && (waiter.goal == Goal.APPLIED || waiter.id <= knownToFollowers)
           ? Optional.of(new AdminReply.Done())
           : Optional.empty();
@@ -353,6 +365,22 @@ public final class DeleteKeeper {
             && !audit.hasClearPatterns()
         ? traces.outcome(waiter.id, waiter.askedAt)
         : Optional.empty();
+  }
+
+  /**
+   * Whether the regions that own a delete's series have it. Their relatives by splits need it only
+   * for the purge, so the answer waits for those no longer than for a follower.
+   */
+  private boolean onlyRelativesHoldUp(Waiter waiter) {
+    Ticks ticks = around.ticks();
+    if (ticks.since(waiter.askedAt) < FOLLOWER_PATIENCE_TICKS || !ticks.every(Ticks.PER_SECOND)) {
+      return false;
+    }
+    RegionLayout layout = regions.layout();
+    List<Integer> partitions = waiter.partitions;
+    return !partitions.isEmpty()
+        && partitions.stream()
+            .allMatch(each -> reportedFor(layout, layout.regionOf(each), applied) >= waiter.id);
   }
 
   private void survey() {

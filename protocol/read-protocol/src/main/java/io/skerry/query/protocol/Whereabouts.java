@@ -42,10 +42,21 @@ public record Whereabouts(int[] regions, int[] partitions) {
 
   /** The regions that a delete of these series has to go to. */
   public static Deletes.Reach reachOf(List<ReadTask.Filter> filters, ClusterSpec cluster) {
-    int[] regions = of(filters, cluster).regions;
-    return regions.length == cluster.regions()
-        ? Deletes.Reach.EVERYWHERE
-        : new Deletes.Reach(Arrays.stream(regions).boxed().toList(), cluster.regions());
+    return reachOf(filters, cluster, 0);
+  }
+
+  /** The same, with the partitions unless there are more than so many. */
+  public static Deletes.Reach reachOf(
+      List<ReadTask.Filter> filters, ClusterSpec cluster, long partitionsMax) {
+    Whereabouts where = of(filters, cluster);
+    List<Integer> partitions =
+        where.partitions.length > partitionsMax
+            ? List.of()
+            : Arrays.stream(where.partitions).boxed().toList();
+    return where.regions.length == cluster.regions()
+        ? new Deletes.Reach(List.of(), 0, partitions)
+        : new Deletes.Reach(
+            Arrays.stream(where.regions).boxed().toList(), cluster.regions(), partitions);
   }
 
   /**

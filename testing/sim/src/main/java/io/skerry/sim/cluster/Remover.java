@@ -3,6 +3,7 @@ package io.skerry.sim.cluster;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.cluster.Splits;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.logclient.Baseline;
@@ -318,15 +319,26 @@ public final class Remover {
     deletions.put(removal, deletion);
     send.accept(
         new AdminRequest.Delete(
-            deletion,
-            oneDevice && world.chance(0.5)
-                ? new Deletes.Reach(
-                    List.of(cluster.shape().regionOf(region)), cluster.shape().regions())
-                : Deletes.Reach.EVERYWHERE),
+            deletion, oneDevice && world.chance(0.5) ? reachOf(region) : Deletes.Reach.EVERYWHERE),
         () -> {
           removal.done(world.nowNanos());
           checkManifestsShowDeletes();
         });
+  }
+
+  /** No split divides a range, so any of its partitions stands for a device's. */
+  private Deletes.Reach reachOf(int range) {
+    try {
+      boolean pinned =
+          world.hosts().stream().allMatch(host -> host.formatLevel() >= Deletes.PARTITIONS_LEVEL)
+              && SettingsStore.load(world.store()).has(Splits.SETTING);
+      return new Deletes.Reach(
+          List.of(cluster.shape().regionOf(range)),
+          cluster.shape().regions(),
+          pinned ? List.of(fleet.partitionIn(range)) : List.of());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** A restore or forced recovery takes a manifest that lacks a finished delete for an old one. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.LevelStore;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.format.Levels;
@@ -11,7 +12,10 @@ import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage;
 import io.skerry.gateway.WriteResult;
+import io.skerry.logclient.ManifestKey;
 import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Keys;
+import io.skerry.rows.Partitioner;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
@@ -209,6 +213,47 @@ final class ErasureTest {
     assertThat(replies).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeleteNeitherFlushesNorWaitsForASibling(boolean manifestsFailToo) throws Exception {
+    write("another", Writers.NOW_NANOS - Duration.ofDays(40).toNanos());
+    write(CUSTOMER, Writers.NOW_NANOS - Duration.ofDays(40).toNanos(), 1);
+    operator.flush(PATIENCE);
+    world.await(
+        "the settling", PATIENCE, () -> cluster.count("skerry_storage_settlings_total") > 0);
+    call(new AdminRequest.Split(0));
+    RegionLayout layout = RegionLayout.load(world.cluster(), world.store());
+    int partition =
+        new Partitioner(world.cluster()).partitionOf(Keys.encode(Map.of("a", CUSTOMER, "d", "0")));
+    int sibling =
+        layout
+            .leaves()
+            .filter(leaf -> leaf != layout.regionOf(partition))
+            .findFirst()
+            .orElseThrow();
+    String manifests = ManifestKey.regionPrefix(world.cluster(), sibling);
+    world
+        .store()
+        .failPuts(
+            key ->
+                key.startsWith(ObjectKeys.prefix(sibling))
+                    || (manifestsFailToo && key.startsWith(manifests)));
+    write("another");
+    write(CUSTOMER, Writers.NOW_NANOS, 1);
+
+    var pinned = new Deletes.Reach(List.of(), 0, List.of(partition));
+    assertThat(call(new AdminRequest.Delete(delete(CUSTOMER).deletion(), pinned)))
+        .isEqualTo(new AdminReply.Done());
+    Deletes listed = ((AdminReply.DeleteList) call(new AdminRequest.ListDeletes())).deletes();
+    assertThat(listed.appliedThrough() < listed.lastId()).isEqualTo(manifestsFailToo);
+
+    world.store().failPuts(_ -> false);
+    assertThat(cluster.placesThatHold(CUSTOMER))
+        .anyMatch(place -> place.matches("regions/0/.*data"));
+    purgeOnceAllAreBack();
+    assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
+  }
+
   @Test
   void noPowerLossBringsAWipedFileBack() {
     for (int seed = 1; seed <= 8; seed++) {
@@ -401,8 +446,12 @@ final class ErasureTest {
   }
 
   private void write(String customer, long nanos) {
+    write(customer, nanos, 8);
+  }
+
+  private void write(String customer, long nanos, int devices) {
     BatchBuilder points = new BatchBuilder();
-    for (int device = 0; device < 8; device++) {
+    for (int device = 0; device < devices; device++) {
       points.point("kw", Map.of("a", customer, "d", "" + device), nanos, 1.5);
     }
     Slice batch = points.build();
