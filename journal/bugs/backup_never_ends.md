@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** Such a backup still cannot succeed. It could only if erasures waited for it.
+**What was left.** Such a backup still [could not succeed](backup_fails_beside_purges.md).

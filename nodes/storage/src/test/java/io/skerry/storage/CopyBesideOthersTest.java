@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
@@ -22,6 +24,7 @@ import io.skerry.storage.backup.Claims;
 import io.skerry.storage.backup.Copier;
 import io.skerry.storage.backup.Restore;
 import io.skerry.storage.backup.Workforce;
+import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.testkit.SimStore;
@@ -223,12 +226,25 @@ class CopyBesideOthersTest {
         .hasMessageContaining("purges have replaced the files of region 0");
   }
 
+  @Test
+  void aBackupThatPurgesKeepOvertakingHasThemWait() throws IOException {
+    new LevelStore(source).format(Levels.OF_THIS_RELEASE);
+    long[] purges = new long[1];
+    ObjectStore cluster = purgedAtEachRead(purges, 200);
+    backUp(cluster, backups);
+    assertThat(purges[0]).isEqualTo(3);
+    assertThat(verify(backups).problems()).isEmpty();
+    assertThat(Holds.list(cluster)).isEmpty();
+  }
+
   private ObjectStore purgedAtEachRead(long[] purges, int most) {
     SimStore store = source.copy();
     return new WatchedStore(
         store,
         key -> {
-          if (ObjectKeys.isData(key) && purges[0] < most) {
+          if (ObjectKeys.isData(key)
+              && purges[0] < most
+              && Holds.list(store).stream().noneMatch(Holds::isFirm)) {
             long id = ++purges[0];
             Deletes deletes = new Deletes(List.of(), id, id, id, id, 0, List.of());
             SettingsStore.update(store, old -> old.with(Deletes.SETTING, deletes));

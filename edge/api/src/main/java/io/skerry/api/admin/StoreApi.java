@@ -37,7 +37,7 @@ public final class StoreApi {
 
   /** The only other objects that can be written from here, which are empty too. */
   private static final Pattern HOLD =
-      Pattern.compile("cluster/holds/[0-9]{1,9}(?:-[0-9]{1,18}){2}");
+      Pattern.compile("cluster/holds/[0-9]{1,9}(?:-[0-9]{1,18}){2}(?:-firm)?");
 
   private interface Read {
     Optional<byte[]> run() throws IOException;

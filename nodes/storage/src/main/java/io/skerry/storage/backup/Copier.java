@@ -36,7 +36,10 @@ public final class Copier {
   /** Two do, unless the hold lapses or cannot be taken. */
   private static final int ATTEMPTS = 20;
 
-  /** An erasure must not wait for a backup, so a steady stream of them can keep one from ending. */
+  /** An erasure comes first, but a steady stream of them must not keep a backup from ending. */
+  private static final int ATTEMPTS_THAT_YIELD = 3;
+
+  /** These are used up only where no firm hold can be taken, or a copy outlasts it. */
   private static final int ATTEMPTS_BESIDE_PURGES = 50;
 
   private static final int ATTEMPTS_PER_WARNING = 5;
@@ -132,6 +135,9 @@ public final class Copier {
       try {
         return job.run(newest.get(), hold);
       } catch (IOException | MalformedException failure) {
+        if (purged + 1 >= ATTEMPTS_THAT_YIELD) {
+          hold.makeFirm();
+        }
         hold.take();
         ClusterSettings settings = SettingsStore.load(source);
         if (RegionLayout.of(cluster, settings).isRetired(region.id())) {

@@ -1,6 +1,7 @@
 package io.skerry.storage.backup;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.storage.manifest.Holds;
 import java.io.IOException;
@@ -19,6 +20,7 @@ final class Hold implements AutoCloseable {
   private final ObjectStore source;
   private final @Nullable Supplier<String> names;
   private @Nullable String key;
+  private boolean firm;
 
   /** With no supply of new names, it never writes to the source. */
   Hold(ObjectStore source, @Nullable Supplier<String> names) {
@@ -30,7 +32,7 @@ final class Hold implements AutoCloseable {
     if (names == null) {
       return;
     }
-    String next = names.get();
+    String next = firm ? Holds.firm(names.get()) : names.get();
     try {
       source.put(next, Slice.EMPTY);
       close();
@@ -41,6 +43,11 @@ final class Hold implements AutoCloseable {
           next,
           failure.getMessage());
     }
+  }
+
+  /** From when it is next taken, it asks purges to wait too. */
+  void makeFirm() throws IOException {
+    firm = new LevelStore(source).level() >= Holds.FIRM_LEVEL;
   }
 
   void renewIfTaken() {

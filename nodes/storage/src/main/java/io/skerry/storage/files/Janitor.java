@@ -61,7 +61,9 @@ public final class Janitor {
   private final SequencedMap<String, Long> dueNanos = new LinkedHashMap<>();
   private final SequencedMap<Integer, Sweep> sweeps = new LinkedHashMap<>();
   private final Deque<UrgentSweep> urgentSweeps = new ArrayDeque<>();
-  private final Set<String> hastened = new HashSet<>();
+
+  /** For each object that a purge wants gone now, whether it overrules even a firm hold. */
+  private final Map<String, Boolean> hastened = new HashMap<>();
 
   /** The queued objects that no longer wait for readers on this node. */
   private final Set<String> overdue = new HashSet<>();
@@ -130,6 +132,10 @@ public final class Janitor {
         .forEach(key -> dueNanos.putLast(key, afterDelay()));
   }
 
+  boolean seesFirmHold() {
+    return holdSeenNanos.keySet().stream().anyMatch(Holds::isFirm);
+  }
+
   boolean willDelete(String key) {
     return dueNanos.containsKey(key);
   }
@@ -140,11 +146,11 @@ public final class Janitor {
   }
 
   /** Gives readers and backups no more time with these objects. Manifests must lead. */
-  void hasten(List<String> keys) {
+  void hasten(List<String> keys, boolean overFirmHolds) {
     long now = services.loop().nowNanos();
     List<String> queued = keys.stream().filter(this::willDelete).toList();
     queued.reversed().forEach(key -> dueNanos.putFirst(key, now));
-    hastened.addAll(queued);
+    queued.forEach(key -> hastened.merge(key, overFirmHolds, Boolean::logicalOr));
     stopSparing(queued);
     work();
   }
@@ -154,7 +160,7 @@ public final class Janitor {
     watches.removeIf(LateArrivals::isOver);
     List<String> late = new ArrayList<>();
     watches.forEach(watch -> late.addAll(watch.tick()));
-    hasten(late);
+    hasten(late, true);
   }
 
   /** Does what is due, one job at a time. After a failure it rests until called again. */
@@ -217,7 +223,9 @@ public final class Janitor {
     ObjectStore store = services.context().store();
     RegionLayout layout = services.lineage().layout();
     List<String> lapsed = lapsedHolds();
-    List<String> patient = keys.stream().filter(key -> !hastened.contains(key)).toList();
+    List<String> patient = keys.stream().filter(key -> !hastened.containsKey(key)).toList();
+    List<String> yielding =
+        keys.stream().filter(key -> !hastened.getOrDefault(key, false)).toList();
     services
         .loop()
         .offload(
@@ -225,12 +233,15 @@ public final class Janitor {
             () -> {
               store.deleteAll(lapsed);
               List<String> holds = Holds.list(store);
-              List<String> folders =
-                  holds.stream().flatMap(hold -> Holds.folders(hold, layout).stream()).toList();
-              List<String> spared =
-                  patient.stream()
-                      .filter(key -> folders.stream().anyMatch(key::startsWith))
-                      .toList();
+              Set<String> held = new HashSet<>();
+              for (String hold : holds) {
+                List<String> folders = Holds.folders(hold, layout);
+                (Holds.isFirm(hold) ? yielding : patient)
+                    .stream()
+                        .filter(key -> folders.stream().anyMatch(key::startsWith))
+                        .forEach(held::add);
+              }
+              List<String> spared = keys.stream().filter(held::contains).toList();
               List<String> doomed = keys.stream().filter(key -> !spared.contains(key)).toList();
               doomed.forEach(services.files()::forget);
               ObjectKeys.delete(store, doomed);

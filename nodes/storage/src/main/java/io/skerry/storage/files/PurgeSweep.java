@@ -2,6 +2,7 @@ package io.skerry.storage.files;
 
 import io.skerry.lsm.Tombstones;
 import io.skerry.lsm.Volume;
+import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.services.Services;
 import java.util.Collections;
@@ -66,12 +67,13 @@ public final class PurgeSweep {
     } else if (left != null && left.stream().anyMatch(janitor::willDelete)) {
       long patienceNanos = services.settings().deletionDelay().toNanos() * DELAYS_FOR_READERS;
       if (hasten) {
-        janitor.hasten(left);
+        janitor.hasten(left, services.loop().nowNanos() - beganNanos > Holds.LEASE.toNanos());
       } else if (services.loop().nowNanos() - beganNanos > patienceNanos) {
         janitor.stopSparing(left);
       }
       return hasten
           ? "the deletion of replaced objects"
+              + (janitor.seesFirmHold() ? ", after a backup has copied them" : "")
           : "the deletion of replaced objects, after --deletion-delay and any read or backup";
     } else if (!listing) {
       listing = true;

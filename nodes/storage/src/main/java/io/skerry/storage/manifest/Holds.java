@@ -13,13 +13,19 @@ import java.util.stream.Stream;
  * A <i>hold</i> is an empty object by which a backup asks that nothing of one region be deleted.
  * Storage nodes list the holds before each deletion, so a manifest that is its region's newest
  * after the hold was stored keeps all its files. A hold is renewed by storing it under a new name.
+ *
+ * <p>An operator's purge overrules a hold at once, and a <i>firm</i> one after a {@link #LEASE}.
  */
 public final class Holds {
   /** A node deletes a hold that it has seen for this long, so a dead backup holds nothing. */
   public static final Duration LEASE = Duration.ofMinutes(10);
 
+  public static final int FIRM_LEVEL = 5;
+
+  private static final String FIRM = "-firm";
   private static final String PREFIX = "cluster/holds/";
-  private static final Pattern KEY = Pattern.compile(PREFIX + "[0-9]{1,9}-[0-9]+-[0-9]+");
+  private static final Pattern KEY =
+      Pattern.compile(PREFIX + "[0-9]{1,9}-[0-9]+-[0-9]+(?:" + FIRM + ")?");
 
   private Holds() {}
 
@@ -30,6 +36,14 @@ public final class Holds {
    */
   public static String key(int region, long holder, long serial) {
     return PREFIX + region + "-" + holder + "-" + serial;
+  }
+
+  public static String firm(String hold) {
+    return hold + FIRM;
+  }
+
+  public static boolean isFirm(String hold) {
+    return hold.endsWith(FIRM);
   }
 
   /** Blocks. */

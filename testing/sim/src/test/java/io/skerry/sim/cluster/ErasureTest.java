@@ -25,6 +25,7 @@ import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RollupPeriods;
 import io.skerry.series.retention.Selector;
+import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimHost;
@@ -250,6 +251,29 @@ final class ErasureTest {
     world.store().failPuts(_ -> false);
     assertThat(cluster.placesThatHold(CUSTOMER))
         .anyMatch(place -> place.matches("regions/0/.*data"));
+    purgeOnceAllAreBack();
+    assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPurgeWaitsForAFirmHoldButNotForEver(boolean renewed) {
+    write(CUSTOMER);
+    call(delete(CUSTOMER));
+    world.store().put(Holds.key(0, 1, 0), Slice.EMPTY);
+    String hold = Holds.firm(Holds.key(0, 2, 0));
+    world.store().put(hold, Slice.EMPTY);
+    List<String> held = parentsFiles();
+    operator.call(new AdminRequest.Purge(), _ -> {});
+    world.runFor(Duration.ofMinutes(2));
+    assertThat(parentsFiles()).isNotEmpty().containsAll(held);
+    assertThat(call(new AdminRequest.ListDeletes()).toString()).contains("a backup has copied");
+
+    if (renewed) {
+      world.store().put(Holds.firm(Holds.key(0, 2, 1)), Slice.EMPTY);
+      world.runFor(Holds.LEASE.minusMinutes(2));
+    }
+    world.store().delete(hold);
     purgeOnceAllAreBack();
     assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
   }
