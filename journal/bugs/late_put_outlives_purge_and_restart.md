@@ -15,6 +15,9 @@ After a crash the upload may be there at the first listing. That look takes what
 
 **Cost.** At most 180 listings for each such region, and as many for each of its ancestors. After a crash, a follower's read of a file that was replaced over `--deletion-delay` ago can fail sooner.
 
+**A first mistake.** Looks were compared only with each other. A repeated upload has the key of the file that the purge deleted, and if both fell between two looks, nothing seemed to have arrived.
+`ErasedLabelTest` found that. A look now also goes by the purge's last listing.
+
 **Not chosen.** Deleting all of an earlier epoch's garbage at once would fail reads and backups at every move. Listing every region after every purge would be two million requests an hour at 12,000 regions.
 Listings have no times, and a store may date an upload by its start.
 

@@ -1,36 +1,26 @@
 package io.skerry.systemtests;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.base.bytes.Bytes;
 import io.skerry.bench.check.ExportReader;
 import io.skerry.bench.store.StoreClient;
-import io.skerry.lsm.FileInfo;
-import io.skerry.lsm.FileLabels;
-import io.skerry.runtime.store.DirectoryStore;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Background;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -230,59 +220,7 @@ class ErasureUnderLoadTest {
     assertThat(valuesByMeter.values()).hasSize(METERS).allMatch(all::equals);
   }
 
-  /** Searches the bytes of every file, and decodes each data file, listed in a manifest or not. */
   private List<String> filesThatHold(String mark, Path root) throws IOException {
-    List<String> found = new ArrayList<>();
-    for (Path file : filesUnder(root)) {
-      try {
-        byte[] content = Files.readAllBytes(file);
-        if (new String(content, ISO_8859_1).contains(mark)) {
-          found.add(file.toString());
-        }
-        if (file.toString().matches(".*/regions/[0-9]+/[^/]+\\.data")
-            && customersIn(content).contains(mark)) {
-          found.add(file + ", decoded");
-        }
-      } catch (NoSuchFileException _) {
-        // The cluster runs on.
-      }
-    }
-    return found;
-  }
-
-  private static List<Path> filesUnder(Path root) throws IOException {
-    while (true) {
-      try (Stream<Path> all = Files.walk(root)) {
-        return all.filter(Files::isRegularFile).toList();
-      } catch (UncheckedIOException failure) {
-        if (!(failure.getCause() instanceof NoSuchFileException)) {
-          throw failure;
-        }
-      }
-    }
-  }
-
-  /** The index begins with its format's name, after a byte of length, and ends in its checksum. */
-  private Set<String> customersIn(byte[] content) throws IOException {
-    int indexOffset = new String(content, ISO_8859_1).lastIndexOf("skerry-series-file") - 1;
-    int checksum = Bytes.getInt(content, content.length - Integer.BYTES);
-    Path folder = Files.createTempDirectory(dir, "decoding");
-    Files.write(folder.resolve("copy"), content);
-    var file =
-        new FileInfo(
-            "copy",
-            content.length,
-            content.length - indexOffset,
-            checksum,
-            0,
-            0,
-            0,
-            false,
-            0,
-            List.of());
-    Set<String> values = new TreeSet<>();
-    FileLabels.read(
-        new DirectoryStore(folder), file, Set.of("customer"), (_, value) -> values.add(value));
-    return values;
+    return new CustomerSearch(dir).filesThatHold(mark, root);
   }
 }

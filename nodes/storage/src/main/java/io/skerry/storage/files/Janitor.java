@@ -297,6 +297,11 @@ public final class Janitor {
                     SharedFiles.list(store, layout, region.region(), forPurge)),
             found -> {
               found.ofAncestors.garbage().forEach(this::deleteLater);
+              if (forPurge) {
+                Set<String> listed = new HashSet<>(found.own);
+                listed.addAll(found.ofAncestors.stored());
+                watches.forEach(watch -> watch.onListedForPurge(region, listed));
+              }
               if (!region.closed()) {
                 List<String> garbage =
                     region.objects().garbageAmong(found.own).stream()

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,10 @@ final class LateArrivals {
 
   private final List<String> toHasten = new ArrayList<>();
   private Map<Integer, Set<String>> known = Map.of();
+
+  /** What a purge's latest listing showed, until a look has gone by it. */
+  private @Nullable Set<String> survivors;
+
   private long dueNanos;
   private boolean looking;
 
@@ -70,6 +75,13 @@ final class LateArrivals {
         || services.loop().nowNanos() - openedNanos > DoubtfulUploads.DOUBT.toNanos();
   }
 
+  /** A repeated upload may bring back, between two looks, the very key that a purge has deleted. */
+  void onListedForPurge(Checkpointer listed, Set<String> keys) {
+    if (listed.equals(region)) {
+      survivors = keys;
+    }
+  }
+
   private boolean hasRecentPurge() {
     long idMillis =
         Math.min(
@@ -86,11 +98,15 @@ final class LateArrivals {
       dueNanos = now + DoubtfulUploads.PACE.toNanos();
       RegionLayout layout = services.lineage().layout();
       Map<Integer, Set<String>> before = known;
+      Set<String> survived = survivors;
       long epoch = region.epoch();
       services
           .loop()
           .offload(
-              Loop.Pool.IO, () -> look(layout, epoch, before), this::onLook, _ -> looking = false);
+              Loop.Pool.IO,
+              () -> look(layout, epoch, before, survived),
+              look -> onLook(look, survived),
+              _ -> looking = false);
     }
     // An earlier epoch's files are queued only once this one has a manifest.
     List<String> queued = toHasten.stream().filter(janitor::willDelete).toList();
@@ -98,7 +114,8 @@ final class LateArrivals {
     return queued;
   }
 
-  private void onLook(Look look) {
+  private void onLook(Look look, @Nullable Set<String> survived) {
+    survivors = Objects.equals(survivors, survived) ? null : survivors;
     looking = false;
     known = look.keysByRegion;
     if (!look.arrived.isEmpty()) {
@@ -113,7 +130,11 @@ final class LateArrivals {
   }
 
   /** Blocks. */
-  private Look look(RegionLayout layout, long epoch, Map<Integer, Set<String>> before)
+  private Look look(
+      RegionLayout layout,
+      long epoch,
+      Map<Integer, Set<String>> before,
+      @Nullable Set<String> survived)
       throws IOException {
     int own = region.region();
     var look = new Look(new HashMap<>(), new HashSet<>());
@@ -126,8 +147,8 @@ final class LateArrivals {
             each == own && unwatched != null ? inUseAmong(keys, unwatched) : Set.copyOf(keys);
       }
       for (String key : keys) {
-        if (!expected.contains(key)
-            && (each != own || ObjectKeys.epochOf(key).orElse(epoch) < epoch)) {
+        boolean isNew = !expected.contains(key) || (survived != null && !survived.contains(key));
+        if (isNew && (each != own || ObjectKeys.epochOf(key).orElse(epoch) < epoch)) {
           look.arrived.add(key);
         }
       }

@@ -113,6 +113,21 @@ final class ErasureTest {
   }
 
   @Test
+  void aKeyThatIsPurgedAndUploadedAgainBetweenTwoLooksGoesToo() {
+    write(CUSTOMER);
+    operator.flush(PATIENCE);
+    String file = parentsFiles().getFirst();
+    Slice upload = Slice.of(world.store().get(file).orElseThrow());
+    call(new AdminRequest.Split(0));
+    call(delete(CUSTOMER));
+    world.store().setLatency(Duration.ofMillis(30));
+    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
+
+    world.store().put(file, upload);
+    world.await("its deletion", Duration.ofSeconds(20), () -> parentsFiles().isEmpty());
+  }
+
+  @Test
   void theLogKeepsNothingOfADeposedLeadersLateAppend() {
     write("another");
     SimHost leader = operator.posts().regionLeaders().getFirst();
