@@ -20,3 +20,8 @@ A file's record does not say whether it has rollups. So reads widen their range 
 The writer still widens spans, for a rollback to 0.7.0. That can go when level 4 does.
 
 **Test.** `RemovalModelTest` draws deletes, expiry, resolutions, a month's end, a pair, large integers and the longest key. It compares sums, exports, dry runs, listings and what files hold after a purge.
+On 0.7.0's classes, without its check of dry runs, all 25 seeds fail: by wrong exports, series that stay listed, or a key that is too long. They also do without the large integers and the longest key.
+
+With the pair's replicas 2 s apart, 24 seeds pass. In the other, a cutoff falls between the two samples of a scrape, and b's shows. It has not expired, and the scrape counts once.
+
+A join of `x{replica!="a"}` with `on(site)` gets 422 where a window holds both rollups and raw points. That is PromQL's answer to two series, since rollups have no replica and b's copy has one. `replica="b"` avoids it.

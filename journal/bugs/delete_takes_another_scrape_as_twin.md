@@ -6,4 +6,4 @@
 
 **Fix** (db486158). A deleted sample must lie within half of the shortest measured step.
 
-**Test.** `PairReadsTest.aDeleteTakesNoOtherScrapeForATwin`.
+**Test.** `PairReadsTest.aDeleteTakesNoOtherScrapeForATwin`, which fails without the fix.

@@ -8,6 +8,6 @@ Found by an independent test of 0.7.0.
 
 **Fix.** It closes only from its oldest bucket to its raw cutoff, and the refusal names rollups (3c821fd4). The reopened times lie within the new raw period, so they come due in their turn.
 
-**Test.** `RollupRulesTest.aLongerPeriodOpensTheTimesWhoseBucketsHadExpired` and `ExpiryTest.timesBeforeFormerRollupsTakePoints`. They call methods that the fix added, so they were not run without it.
+**Test.** `RollupRulesTest.aLongerPeriodOpensTheTimesWhoseBucketsHadExpired` and `ExpiryTest.timesBeforeFormerRollupsTakePoints`. Each fails if all earlier times are closed again.
 
 **Cost.** A late series is looked up twice in the former rules.

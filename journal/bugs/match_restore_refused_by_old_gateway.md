@@ -6,4 +6,4 @@
 
 **Fix.** A restore leaves it out where the receiver's label gives the same.
 
-**Test.** Only the script, which needs both releases.
+**Test.** `ExactLinesTest.aRestoredLineNamesItsReplicaLabelOnlyIfTheReceiverWouldGuessWrong`, which fails without the fix.

@@ -6,4 +6,4 @@
 
 **Fix** (db486158). Not if the other replica has a third sample in those two steps.
 
-**Test.** `ReplicaChoiceTest.aQuickSampleAfterAGapHidesNoFill`.
+**Test.** `ReplicaChoiceTest.aQuickSampleAfterAGapHidesNoFill`, which fails without the fix.

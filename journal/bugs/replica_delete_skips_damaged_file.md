@@ -6,4 +6,4 @@
 
 **Fix** (8c93e8bd). It reads them all, and waits while one fails. Later deletes wait behind it, and merges get every other turn.
 
-**Test.** `PairsTest.aDeleteByReplicaSearchesAFileThatWasMissingForAWhile`. It has not been seen to fail without the fix, so only the script shows that the fix works.
+**Test.** `PairsTest.aDeleteByReplicaWaitsForAMissingFile`, which fails if the search passes over that file. An earlier test put the file back before the delete, and passed without the fix.

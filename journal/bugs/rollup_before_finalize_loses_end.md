@@ -8,4 +8,4 @@ Found by an independent test of the fix for [rollup_ends_pair_early](rollup_ends
 
 **Fix.** Below level 5 it reads as 0.7.0 did.
 
-**Test.** `WholeBucketsTest.aPairStillEndsIfItIsRolledUpBeforeTheFinalize`.
+**Test.** `WholeBucketsTest.aPairStillEndsIfItIsRolledUpBeforeTheFinalize`, which fails without the fix.

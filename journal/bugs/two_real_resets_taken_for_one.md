@@ -6,4 +6,4 @@
 
 **Fix** (db486158). Nothing is passed over where the replicas agree at the gap's edge.
 
-**Test.** `ReplicaChoiceTest.resetsThatEachReplicaSawAloneBothCount`.
+**Test.** `ReplicaChoiceTest.resetsThatEachReplicaSawAloneBothCount`, which fails without the fix.

@@ -106,8 +106,9 @@ class JsonLinesTest {
   @ValueSource(strings = {"job", "db", "instance", "cluster"})
   void aLineCannotMakeReplicasOfDifferentSenders(String label) {
     String line =
-        "{'metric':{'__name__':'m','%1$s':'a'},'replica_label':'%1$s','values':[1],'timestamps':[1]}";
-    Parsed parsed = parse(line.formatted(label), RequestLabels.NONE);
+        "{'metric':{'__name__':'m','%1$s':'a'},'replica_label':'%1$s','values':[1],'timestamps':[1]}"
+            .formatted(label);
+    Parsed parsed = parse(line, RequestLabels.NONE);
     assertThat(parsed.causes()).singleElement().asString().contains("senders apart");
   }
 

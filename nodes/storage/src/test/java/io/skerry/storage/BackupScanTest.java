@@ -23,6 +23,7 @@ import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.RetentionClock;
 import io.skerry.series.retention.RollupPeriods;
 import io.skerry.series.retention.Selector;
 import io.skerry.storage.backup.Backup;
@@ -148,8 +149,11 @@ class BackupScanTest implements BackupScan.Sink {
                 1.0));
     var hourly = new RollupPeriods(List.of(new RollupPeriods.Kept(3_600_000, 2 * 86_400_000)));
     Retention rolling =
-        Retention.KEEP_ALL
-            .withPolicy(Policy.KEEP_ALL.withPeriod(86_400_000, hourly))
+        new Retention(
+                Policy.KEEP_ALL.withPeriod(86_400_000, hourly),
+                1000,
+                RetentionClock.UNSTARTED,
+                List.of())
             .withClockAt(Duration.ofDays(2).plusMinutes(30).toMillis());
     SettingsStore.update(source, old -> old.with(Retention.SETTING, rolling));
     backUp()
