@@ -33,9 +33,10 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
       List<MaskedSelector> selectors,
       long minNanos,
       long maxNanos,
-      @Since(5) boolean takesWholeBuckets) {
+      @Since(5) boolean takesWholeBuckets,
+      @Since(5) int spelling) {
     public Masked(String salt, List<MaskedSelector> selectors, long minNanos, long maxNanos) {
-      this(salt, selectors, minNanos, maxNanos, false);
+      this(salt, selectors, minNanos, maxNanos, false, 0);
     }
   }
 
@@ -121,7 +122,12 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
         asker,
         Optional.of(
             new Masked(
-                salt, selectors, clear.minNanos(), clear.maxNanos(), clear.takesWholeBuckets())));
+                salt,
+                selectors,
+                clear.minNanos(),
+                clear.maxNanos(),
+                clear.takesWholeBuckets(),
+                clear.spelling())));
   }
 
   public static AuditLine ofPurge(long throughId, long askedAtMillis, String asker) {
@@ -141,7 +147,8 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
                     old.selectors.stream().map(each -> each.withPatternsMasked(old.salt)).toList(),
                     old.minNanos,
                     old.maxNanos,
-                    old.takesWholeBuckets)));
+                    old.takesWholeBuckets,
+                    old.spelling)));
   }
 
   public boolean isPurge() {

@@ -115,7 +115,8 @@ public final class Unmasker {
         0,
         line.askedAtMillis(),
         new Deletion(selectors, deleted.minNanos(), deleted.maxNanos())
-            .takingWholeBuckets(deleted.takesWholeBuckets()),
+            .takingWholeBuckets(deleted.takesWholeBuckets())
+            .ofSpelling(deleted.spelling()),
         Deletes.Reach.EVERYWHERE);
   }
 

@@ -98,6 +98,11 @@ final class RolledUpRegion {
     batch.row(Schema.of(metric), new Slice(marked, 0, end), millis * MILLI, value);
   }
 
+  void writeLine(String measurement, String field, String meter, long millis) {
+    Schema schema = Schema.ofLine(measurement, List.of(field));
+    batch.row(schema, Keys.encode(Map.of("meter", meter)), millis * MILLI, 1.0);
+  }
+
   /** Adds a point to one column of rollups, as an earlier release may have stored it. */
   void writeColumn(String meter, RollupMark mark, long millis, Object value) {
     Slice key = Keys.encode(Map.of("meter", meter));
