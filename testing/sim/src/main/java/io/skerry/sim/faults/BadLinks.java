@@ -1,6 +1,10 @@
 package io.skerry.sim.faults;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.Setting;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.gateway.GatewayNode;
 import io.skerry.sim.cluster.Clients;
 import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.SimCluster;
@@ -20,6 +24,7 @@ public final class BadLinks {
   /** They outlast a rest, so a node that returned too soon would stop clients again. */
   private static final int READS = 35;
 
+  private static final int READS_PER_CHANGE = 4;
   private static final Duration RETURN = Duration.ofSeconds(20);
 
   /** Each pair of roles that speak to each other. */
@@ -38,6 +43,7 @@ public final class BadLinks {
   /** This many seeds in a row cut each pair in each direction, and in both. */
   public static final int KINDS = 3 * PAIRS.size();
 
+  private final SimCluster cluster;
   private final SimWorld world;
   private final Clients clients;
   private final Operator operator;
@@ -46,6 +52,7 @@ public final class BadLinks {
 
   public BadLinks(
       SimCluster cluster, Clients clients, Operator operator, OnlySlowNodesAreSetAside verdicts) {
+    this.cluster = cluster;
     this.clients = clients;
     this.operator = operator;
     this.verdicts = verdicts;
@@ -78,11 +85,33 @@ public final class BadLinks {
     }
     for (int read = 0; read < READS; read++) {
       read();
+      if (read % READS_PER_CHANGE == 0) {
+        changeASetting(read);
+      }
       world.runFor(READ_GAP);
     }
     world.network().heal();
     world.await("every node to return", RETURN, () -> verdicts.aside().isEmpty());
     return new ClientsPauseOnce(heldReadNanos);
+  }
+
+  /** Each change has a setting of its own, so that a late one undoes no other. */
+  private void changeASetting(int number) {
+    Setting<Long> setting = Setting.of("cut" + number, Long.class, 0L);
+    operator.call(
+        AdminRequest.Configure.of(setting, 1L),
+        reply -> {
+          if (reply instanceof AdminReply.Done) {
+            world.hosts(Role.GATEWAY).forEach(host -> requireChanged(host, setting));
+          }
+        });
+  }
+
+  private void requireChanged(SimHost host, Setting<Long> setting) {
+    GatewayNode gateway = (GatewayNode) cluster.node(host);
+    if (gateway.ready() && gateway.controlLink().settings().get(setting) == 0) {
+      throw world.failure("StaleSettings: " + host.id() + " is ready without " + setting.name());
+    }
   }
 
   private void read() {
