@@ -2,6 +2,7 @@ package io.skerry.storage.rollup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.Spelling;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
@@ -60,6 +61,23 @@ final class RollupReadsTest {
         .query(text, START + 10 * MINUTE, START + 3 * HOUR, MINUTE)
         .getOrDefault("m", new TreeMap<>())
         .values();
+  }
+
+  @Test
+  void bucketsKeepTheSpellingsOfTheirSeries() throws IOException {
+    var lines = new RolledUpRegion(16 << 20);
+    lines.writeLine("a", "b_c", "a", START + 1);
+    lines.writeLine("a_b", "c", "a_b", START + 1);
+    lines.flush();
+    assertThat(lines.rollUpOnce(HOURLY, START + 100 * HOUR)).isTrue();
+    Set<String> found = new TreeSet<>();
+    lines
+        .view()
+        .spellings(
+            Selection.of(),
+            ScanGuard.NONE,
+            key -> found.add(key.toLabels().get("meter") + "=" + key.spelling()));
+    assertThat(found).containsExactly("a=" + Spelling.of("a"), "a_b=" + Spelling.of("a_b"));
   }
 
   @Test
