@@ -20,7 +20,7 @@ class LostEntryTest {
   private boolean cutOff;
 
   @Test
-  void itCostsOnlyItselfAndTheRowsThatItDefined() throws IOException {
+  void itCostsOnlyItselfThoughItNamedASeries() throws IOException {
     rig.write(0, 2, 0);
     loseTheNextEntry();
     rig.write(0, 2, 10);
@@ -31,7 +31,7 @@ class LostEntryTest {
 
     assertThat(values("left", rig.sender)).containsExactly(1, 2, 4);
     assertThat(values("last", rig.sender)).containsExactly(4);
-    assertThat(values("padding", rig.sender)).isEmpty();
+    assertThat(values("padding", rig.sender)).containsExactly(0);
     assertThat(values("right", other)).containsExactly(1, 2);
 
     rig.await("a flush past the gap", () -> rig.log.state(0).checkpoint().sequence() == 6);
@@ -79,7 +79,7 @@ class LostEntryTest {
 
     assertThat(values("left", rig.sender)).containsExactly(1, 2, 3);
     assertThat(values("last", rig.sender)).containsExactly(2);
-    assertThat(values("left", other)).isEmpty();
+    assertThat(values("left", other)).containsExactly(2, 3, 4, 5);
   }
 
   @Test

@@ -39,6 +39,8 @@ final class Numbers {
   /** So many of a leader's first entries name the table, and then each whose count is 2^n. */
   private static final int ENTRIES_NAMING_TABLE = 16;
 
+  private static final int MAX_REPEATED_BYTES = 64 << 10;
+
   private final Services services;
   private final MemoryBudget memory;
 
@@ -73,6 +75,11 @@ final class Numbers {
   private Slice unstated = Slice.EMPTY;
 
   private int firstUnstated;
+
+  /** What the last entry defined, for the next to repeat. */
+  private Slice unrepeated = Slice.EMPTY;
+
+  private int firstUnrepeated;
 
   Numbers(Services services, boolean inherits) {
     this.services = services;
@@ -286,8 +293,11 @@ final class Numbers {
     int first = numbering.count();
     WriteMessage.Frame frame = arrival.frame();
     boolean grew = writeRows(numbering, arrival, part, definitions, rows);
+    boolean defines = definitions.size() > 0;
+    boolean repeats = unrepeated.length() > 0;
     if (ofTable) {
-      PartEntry.write(entry, frame, place(nextStart(), first), definitions, arrival.deltas());
+      int from = repeatLastDefinitions(first, definitions);
+      PartEntry.write(entry, frame, place(nextStart(), from), definitions, arrival.deltas());
     } else {
       PartEntry.write(entry, frame, begin(), new PartEntry.Place(id, first), definitions, rows);
     }
@@ -297,13 +307,36 @@ final class Numbers {
       // The next flush then starts a new table, as if the earlier epochs had left none.
       provisionalTexts = memory.mayKeepTexts(provisionalTexts.size()) ? provisionalTexts : null;
     }
-    if (definitions.size() > 0
+    if (defines
         && numbering.isFull(
             ofTable ? memory.tableTextBytes() : memory.definitionsPerRegionBytes())) {
       end();
-    } else if (grew || definitions.size() > 0) {
+    } else if (grew || defines || repeats) {
       measure();
     }
+  }
+
+  /**
+   * Puts the previous entry's definitions before this one's, so that its loss would cost no later
+   * rows. Returns the number of the first.
+   */
+  private int repeatLastDefinitions(int first, ByteWriter definitions) {
+    Slice last = unrepeated;
+    int from = last.length() > 0 ? firstUnrepeated : first;
+    int size = definitions.size();
+    boolean keeps =
+        size > 0
+            && size <= Math.min(MAX_REPEATED_BYTES, memory.pageBytes())
+            && services.context().formats().level() >= STATING_LEVEL;
+    unrepeated = keeps ? Slice.of(definitions.toArray()) : Slice.EMPTY;
+    firstUnrepeated = first;
+    if (last.length() > 0) {
+      byte[] array = definitions.reserve(last.length());
+      System.arraycopy(array, 0, array, last.length(), size);
+      System.arraycopy(last.array(), last.offset(), array, 0, last.length());
+      definitions.setSize(size + last.length());
+    }
+    return from;
   }
 
   /** Returns whether a translation's memory has changed. */
@@ -350,6 +383,7 @@ final class Numbers {
   void end() {
     provisionalTexts = null;
     unstated = Slice.EMPTY;
+    unrepeated = Slice.EMPTY;
     continuedFor = -1;
     start = Start.AFRESH;
     own = null;
@@ -373,7 +407,7 @@ final class Numbers {
 
   private void measure() {
     long bytes = own == null ? 0 : own.heapBytes();
-    bytes += unstated.length();
+    bytes += unstated.length() + unrepeated.length();
     bytes += provisionalTexts == null ? 0 : provisionalTexts.array().length;
     for (Translation each : translations) {
       bytes += each == null ? 0 : each.heapBytes();

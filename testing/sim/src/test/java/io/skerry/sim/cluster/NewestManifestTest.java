@@ -1,7 +1,6 @@
 package io.skerry.sim.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -216,7 +215,7 @@ final class NewestManifestTest {
     List<SimHost> logs = world.hosts(Role.LOG);
     logs.stream().skip(1).forEach(host -> host.disk().wipe());
     String damaged = checkpointDamaged ? manifests().getLast().key() : "damaged";
-    assertThat(logs.getFirst().disk().corruptEvery(damaged.getBytes(UTF_8))).isEqualTo(1);
+    damageFirst(damaged, logs.getFirst());
     force();
     world.hosts().forEach(cluster::start);
     world.await("a question", PATIENCE, () -> !store.list("log/questions/").isEmpty());

@@ -1,6 +1,6 @@
 """A forced recovery from a damaged disk loses only the damaged entry.
 
-The damaged entry was the first to name a series. Later entries are sound, but have only its number. --control damages the second entry.
+The damaged entry was the first to name 10,000 series. Later entries are sound, but have only their numbers. --control damages the second entry.
 """
 import glob, shutil
 from lib import CONTROL, Cluster, ms, until, verdict
@@ -9,7 +9,8 @@ c = Cluster(n=(3, 1, 1, 1), regions=1)
 now = ms()
 assert until(lambda: c.write(f'm,id=old v="old" {now}')[0] == 204)
 for step in range(5):
-    assert c.write(f'm,id=new v="VALUE-{step}" {now + step}')[0] == 204
+    others = ''.join(f'other,id={id} v=1 {now + step}\n' for id in range(10_000))
+    assert c.write(f'{others}m,id=new v="VALUE-{step}" {now + step}')[0] == 204
 c.down()
 for name in glob.glob(c.dir + '/l?/data/journal-*'):
     content = open(name, 'rb').read()
