@@ -55,7 +55,9 @@ final class Replicas implements LogStore.Listener {
 
   PeerMessage.Standings standings() {
     return new PeerMessage.Standings(
-        topicsThatAre(RollbackGuard::sound), topicsThatAre(RollbackGuard::rolledBack));
+        topicsThatAre(RollbackGuard::sound),
+        topicsThatAre(RollbackGuard::rolledBack),
+        topicsThatAre(RollbackGuard::behindHere));
   }
 
   private List<Integer> topicsThatAre(Predicate<RollbackGuard> judged) {

@@ -54,6 +54,15 @@ class OtherTopicsTest {
   }
 
   @Test
+  void soItDoesWhileOneOfTheBusyOnesNodesIsDown() {
+    cluster.host("l4").losePower();
+
+    cluster.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.leaderStatus(IDLE).waiting()).contains("--topic 1 --survivors");
+  }
+
+  @Test
   void itGoesOnOnceTheBusyOneIsForced() throws IOException {
     cluster.world.runFor(Duration.ofSeconds(10));
 

@@ -8,9 +8,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -30,6 +33,8 @@ public final class LogClient implements Log {
   /** Longer than a tail waits. Counted in ticks, so that a pause of this process blames nobody. */
   private static final int TICKS_UNTIL_SILENT = 60;
 
+  private record Summoner(Address node, int topic) {}
+
   private final NodeContext context;
   private final Loop loop;
   private final Owner self;
@@ -47,6 +52,9 @@ public final class LogClient implements Log {
   private final Map<Integer, Sighting> sightings = new HashMap<>();
 
   private final CommitPoints commits = new CommitPoints();
+
+  /** Those that were answered before the process had read what its earlier runs saw. */
+  private @Nullable Set<Summoner> earlySummonses;
 
   private Loop.@Nullable Timer lazyTick;
 
@@ -200,8 +208,21 @@ public final class LogClient implements Log {
     commits.addAll(points);
   }
 
+  /** To be followed by {@link #recall}. */
+  void awaitRecall() {
+    earlySummonses = new LinkedHashSet<>();
+  }
+
+  /** Testifies to what an earlier run saw. */
+  void recall(List<CommitPoint> points) {
+    commits.addAll(points);
+    Objects.requireNonNull(earlySummonses).forEach(it -> nodes.send(it.node, testimony(it.topic)));
+    earlySummonses = null;
+    points.forEach(point -> comeForward(point.topic()));
+  }
+
   /** Calls on a topic's leader, which then asks for this process's testimony without delay. */
-  void comeForward(int topic) {
+  private void comeForward(int topic) {
     Call call =
         link(topic)
             .call(
@@ -363,7 +384,12 @@ public final class LogClient implements Log {
             sender.batchesTo(from).spill();
           }
         }
-        case LogMessage.Summons(int topic) -> nodes.send(from, testimony(topic));
+        case LogMessage.Summons(int topic) -> {
+          if (earlySummonses != null) {
+            earlySummonses.add(new Summoner(from, topic));
+          }
+          nodes.send(from, testimony(topic));
+        }
         case LogMessage.Request _,
             LogMessage.Testimony _,
             LogMessage.Appends _,

@@ -50,6 +50,7 @@ public final class WitnessFile {
   public WitnessFile(NodeContext context, LogClient log) {
     this.context = context;
     this.log = log;
+    log.awaitRecall();
     onDisk(this::read, this::onRead);
   }
 
@@ -75,8 +76,8 @@ public final class WitnessFile {
   }
 
   private void onRead(List<CommitPoint> commits) {
+    log.recall(commits);
     witness(commits);
-    commits.forEach(commit -> log.comeForward(commit.topic()));
   }
 
   private void writeIfDue() {

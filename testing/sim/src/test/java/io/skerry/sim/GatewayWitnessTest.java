@@ -93,6 +93,20 @@ class GatewayWitnessTest {
   }
 
   @Test
+  void soDoesOneThatIsAskedBeforeItHasReadItsFile() {
+    var old = writeAndStop(true);
+    SimHost gateway = world.hosts(Role.GATEWAY).getFirst();
+    gateway.kill();
+    gateway.disk().setReadCost(Duration.ofSeconds(3), 1 << 20);
+    cluster.start(gateway);
+    world.runFor(Duration.ofMillis(500));
+
+    startOn(old);
+
+    assertThat(world.runUntil(PATIENCE, this::stopped)).isTrue();
+  }
+
+  @Test
   void aGatewayWhoseDiskHangsStillAcknowledges() {
     world.hosts().forEach(cluster::start);
     cluster.awaitReady(PATIENCE);

@@ -15,7 +15,7 @@ public interface Guard {
 
   void onLeaderKnown();
 
-  void onStandings(PeerMessage.Standings standings);
+  void onStandings(String from, PeerMessage.Standings standings);
 
   /** This replica has become the leader. */
   void onElected();

@@ -201,7 +201,12 @@ public sealed interface PeerMessage {
   @Tag(33)
   record StandingsRequest() implements PeerMessage {}
 
-  /** The topics on the sender whose disks have been judged. */
+  /**
+   * The topics on the sender whose disks have been judged.
+   *
+   * @param behindHere those that wait for another voter, and whose log here is behind the store
+   */
   @Tag(34)
-  record Standings(List<Integer> sound, List<Integer> rolledBack) implements PeerMessage {}
+  record Standings(List<Integer> sound, List<Integer> rolledBack, List<Integer> behindHere)
+      implements PeerMessage {}
 }

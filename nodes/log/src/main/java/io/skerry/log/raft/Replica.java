@@ -152,7 +152,7 @@ public final class Replica {
       case PeerMessage.FetchQueued(int region) -> backfill.onQueued(region);
       case PeerMessage.LinkTrial trial -> send(from, new PeerMessage.LinkTrialResponse(trial.id()));
       case PeerMessage.LinkTrialResponse(long id) -> host.links().onTrialAnswered(from, id);
-      case PeerMessage.Standings standings -> guard.onStandings(standings);
+      case PeerMessage.Standings standings -> guard.onStandings(from, standings);
       case PeerMessage.MembershipChanged _ -> host.directory().refresh();
       case PeerMessage.PreVote request when !(phase instanceof Recovery) ->
           answerPreVote(from, request);

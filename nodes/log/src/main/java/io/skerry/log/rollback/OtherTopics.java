@@ -26,6 +26,7 @@ final class OtherTopics {
   /** When each was last said to be rolled back. */
   private final Map<Integer, Long> rolledBack = new TreeMap<>();
 
+  private final Map<String, List<Integer>> behindOn = new TreeMap<>();
   private boolean asking;
   private boolean cleared;
   private long ticks;
@@ -45,7 +46,12 @@ final class OtherTopics {
     }
   }
 
-  void onStandings(PeerMessage.Standings standings) {
+  /** A commit is on two disks, so two voters that lack one prove as much as all three. */
+  void onStandings(String voter, PeerMessage.Standings standings) {
+    behindOn.put(voter, standings.behindHere());
+    standings.behindHere().stream()
+        .filter(topic -> behindOn.values().stream().filter(it -> it.contains(topic)).count() > 1)
+        .forEach(topic -> rolledBack.put(topic, ticks));
     sound.addAll(standings.sound());
     standings.rolledBack().forEach(topic -> rolledBack.put(topic, ticks));
     rolledBack.keySet().removeAll(sound);

@@ -161,8 +161,8 @@ public final class RollbackGuard implements Guard {
   }
 
   @Override
-  public void onStandings(PeerMessage.Standings standings) {
-    others.onStandings(standings);
+  public void onStandings(String from, PeerMessage.Standings standings) {
+    others.onStandings(from, standings);
   }
 
   @Override
@@ -314,6 +314,14 @@ public final class RollbackGuard implements Guard {
   public boolean rolledBack() {
     return standing() == Standing.BEHIND
         && !(replica.phase() instanceof Recovery recovery && recovery.disksLost());
+  }
+
+  /** Whether it awaits another voter, and its own disk lacks what was committed. */
+  public boolean behindHere() {
+    return standing() == Standing.PENDING
+        && replica.log().whole()
+        && mark != null
+        && mark.proofAgainst(replica.log().projected()).isPresent();
   }
 
   private Standing judge() {

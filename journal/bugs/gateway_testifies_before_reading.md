@@ -1,0 +1,11 @@
+# A gateway testified before it had read its file
+
+**Found by.** An independent test of [the fix for short rollbacks](short_rollback_goes_unseen.md), which left it.
+
+**How it showed.** The gateway's disk took half a second to open the file. The rollback went unseen.
+
+**Cause.** The gateway answered a summons meanwhile, and each replica asks only once.
+
+**Fix.** It answers those summonses again once it has read the file. That costs nothing. Holding back the first answer would silence a gateway whose disk hangs.
+
+**Test.** `GatewayWitnessTest.soDoesOneThatIsAskedBeforeItHasReadItsFile`.
