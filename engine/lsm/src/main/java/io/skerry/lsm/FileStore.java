@@ -12,12 +12,15 @@ import io.skerry.lsm.scan.DeleteReach;
 import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.lsm.scan.PointsBeneath;
 import io.skerry.lsm.scan.Source;
+import io.skerry.lsm.scan.VoidSeries;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.RequiredLabels;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Erasure;
+import io.skerry.series.retention.Selector;
+import io.skerry.series.retention.TakenPoints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -25,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -218,24 +222,59 @@ public final class FileStore {
   public Rewrites rewritesBeneath(
       Deletion deletion, DeleteReach reach, List<FileInfo> regionFiles, Erasures erasures) {
     List<FileInfo> inRange = searchedBy(deletion, reach, regionFiles);
+    var beneath = new PointsBeneath(deletion, sourcesOf(inRange, erasures), reach, mergeHeapBytes);
+    return new Rewrites(
+        rewritesWithout(beneath, chosen(inRange, beneath::mayBeIn), regionFiles, erasures),
+        beneath.areAll());
+  }
+
+  /**
+   * Rewrites that drop some of the {@link VoidSeries} that applied deletes have left, or none if
+   * there are no more. They must be committed together. Blocks.
+   */
+  public List<Compaction> rewritesOfVoids(
+      List<Deletion> applied, DeleteReach reach, List<FileInfo> regionFiles, Erasures erasures) {
+    List<Selector> suspect = new ArrayList<>();
+    for (Deletion deletion : applied) {
+      // The files at its ends nearly always show that there is none.
+      List<FileInfo> near =
+          regionFiles.stream()
+              .filter(
+                  file ->
+                      reach.endsOf(deletion).stream()
+                          .anyMatch(end -> file.overlaps(end.minNanos(), end.maxNanos())))
+              .toList();
+      if (!new VoidSeries(deletion.selectors(), sourcesOf(near, erasures), 0).isEmpty()) {
+        suspect.addAll(deletion.selectors());
+      }
+    }
+    var voids = new VoidSeries(suspect, sourcesOf(regionFiles, erasures), mergeHeapBytes);
+    return rewritesWithout(voids, chosen(regionFiles, voids::areIn), regionFiles, erasures);
+  }
+
+  private List<Supplier<Source>> sourcesOf(List<FileInfo> some, Erasures erasures) {
     List<Supplier<Source>> sources = new ArrayList<>();
-    for (FileInfo file : inRange) {
+    for (FileInfo file : some) {
       Erasure erasure = erasures.of(file, Long.MIN_VALUE, Long.MAX_VALUE);
       sources.add(() -> ErasingSource.of(files.source(file), erasure));
     }
-    var beneath = new PointsBeneath(deletion, sources, reach, mergeHeapBytes);
-    Set<FileInfo> holders =
-        IntStream.range(0, inRange.size())
-            .filter(beneath::mayBeIn)
-            .mapToObj(inRange::get)
-            .collect(Collectors.toSet());
-    List<Compaction> rewrites =
-        CompactionPlanner.unitsOf(regionFiles)
-            .filter(unit -> unit.stream().anyMatch(holders::contains))
-            .map(unit -> new Compaction(unit, Long.MIN_VALUE, Compaction.Coding.THRIFTY))
-            .map(rewrite -> rewrite.erasing(erasures).without(beneath))
-            .toList();
-    return new Rewrites(rewrites, beneath.areAll());
+    return sources;
+  }
+
+  private static Set<FileInfo> chosen(List<FileInfo> some, IntPredicate byPosition) {
+    return IntStream.range(0, some.size())
+        .filter(byPosition)
+        .mapToObj(some::get)
+        .collect(Collectors.toSet());
+  }
+
+  private static List<Compaction> rewritesWithout(
+      TakenPoints taken, Set<FileInfo> holders, List<FileInfo> regionFiles, Erasures erasures) {
+    return CompactionPlanner.unitsOf(regionFiles)
+        .filter(unit -> unit.stream().anyMatch(holders::contains))
+        .map(unit -> new Compaction(unit, Long.MIN_VALUE, Compaction.Coding.THRIFTY))
+        .map(rewrite -> rewrite.erasing(erasures).without(taken))
+        .toList();
   }
 
   /** The files that {@link #rewritesBeneath} reads. */

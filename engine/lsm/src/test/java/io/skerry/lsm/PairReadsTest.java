@@ -540,11 +540,15 @@ final class PairReadsTest {
 
   private void dropTwins(Deletion deletion) throws IOException {
     var erasures = new Erasures(Cutoffs.NONE, tombstones);
-    for (Compaction rewrite :
+    apply(
         store
             .rewritesBeneath(
                 deletion, new DeleteReach(declared.toNanos(), 0), List.copyOf(files), erasures)
-            .list()) {
+            .list());
+  }
+
+  private void apply(List<Compaction> rewrites) throws IOException {
+    for (Compaction rewrite : rewrites) {
       Merge merge = store.merge(rewrite);
       while (!merge.isDone()) {
         var _ = merge.writeNext("m" + written++);
@@ -1137,6 +1141,42 @@ final class PairReadsTest {
     Set<String> devices = new TreeSet<>();
     view().labelValues("device", Selection.of(), ScanGuard.NONE, LabelSink.of(devices::add));
     assertThat(devices).isEmpty();
+  }
+
+  /** The other point is near the void, or in a file far from it. */
+  @ParameterizedTest
+  @CsvSource({",", "45", "-9000000"})
+  void oldVoidsGoWithTheirSamplesIfTheSeriesHasNoOtherPoint(Integer otherSecond)
+      throws IOException {
+    withClaims = false;
+    if (otherSecond != null) {
+      write("b", otherSecond, 7);
+      flush();
+    }
+    for (int scrape = 0; scrape < 3; scrape++) {
+      write("a", 15 * scrape, 1);
+      write("b", 15 * scrape + 2, 1);
+    }
+    flush();
+    write("b", 32, Double.longBitsToDouble(Overwritten.VOID_BITS));
+    flush();
+    delete(0, 30 * SECOND);
+    var before = read(view(), Selection.of(), ScanGuard.NONE);
+
+    List<Compaction> rewrites =
+        store.rewritesOfVoids(
+            List.of(deletionOf(0, 30 * SECOND)),
+            new DeleteReach(declared.toNanos(), 0),
+            List.copyOf(files),
+            new Erasures(Cutoffs.NONE, tombstones));
+    apply(rewrites);
+
+    assertThat(read(view(), Selection.of(), ScanGuard.NONE)).isEqualTo(before);
+    tombstones = Tombstones.NONE;
+    Set<String> devices = new TreeSet<>();
+    view().labelValues("device", Selection.of(), ScanGuard.NONE, LabelSink.of(devices::add));
+    assertThat(devices.isEmpty()).isEqualTo(otherSecond == null);
+    assertThat(rewrites.isEmpty()).isEqualTo(otherSecond != null);
   }
 
   @Test

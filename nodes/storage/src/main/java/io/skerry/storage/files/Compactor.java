@@ -12,8 +12,11 @@ import io.skerry.lsm.MergeChoice;
 import io.skerry.lsm.RollingUp;
 import io.skerry.lsm.RollupPlan;
 import io.skerry.lsm.Settling;
+import io.skerry.lsm.Tombstones;
+import io.skerry.lsm.scan.DeleteReach;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes.Delete;
+import io.skerry.series.retention.Deletion;
 import io.skerry.storage.manifest.DeletePurge;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Purge;
@@ -64,6 +67,9 @@ public final class Compactor {
     private long triedDelete = -1;
 
     private boolean deleteHadLast;
+
+    /** A damaged file must not keep a region from its merges. */
+    private int triesForVoids = 3;
   }
 
   private final Services services;
@@ -155,6 +161,8 @@ public final class Compactor {
     if (delete.isPresent()) {
       deleteBeneath(region, set, delete.get());
       return;
+    } else if (turns.triesForVoids > 0 && dropVoids(region, set)) {
+      return;
     }
     Cutoffs cutoffs = services.removals().purgeable();
     long retainFromNanos = cutoffs.earliestNanos();
@@ -242,6 +250,47 @@ public final class Compactor {
               }
             },
             failure -> rest(region, "search its files", failure));
+  }
+
+  /**
+   * Drops what the deletes that an epoch inherits from 0.6.0 have left of emptied series. It comes
+   * before the first merge, which may end their tombstones. Returns whether it has begun.
+   */
+  private boolean dropVoids(Checkpointer region, FileSet set) {
+    Turns turns = region.rewriteTurns();
+    DeleteReach reach = services.removals().deleteReach();
+    List<Deletion> old =
+        set.tombstones().list().stream()
+            .map(Tombstones.Tombstone::deletion)
+            .filter(
+                each ->
+                    !each.takesWholeBuckets()
+                        && !each.isByReplica()
+                        && !reach.endsOf(each).isEmpty())
+            .toList();
+    if (old.isEmpty() || reach.pairNanos() == 0) {
+      turns.triesForVoids = 0;
+      return false;
+    }
+    running.add(region);
+    Erasures erasures = erasures(region, Cutoffs.NONE);
+    services
+        .loop()
+        .offload(
+            Loop.Pool.BACKGROUND,
+            () -> services.files().rewritesOfVoids(old, reach, set.files(), erasures),
+            rewrites -> {
+              if (rewrites.isEmpty() || region.closed()) {
+                turns.triesForVoids = 0;
+                region.cancelRewrite();
+                freeSlot(region);
+                offer(region);
+              } else {
+                merge(region, rewrites, _ -> UnaryOperator.identity(), Cutoffs.NONE);
+              }
+            },
+            failure -> rest(region, "search its files", failure));
+    return true;
   }
 
   private MergeChoice choiceFor(Checkpointer region, FileSet set) {
@@ -460,6 +509,8 @@ public final class Compactor {
 
   private void rest(Checkpointer region, String attempt, Exception failure) {
     services.metrics().storeFailures.increment();
+    Turns turns = region.rewriteTurns();
+    turns.triesForVoids = Math.max(0, turns.triesForVoids - 1);
     LOG.warn("region {}: cannot {}: {}", region.region(), attempt, failure.toString());
     if (!region.closed()) {
       region
