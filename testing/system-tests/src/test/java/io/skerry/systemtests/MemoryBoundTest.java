@@ -9,6 +9,7 @@ import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Scale;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,7 +44,12 @@ class MemoryBoundTest {
       Path away = Files.move(store, dir.resolve("away"));
       Load writing = Load.start(bench);
       Thread.sleep(OUTAGE);
-      Await.until("a write is refused", () -> bench.tally().statuses().containsKey("503"));
+      // A gateway that is short of CPU refuses writes too, long before the buffer is full.
+      Await.until(
+          "the node holds writes back",
+          () -> regions(storage, "slowed") + regions(storage, "closed") > 0);
+      long earlier = refusals(bench);
+      Await.until("a write is refused", () -> refusals(bench) > earlier);
       double used = storage.metric("skerry_storage_memory_bytes");
       assertThat(used).isBetween(0.6 * BUFFER_MIB * MIB, 1.0 * BUFFER_MIB * MIB);
 
@@ -70,9 +76,17 @@ class MemoryBoundTest {
                   .formatted(series, series));
       Report report = bench.write();
       assertThat(storage.metric("skerry_storage_flushes_total"))
-          .isGreaterThan(storage.metric("skerry_storage_regions{state=\"leading\""));
+          .isGreaterThan(regions(storage, "leading"));
       assertBoundedAndIntact("new series", bench, report);
     }
+  }
+
+  private static double regions(NodeProcess storage, String state) throws IOException {
+    return storage.metric("skerry_storage_regions{state=\"" + state + "\"");
+  }
+
+  private static long refusals(Bench bench) {
+    return bench.tally().statuses().getOrDefault("503", 0L);
   }
 
   private static void assertBoundedAndIntact(String what, Bench bench, Report report)

@@ -50,11 +50,21 @@ class QueryApiTest {
             "meter,site=s%d,id=%d kw=%d.5,kwh=%di %d000000000\n"
                 .formatted(meter % 40, meter, meter, 60 * minute, T0 + 60L * minute));
       }
+      // A gateway that is cold and short of CPU rightly refuses a body that it reads too slowly.
+      if (lines.length() > 10_000) {
+        store(lines.toString());
+        lines.setLength(0);
+      }
     }
     lines.append(
         "odd,a.b=Sør\\ \"x\" big=18446744073709551615u,note=\"a\\\"b\",tiny=1e-9"
             + " 1700000000123456789\n");
-    assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
+    store(lines.toString());
+  }
+
+  private static void store(String lines) throws IOException, InterruptedException {
+    var answer = cluster.write(lines);
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(204);
   }
 
   @AfterAll
@@ -149,13 +159,7 @@ class QueryApiTest {
     try (var _ = new Pacer(20, _ -> mover.moveOne())) {
       for (int round = 0; round < Scale.pick(300, 20_000); round++) {
         assertThat(data(query).at("/result/0/value/1").asString()).isEqualTo(expected);
-        assertThat(
-                cluster
-                    .write(
-                        "meter,site=s%d,id=new kwh=%di %d000000000"
-                            .formatted(round % 40, round, T0 + 9000))
-                    .statusCode())
-            .isEqualTo(204);
+        store("meter,site=s%d,id=new kwh=%di %d000000000".formatted(round % 40, round, T0 + 9000));
         assertThat(
                 data("query?time=" + (T0 + 9000) + "&query=max(meter_kwh)")
                     .at("/result/0/value/1")
