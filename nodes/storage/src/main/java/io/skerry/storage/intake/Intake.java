@@ -200,9 +200,7 @@ public final class Intake {
         sum += intake.writer.touch();
       }
     }
-    return frame instanceof NumberedFrameReader numbered
-        ? sum + Numbers.warm(numbers, numbered, slot)
-        : sum;
+    return sum + Numbers.warm(numbers, frame, slot);
   }
 
   /** Logs a part of the frame in hand, unless it is a repeat or must be sent again. */
