@@ -15,7 +15,7 @@ down = threading.Event()
 def rule(method, path):
     if down.is_set():
         return 503
-    if method == 'PUT' and path.endswith('.sealed'):
+    if method == 'PUT' and path.endswith('.sealed.proof'):
         down.set()
 
 
