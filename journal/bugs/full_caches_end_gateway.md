@@ -12,4 +12,4 @@
 
 **Test.** `PackingTest.numbersGiveWayToWhatElseNeedsTheHeap` and `ParsersTest.aSmallBufferHasFewParsersHoweverManyCoresThereAre`, which fail without the fix.
 
-**Left.** By arithmetic, queries, unanswered writes, both parse queues, bodies, heads and a largest request still need about 2.4 GiB if all are at their limits at once. No run has shown that.
+**Left.** By arithmetic, queries, unanswered writes, both parse queues, bodies, heads and a largest request still need about 2.4 GiB if all are at their limits at once. No run has shown that. The default heap [has since grown](gateway_budgets_exceed_heap.md).

@@ -59,5 +59,5 @@ controller:
 gateway:
   replicas: 2
   cpu: 2
-  memory: 2816Mi
+  memory: 3840Mi
   stopDelaySeconds: 10

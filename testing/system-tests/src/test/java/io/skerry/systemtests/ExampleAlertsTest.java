@@ -35,6 +35,17 @@ class ExampleAlertsTest {
   }
 
   @Test
+  void eachHasAFaultInAlertsFireTest() throws Exception {
+    assertThat(Files.readString(Path.of("src/test/java/io/skerry/systemtests/AlertsFireTest.java")))
+        .contains(
+            Pattern.compile("alert: Skerry(\\w+)")
+                .matcher(Files.readString(RULES))
+                .results()
+                .map(alert -> '"' + alert.group(1) + '"')
+                .toList());
+  }
+
+  @Test
   void aRunningClusterHasEveryMetricThatTheyName(@TempDir Path dir) throws Exception {
     List<String> named =
         Pattern.compile("skerry_\\w+")

@@ -53,7 +53,7 @@ public final class GatewayOptions implements RoleOptions {
   @Option(
       names = "--query-memory",
       paramLabel = "SIZE",
-      description = "A gateway's memory for queries (default: a quarter of its heap).")
+      description = "A gateway's memory for queries (default: up to a quarter of its heap).")
   @Nullable ByteSize queryMemory;
 
   @Option(
@@ -84,6 +84,25 @@ public final class GatewayOptions implements RoleOptions {
     return 2 * buffer.bytes()
         + ((small ? 256L : 1024L) << 20)
         + (queryMemory == null ? 0 : queryMemory.bytes());
+  }
+
+  /** journal/bugs/gateway_budgets_exceed_heap.md lists the budgets. */
+  @Override
+  public long fullHeapBytes() {
+    long least = heapBytes(false);
+    long queries = queryMemory != null ? queryMemory.bytes() : least / 4;
+    return 5 * buffer.bytes() / 2 + 5 * queries / 4 + 3 * least / 16 + (768L << 20);
+  }
+
+  /** The shares come to half of it, so they grow only once the heap has room for all budgets. */
+  @Override
+  public long sharedBytes(long heapBytes) {
+    long least = heapBytes(false);
+    return Math.min(heapBytes, least + 2 * Math.max(0, heapBytes - fullHeapBytes()));
+  }
+
+  long queryBytes(long heapBytes) {
+    return queryMemory != null ? queryMemory.bytes() : sharedBytes(heapBytes) / 4;
   }
 
   @Override
@@ -131,13 +150,11 @@ public final class GatewayOptions implements RoleOptions {
     routes.addAll(new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens).routes());
     routes.addAll(new StoreApi(context.store(), storeLocation).routes());
     ReadSettings reads =
-        ReadSettings.defaults()
-            .withMemoryBytes(
-                queryMemory != null ? queryMemory.bytes() : Runtime.getRuntime().maxMemory() / 4);
+        ReadSettings.defaults().withMemoryBytes(queryBytes(Runtime.getRuntime().maxMemory()));
     ReadApi readApi = new ReadApi(context, gateway.controlLink(), gateway.log(), reads);
     routes.addAll(readApi.routes());
     // The other half is for arriving requests, parsers and the collector.
-    long halfOfHeap = Runtime.getRuntime().maxMemory() / 2;
+    long halfOfHeap = sharedBytes(Runtime.getRuntime().maxMemory()) / 2;
     gateway.fitNumbersInto(() -> halfOfHeap - readApi.usedBytes() - writeApi.queuedBytes());
     routes.addAll(new RulesApi(rulesUrl).routes());
     routes.addAll(new AdminApi(context, gateway.controlLink(), readApi, limiter).routes());

@@ -141,19 +141,25 @@ public final class JvmOptions {
    * otherwise kill the node as it takes its heap. Returns what to tell the operator, if anything.
    */
   Optional<String> fitTo(long memoryBytes, RoleOptions role) {
-    long wanted = heapBytes(role);
+    long wanted = heap != null ? heap.bytes() : role.heapBytes(small);
     long room = (memoryBytes - Math.min(OUTSIDE_HEAP_BYTES, memoryBytes / 3)) / MIB * MIB;
-    if (small || wanted <= room) {
+    if (small || heapBytes(role) <= room) {
       return Optional.empty();
     }
     String limit =
         "this container or machine has only %d MiB of memory".formatted(memoryBytes / MIB);
-    if (heap == null && room >= wanted / 4 && role.shrinkDefaults((double) room / wanted)) {
+    if (wanted <= room) {
+      heap = new ByteSize(room);
+      return Optional.of(
+          "%s, so the heap is %d MiB, and not the %d that its budgets need if all are full at once"
+              .formatted(limit, room / MIB, role.fullHeapBytes() / MIB));
+    } else if (heap == null && room >= wanted / 4 && role.shrinkDefaults((double) room / wanted)) {
       heap = new ByteSize(room);
       return Optional.of(
           "%s, so the heap is %d MiB and not %d, and buffers shrink with it"
               .formatted(limit, room / MIB, wanted / MIB));
     } else if (wanted < memoryBytes) {
+      heap = new ByteSize(wanted);
       return Optional.of(limit + ", which leaves too little beside the heap for a busy node");
     }
     throw new StartupException(
@@ -162,7 +168,7 @@ public final class JvmOptions {
   }
 
   private long heapBytes(RoleOptions role) {
-    return heap != null ? heap.bytes() : role.heapBytes(small);
+    return heap != null ? heap.bytes() : small ? role.heapBytes(true) : role.fullHeapBytes();
   }
 
   private static boolean isCollectorChosen() {

@@ -151,7 +151,8 @@ public abstract class NodeCommand implements Callable<Integer> {
         new HttpServer.Options(
             listen.resolve(),
             roleOptions().httpThreads(),
-            HttpLimits.withBodyBudget(Runtime.getRuntime().maxMemory() / 8),
+            HttpLimits.withBodyBudget(
+                roleOptions().bodyBudgetBytes(Runtime.getRuntime().maxMemory())),
             credentials);
     ObjectStore found = folder.claimed() ? awaitStore() : common.s3.open(store.location);
     ObjectStore objects = new MeteredStore(found, common.uploadBytesPerSecond(), metrics);

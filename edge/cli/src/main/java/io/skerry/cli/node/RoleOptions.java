@@ -28,6 +28,20 @@ public interface RoleOptions {
   /** The heap that these settings call for. */
   long heapBytes(boolean small);
 
+  /** The heap in which all its budgets can be full at once. It gets that if there is room. */
+  default long fullHeapBytes() {
+    return heapBytes(false);
+  }
+
+  /** How much of a heap counts for the budgets that are shares of it. */
+  default long sharedBytes(long heapBytes) {
+    return heapBytes;
+  }
+
+  default long bodyBudgetBytes(long heapBytes) {
+    return sharedBytes(heapBytes) / 8;
+  }
+
   /** Room for what outlives collections in a busy node. */
   default long usualLiveBytes() {
     return heapBytes(false) / 8;

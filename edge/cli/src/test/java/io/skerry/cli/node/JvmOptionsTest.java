@@ -45,7 +45,7 @@ class JvmOptionsTest {
   void defaultsShrinkToAContainerAndSettingsThatCannotFitAreRefused() {
     var jvm = new JvmOptions();
     var gateway = new GatewayOptions();
-    assertThat(jvm.fitTo(2816L << 20, gateway)).isEmpty();
+    assertThat(jvm.fitTo(3840L << 20, gateway)).isEmpty();
     assertThat(jvm.fitTo(1536L << 20, gateway)).isPresent();
     assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xmx1024m");
     assertThat(gateway.buffer.bytes()).isEqualTo(256 << 20);
@@ -54,6 +54,23 @@ class JvmOptionsTest {
     storage.writeBuffer = new ByteSize(1L << 30);
     assertThatThrownBy(() -> new JvmOptions().fitTo(2L << 30, storage))
         .hasMessageContainingAll("2048 MiB", "3840 MiB");
+  }
+
+  @Test
+  void aGatewayGetsAHeapForAllItsBudgetsAndThoseDoNotGrowWithIt() {
+    var jvm = new JvmOptions();
+    var gateway = new GatewayOptions();
+    assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xmx3072m");
+    for (long heap : List.of(2L << 30, 3L << 30)) {
+      assertThat(gateway.queryBytes(heap)).isEqualTo(512 << 20);
+      assertThat(gateway.bodyBudgetBytes(heap)).isEqualTo(256 << 20);
+    }
+    assertThat(gateway.queryBytes(4L << 30)).isEqualTo(1 << 30);
+
+    // A smaller buffer would refuse requests that such a container has taken so far.
+    assertThat(jvm.fitTo(2816L << 20, gateway).orElseThrow()).contains("3072");
+    assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xmx2048m");
+    assertThat(gateway.buffer.bytes()).isEqualTo(512 << 20);
   }
 
   private static List<String> flags(RoleOptions role, Machine machine)

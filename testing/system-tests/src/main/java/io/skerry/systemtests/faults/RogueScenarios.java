@@ -25,15 +25,6 @@ final class RogueScenarios {
   /** Longer than retention takes to advance its cutoff. */
   private static final Duration UNTIL_EXPIRY = Duration.ofSeconds(20);
 
-  /** The loader expands {@code $LIB}. Timers keep the true monotonic clock. */
-  private static final List<String> TEN_YEARS_AHEAD =
-      List.of(
-          "env",
-          "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
-          "FAKETIME=+10y",
-          "FAKETIME_DONT_FAKE_MONOTONIC=1",
-          "FAKETIME_FORCE_MONOTONIC_FIX=0");
-
   private final LocalCluster cluster;
   private final Recorder recorder;
   private final NodeScenarios nodes;
@@ -106,7 +97,7 @@ final class RogueScenarios {
   private void wrongClock(String role) throws IOException, InterruptedException {
     NodeProcess node = nodes.victim(role);
     cluster.client().post("/admin/retention?period=5h&grace=1s&confirm=true");
-    List<String> command = new ArrayList<>(TEN_YEARS_AHEAD);
+    List<String> command = new ArrayList<>(NodeProcess.TEN_YEARS_AHEAD);
     command.addAll(node.command());
     node.kill();
     node.startInstead(command);

@@ -14,6 +14,15 @@ import java.util.stream.Stream;
 
 /** One node of a {@link LocalCluster}, across its restarts. */
 public final class NodeProcess {
+  /** A launcher. The loader expands {@code $LIB}. Timers keep the true monotonic clock. */
+  public static final List<String> TEN_YEARS_AHEAD =
+      List.of(
+          "env",
+          "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
+          "FAKETIME=+10y",
+          "FAKETIME_DONT_FAKE_MONOTONIC=1",
+          "FAKETIME_FORCE_MONOTONIC_FIX=0");
+
   private final ClusterFile.Node node;
   private final Path log;
   private final StoreClient client;

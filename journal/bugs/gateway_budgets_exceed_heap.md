@@ -1,0 +1,24 @@
+# A gateway's budgets added up to more than its heap
+
+Found by arithmetic, after [a gateway died of a burst](full_caches_end_gateway.md). No run has filled them all at once.
+
+| Budget of a default gateway | Size | MiB |
+| --- | --- | --: |
+| Unanswered writes | `--gateway-buffer` | 512 |
+| Two queues for parsers, the pool's parsers, the handover, and writes that wait for a count of series | A quarter of it each | 640 |
+| Known labels, and the least that keys' numbers keep | An eighth of it each | 128 |
+| Queries, and copies of regions' summaries | 1.25 times `--query-memory` | 640 |
+| Arriving bodies and long heads | 3/16 of 2 GiB | 384 |
+| One large request, the HTTP threads' parsers, the young generation, and an allowance for connections | 256, 128, 256 and 128 MiB | 768 |
+| In all | | 3,072 |
+
+The heap had 2,048 MiB. The earlier estimate of 2.4 GiB had left out the smaller budgets and the young generation.
+
+**Fix.** The default heap is that sum. The budgets for queries and bodies were shares of the heap, and would have grown with it. They now keep their size until the heap has room for more.
+
+**Not chosen.** Smaller budgets. To fit 2 GiB, the buffer would have to fall to about 100 MiB. A request's rows may take a third of it, so an OpenTelemetry collector's usual batch would be refused for good.
+For the same reason, a container that has room only for the earlier heap keeps its buffer, gets what heap fits, and logs a warning. Its budgets still exceed its heap.
+
+**Test.** `JvmOptionsTest.aGatewayGetsAHeapForAllItsBudgetsAndThoseDoNotGrowWithIt`. It checks the sizes, and would not notice a new budget.
+
+**Cost.** A default gateway takes 1 GiB more. With a `--heap` between 2 and 4 GiB, queries and bodies get up to a third less than before.
