@@ -13,4 +13,4 @@ An earlier owner's may have been refused. It counts only if the remnant also has
 
 **Cost.** That recovery writes up to a segment more.
 
-**What is left,** from reading. An earlier owner's record is not used if the damage took a later claim, or the present owner has written nothing.
+**What is left,** from reading. An earlier owner's record is not used if the damage took a later claim, or the remnant ends before both the log and the next owner's first record.

@@ -9,3 +9,5 @@
 **Fix.** It answers those summonses again once it has read the file. That costs nothing. Holding back the first answer would silence a gateway whose disk hangs.
 
 **Test.** `GatewayWitnessTest.soDoesOneThatIsAskedBeforeItHasReadItsFile`.
+
+The same test found that a damaged file of 1.5 GiB ended the gateway at its start. It now reads at most 1 MiB, which has no test.

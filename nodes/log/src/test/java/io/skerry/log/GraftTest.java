@@ -10,6 +10,8 @@ import io.skerry.log.state.Entry;
 import io.skerry.log.state.Graft;
 import io.skerry.log.state.Patchwork;
 import io.skerry.log.state.Snapshot;
+import io.skerry.log.state.TopicRegions;
+import io.skerry.log.state.TopicState;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.ManifestKey;
@@ -54,6 +56,24 @@ class GraftTest {
 
     assertThat(new Patchwork(List.of(loser, winner)).pieces())
         .containsExactly(piece(1, 1), piece(2, 1), piece(5, 3));
+  }
+
+  @Test
+  void anEarlierOwnersRecordsCountIfTheNextHasCertainlyWrittenNothing() {
+    Entry claim = new Entry(1, new Command.Claim(0, 1, Owner.NONE));
+    TopicState state = new TopicState(TopicRegions.of(CLUSTER, 0), Snapshot.initial(CLUSTER, 0));
+    for (Entry entry :
+        List.of(new Entry(1, new Command.Claim(0, 0, Owner.NONE)), record(1, 1, 1), claim)) {
+      state.apply(entry, TopicState.Effects.NONE);
+    }
+    Graft graft = graft(record(1, 1, 1), claim);
+
+    graft.keepThoseStoredBy(state);
+    assertThat(graft.runs()).hasSize(1);
+
+    state.apply(record(2, 2, 1), TopicState.Effects.NONE);
+    graft.keepThoseStoredBy(state);
+    assertThat(graft.runs()).isEmpty();
   }
 
   private static Patchwork.Piece piece(long index, long term) {

@@ -35,6 +35,7 @@ public final class WitnessFile {
   private static final StoredFormat<Content> FORMAT =
       StoredFormat.of("skerry-witness", 1, Content.class);
   private static final String NAME = "witness";
+  private static final int MAX_BYTES = 1 << 20;
   private static final Duration PATIENCE = Duration.ofMillis(50);
 
   private final NodeContext context;
@@ -135,7 +136,7 @@ public final class WitnessFile {
 
   private List<CommitPoint> read() throws IOException {
     try (DiskFile file = context.disk().open(NAME)) {
-      byte[] bytes = new byte[Math.toIntExact(file.size())];
+      byte[] bytes = new byte[(int) Math.min(file.size(), MAX_BYTES)];
       file.read(0, bytes, 0, bytes.length);
       return FORMAT.decode(new ByteReader(Slice.of(bytes)).readSized()).commits;
     } catch (MalformedException newOrTorn) {

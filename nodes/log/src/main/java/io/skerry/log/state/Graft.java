@@ -78,6 +78,7 @@ public final class Graft {
   }
 
   private final Snapshot base;
+  private final long lastIndex;
   private final Map<Integer, Region> regions = new LinkedHashMap<>();
 
   /** The ids are those of the snapshot's regions, in its order. */
@@ -102,6 +103,7 @@ public final class Graft {
         }
       }
     }
+    lastIndex = last;
     regions.values().forEach(Region::dropRefused);
   }
 
@@ -149,7 +151,9 @@ public final class Graft {
         (id, region) -> {
           RegionState now = state.region(id);
           boolean earlierCount =
-              region.epoch == now.epoch() && !region.awaitsFirst && !region.firstMissed;
+              region.epoch == now.epoch()
+                  && (!region.awaitsFirst || lastIndex >= state.applied().index())
+                  && !region.firstMissed;
           region.entries.headMap(now.checkpoint().sequence(), true).clear();
           region.entries.tailMap(now.nextSequence()).clear();
           region.entries.values().removeIf(it -> it.epoch != now.epoch() && !earlierCount);
