@@ -133,8 +133,9 @@ class RunbookTest {
       cluster.killAll();
       copyLogs(cluster, "", ".latest");
       copyLogs(cluster, ".old", "");
-      // As if the leader's next note had not been due yet.
+      // As if the leader's next note had not been due yet, and the gateway had a new disk.
       Programs.run("rm", "-rf", store.resolve("log/progress").toString());
+      Programs.run("rm", "-rf", cluster.dataDir().resolve("g1").toString());
       cluster.reopen();
       assertThat(cluster.write("a v=9 1500").statusCode()).isEqualTo(204);
       cluster.client().post("/admin/flush");
