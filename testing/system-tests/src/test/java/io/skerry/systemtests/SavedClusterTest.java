@@ -100,6 +100,23 @@ class SavedClusterTest {
   }
 
   @Test
+  void beforeTheFinalizeARestoreStatesNoSpellings() throws Exception {
+    unpack("0.7.0");
+    try (LocalCluster cluster = LocalCluster.start(dir, OPTIONS)) {
+      String url = "--url=" + cluster.url();
+      String backup = dir.resolve("of-spellings").toString();
+      String line = "{'metric':{'__name__':'x_y_z::x','k':'v'},'values':[1],'timestamps':[%d]}";
+      Path file = dir.resolve("lines.jsonl");
+      Files.writeString(file, line.formatted(System.currentTimeMillis()).replace('\'', '"'));
+      Programs.run(Programs.skerry(), "import", url, file.toString());
+      Programs.run(Programs.skerry(), "backup", url, "--to", backup);
+      Programs.run(Programs.skerry(), "restore", url, "--from", backup, "--match", "{k='v'}");
+      Programs.run(Programs.skerry(), "export", url, "{k='v'}", "-o", file.toString());
+      assertThat(Files.readAllLines(file)).singleElement().asString().contains("x_y_z::x");
+    }
+  }
+
+  @Test
   void aDeleteKnowsOfAFinalizeThatDiedHalfway() throws Exception {
     unpack("0.7.0");
     try (LocalCluster cluster = LocalCluster.start(dir, OPTIONS);

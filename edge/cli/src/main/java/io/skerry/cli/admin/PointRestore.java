@@ -78,7 +78,11 @@ final class PointRestore implements Closeable {
 
   /** Returns the number of series. */
   static long copy(
-      BackupScan scan, List<Selection> selections, ClusterSettings receiver, Importer importer)
+      BackupScan scan,
+      List<Selection> selections,
+      ClusterSettings receiver,
+      int formatLevel,
+      Importer importer)
       throws IOException {
     long intervalMillis = scan.backup().settings().get(Replicas.INTERVAL);
     if (scan.mayGiveCopies(selections) && intervalMillis > receiver.get(Replicas.INTERVAL)) {
@@ -91,7 +95,7 @@ final class PointRestore implements Closeable {
             selections,
             receiver.get(Retention.SETTING).visible(),
             new CopyThreads(),
-            () -> new Batches(importer, ReplicaFilters.of(receiver).label()));
+            () -> new Batches(importer, ReplicaFilters.of(receiver).label(), formatLevel));
     importer.finish();
     return series;
   }
@@ -112,7 +116,11 @@ final class PointRestore implements Closeable {
     private final Importer importer;
     private final ExactLines lines;
 
-    Batches(Importer importer, String receiversLabel) {
+    /** Before the finalize a gateway may refuse them. */
+    private final boolean statesSpellings;
+
+    Batches(Importer importer, String receiversLabel, int formatLevel) {
+      statesSpellings = formatLevel >= Spelling.LEVEL;
       lines = new ExactLines(true, receiversLabel);
       lines.addressTo(receiversLabel);
       this.importer = importer;
@@ -120,7 +128,8 @@ final class PointRestore implements Closeable {
 
     @Override
     public void add(SeriesKey key, Points part) throws IOException {
-      lines.add(key, Spelling.measurement(key.spelling(), key.metric()), part);
+      lines.add(
+          key, statesSpellings ? Spelling.measurement(key.spelling(), key.metric()) : "", part);
       if (lines.bytes() >= BATCH_BYTES) {
         finish();
       }

@@ -128,11 +128,12 @@ public final class RestoreCommand extends AdminCommand {
       List<Selection> copies =
           PointRestore.onReplicas(selections, scan.backup().settings(), settings);
       erasures.learn(scan.erasures(), client, s3, receiver);
+      int level = client.get(admin + "/upgrade").path("format_level").asInt(0);
       long series;
       try {
         series =
             withProgress(
-                () -> PointRestore.copy(scan, copies, settings, importer),
+                () -> PointRestore.copy(scan, copies, settings, level, importer),
                 () -> "restored %,d points".formatted(importer.stored()));
       } catch (IOException | MalformedException failure) {
         throw new IOException(

@@ -1,0 +1,38 @@
+"""No one request or sender stops the others (P8).
+
+A db has 10,000 hosts with 40 fields. ONE line of that db spells those names in the other way, and clashes with no series.
+Each listing of metric names, as Grafana sends it, then looks up all 400,000 series. --control leaves that line out.
+"""
+import time
+from lib import CONTROL, Cluster, ms, req, until, verdict
+
+HOSTS, FIELDS = 10_000, 40
+c = Cluster(n=(3, 1, 1, 1), regions=1, opts={'c': '--balance off'})
+at = ms()
+
+
+def write(lines):
+    assert until(lambda: c.write('\n'.join(lines))[0] == 204, 60)
+
+
+def scrape(n):
+    fields = ','.join(f'usage_f{f}={n}' for f in range(FIELDS))
+    for first in range(0, HOSTS, 2000):
+        write([f'cpu,host=h{h},rack=r{h % 10} {fields} {at + n}' for h in range(first, first + 2000)])
+
+
+def listing():
+    start = time.time()
+    assert req(c.http('g1'), 'GET', '/api/v1/label/__name__/values', timeout=130)[0] == 200
+    return time.time() - start
+
+
+listing()
+scrape(0)
+usual = min(listing() for _ in range(5))
+assert c.post('/admin/flush')[0] == 200
+if not CONTROL:
+    write(['cpu_usage ' + ','.join(f'f{f}=1' for f in range(FIELDS)) + f' {at}'])
+scrape(1)
+seconds = min(listing() for _ in range(3))
+verdict(seconds > max(.1, 5 * usual), f'the quickest listing took {seconds:.2f} s, and before {usual:.2f} s')
