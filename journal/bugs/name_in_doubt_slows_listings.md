@@ -6,3 +6,5 @@ The first listing of names took 11 to 27 s, for under a second before. Writing a
 **Cause.** A listing without matchers, and each flush, decide every series in doubt. A name never leaves doubt.
 
 **Left to try.** Keeping the few keys of the rarer spelling, and doubting only those until that list is full. A purge must then be able to reach it.
+
+**Test.** The script `name_in_doubt_slows_listings`, at a fifth of that size.
