@@ -2,7 +2,11 @@ package io.skerry.lsm.scan;
 
 import io.skerry.lsm.coding.IntList;
 import io.skerry.series.Points;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -24,6 +28,27 @@ final class Skew {
   private final Points copy;
   private final Points shown;
   private final BitSet resets = new BitSet();
+
+  /** Those of the latest gap, by whether their index is odd. All its points ask about them. */
+  private final Edge[] edges = {new Edge(-2), new Edge(-1)};
+
+  /** What is known of a shown point's place among the copy's. */
+  private static final class Edge {
+    final int index;
+    final Map<Guess, List<Stray>> strays = new HashMap<>();
+    int askedBy = -1;
+    int place;
+
+    Edge(int index) {
+      this.index = index;
+    }
+  }
+
+  /** The times by the copy's clock between which a shown point was taken, give or take steps. */
+  private record Guess(long fromNanos, long toNanos, int slackSteps) {}
+
+  /** A shown point whose value the copy does not pass in the steps where a guess expects it. */
+  private record Stray(int index, int firstStep, int lastStep) {}
 
   Skew(ReplicaChoice choice, Points copy, Points shown) {
     this.choice = choice;
@@ -61,10 +86,11 @@ final class Skew {
     int far = placeOf(direction > 0 ? next - 1 : next, at);
     int first = direction > 0 ? Math.max(at, far + 1) : near + 1;
     int last = direction > 0 ? near : far < 0 ? at : Math.min(at, far);
+    int end = isStepInReach(last, at) ? last + 1 : last;
     IntList turns = new IntList();
-    for (int reset = resets.nextSetBit(first); reset >= 0 && reset <= last + 1; ) {
+    for (int reset = resets.nextSetBit(first); reset >= 0 && reset <= end; ) {
       int following = resets.nextSetBit(reset + 1);
-      int top = following < 0 || following > last + 1 ? last + 1 : following - 1;
+      int top = following < 0 || following > end ? end : following - 1;
       if (reset > first) {
         turns.add(reset - 1);
       }
@@ -113,6 +139,18 @@ final class Skew {
    * which both replicas' values are those of one counter. It is sought only beside a reset.
    */
   private int placeOf(int edge, int at) {
+    if (edges[edge & 1].index != edge) {
+      edges[edge & 1] = new Edge(edge);
+    }
+    Edge known = edges[edge & 1];
+    if (known.askedBy != at) {
+      known.askedBy = at;
+      known.place = seekPlace(edge, at);
+    }
+    return known.place;
+  }
+
+  private int seekPlace(int edge, int at) {
     long nanos = copy.timestamps()[at];
     int reset = resets.nextSetBit(Math.max(0, at - SAMPLES));
     while (reset >= 0 && reset <= at + SAMPLES && !isStepInReach(reset - 1, at)) {
@@ -128,14 +166,14 @@ final class Skew {
     long edgeNanos = shown.timestamps()[edge];
     // In a gap of the copy's own, the counter may have had any value.
     if (isStepInReach(byTime, at)
-        && !isWatched(byTime, at)
+        && !(isWatched(byTime) && isStepInReach(byTime - 1, at) && isStepInReach(byTime + 1, at))
         && IntStream.of(byTime - 1, byTime + 1)
             .noneMatch(
                 step ->
                     isStepInReach(step, at)
                         && !resets.get(step + 1)
                         && passes(step, shown.number(edge)))
-        && agree(edge, new Guess(edgeNanos, edgeNanos, 0, STRAYS), at)) {
+        && agree(edge, new Guess(edgeNanos, edgeNanos, 0), STRAYS, at)) {
       return byTime;
     }
     for (int tried = 0; tried <= 2 * SAMPLES; tried++) {
@@ -144,7 +182,8 @@ final class Skew {
         int strays = Math.abs(place - byTime) <= 1 ? STRAYS : 0;
         if (agree(
             edge,
-            new Guess(copy.timestamps()[place], copy.timestamps()[place + 1], 1, strays),
+            new Guess(copy.timestamps()[place], copy.timestamps()[place + 1], 1),
+            strays,
             at)) {
           return place;
         }
@@ -153,35 +192,64 @@ final class Skew {
     return -1;
   }
 
-  /**
-   * The times by the copy's clock between which a shown point was taken, and the errors allowed.
-   */
-  private record Guess(long fromNanos, long toNanos, int slackSteps, int straysMax) {}
-
   /** Whether the copy passes the values around a shown point when a guess says that it should. */
-  private boolean agree(int edge, Guess guess, int at) {
+  private boolean agree(int edge, Guess guess, int straysMax, int at) {
     int strays = 0;
-    for (int each = edge - WITNESSES; each <= edge + WITNESSES; each++) {
-      if (isNumberInReach(shown, each, copy.timestamps()[at])) {
-        long later = shown.timestamps()[each] - shown.timestamps()[edge];
-        int step = Timelines.firstFrom(copy, guess.fromNanos + later) - 1 - guess.slackSteps;
-        int last = Timelines.firstFrom(copy, guess.toNanos + later) - 1 + guess.slackSteps;
-        while (step <= last && isWatched(step, at) && !passes(step, shown.number(each))) {
-          step++;
-        }
-        if (step > last && ++strays > guess.straysMax) {
-          return false;
-        }
+    for (Stray stray : edges[edge & 1].strays.computeIfAbsent(guess, _ -> straysOf(edge, guess))) {
+      if (isNumberInReach(shown, stray.index, copy.timestamps()[at])
+          && isStepInReach(stray.firstStep - 1, at)
+          && isStepInReach(stray.lastStep + 1, at)
+          && ++strays > straysMax) {
+        return false;
       }
     }
     return true;
   }
 
-  /** In a longer step than those beside it, the copy may have missed any number of resets. */
-  private boolean isWatched(int step, int at) {
+  /** At any distance, since each of a gap's points has another reach. */
+  private List<Stray> straysOf(int edge, Guess guess) {
+    List<Stray> strays = new ArrayList<>();
+    int from = 0;
+    int to = 0;
+    int end = Math.min(shown.size(), edge + WITNESSES + 1);
+    for (int each = Math.max(0, edge - WITNESSES); each < end; each++) {
+      long later = shown.timestamps()[each] - shown.timestamps()[edge];
+      from = firstFrom(guess.fromNanos + later, from);
+      to = firstFrom(guess.toNanos + later, to);
+      int first = from - 1 - guess.slackSteps;
+      int last = to - 1 + guess.slackSteps;
+      int step = first;
+      while (step <= last
+          && isNumber(shown, each)
+          && isWatched(step)
+          && !passes(step, shown.number(each))) {
+        step++;
+      }
+      if (step > last) {
+        strays.add(new Stray(each, first, last));
+      }
+    }
+    return strays;
+  }
+
+  /** The copy's first point that is not before a time, which is mostly just after a known one. */
+  private int firstFrom(long nanos, int known) {
     long[] times = copy.timestamps();
-    return isStepInReach(step - 1, at)
-        && isStepInReach(step + 1, at)
+    for (int at = Math.max(1, known); at < Math.min(copy.size(), known + 4); at++) {
+      if (times[at - 1] < nanos && nanos <= times[at]) {
+        return at;
+      }
+    }
+    return Timelines.firstFrom(copy, nanos);
+  }
+
+  /** In a longer step than those beside it, the copy may have missed any number of resets. */
+  private boolean isWatched(int step) {
+    long[] times = copy.timestamps();
+    return isNumber(copy, step - 1)
+        && isNumber(copy, step)
+        && isNumber(copy, step + 1)
+        && isNumber(copy, step + 2)
         && times[step + 1] - times[step]
             < 2 * Math.min(times[step] - times[step - 1], times[step + 2] - times[step + 1]);
   }
@@ -216,6 +284,10 @@ final class Skew {
   }
 
   private boolean isNumberInReach(Points points, int at, long nanos) {
-    return choice.isInReach(points, at, nanos) && points.kinds()[at] != Points.STRING;
+    return choice.isInReach(points, at, nanos) && isNumber(points, at);
+  }
+
+  private static boolean isNumber(Points points, int at) {
+    return at >= 0 && at < points.size() && points.kinds()[at] != Points.STRING;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.series.Points;
 import io.skerry.series.Selection.Use;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -84,6 +85,59 @@ class ReplicaChoiceTest {
           .as("skew %d, gap to %d, starts %s", skew, gapEnd, starts)
           .isBetween(5985.0 - 90, 5985.0 + 60);
     }
+  }
+
+  @Test
+  void aRestartWhileTheFirstReplicaIsStillDownHidesNoSample() {
+    IntUnaryOperator counter = at -> at < 640 ? 1000 + at : at - 640;
+    Points a = points(every(15, 0, 600), counter);
+    for (int now = 600; now < 1200; now += 15) {
+      Points b = points(every(15, 3, now), counter);
+      assertThat(seconds(join(Use.COUNTERS, new Points(), a, b))).hasSize(now / 15);
+    }
+  }
+
+  /** The copies begin, pause, restart and end anywhere. */
+  @Test
+  void nothingBeyondTheReachBearsOnACounter() {
+    Random random = new Random(1);
+    var choice = new ReplicaChoice(300 * SECOND, Use.COUNTERS);
+    for (int round = 0; round < 2000; round++) {
+      int life = random.nextInt(20, 900);
+      List<Points> copies = new ArrayList<>(List.of(new Points()));
+      for (int skew : new int[] {0, random.nextInt(100)}) {
+        int pause = random.nextInt(1200);
+        int back = pause + random.nextInt(400);
+        IntStream times = every(15, random.nextInt(400), random.nextInt(400, 1500));
+        copies.add(points(times.filter(at -> at < pause || at > back), at -> (at + skew) % life));
+      }
+      for (long nanos : Arrays.copyOf(copies.getLast().timestamps(), copies.getLast().size())) {
+        List<Points> near =
+            copies.stream()
+                .map(copy -> Timelines.only(copy, at -> choice.isInReach(copy, at, nanos)))
+                .toList();
+        Points ofAll = choice.join(MARKS, copies, nanos, nanos);
+        Points ofNear = choice.join(MARKS, near, nanos, nanos);
+        assertThat(Arrays.copyOf(ofNear.values(), ofNear.size()))
+            .isEqualTo(Arrays.copyOf(ofAll.values(), ofAll.size()));
+      }
+    }
+  }
+
+  @Test
+  void manyResetsBesideGapsTakeLittleMoreCpuThanNone() {
+    var threads = ManagementFactory.getThreadMXBean();
+    long[] least = {Long.MAX_VALUE, Long.MAX_VALUE};
+    for (int round = 0; round < 400; round++) {
+      int life = round % 2 == 0 ? 100_000 : 900;
+      Points a = points(every(15, 0, 86_400).filter(at -> at % 1200 < 600), at -> at % life);
+      Points b = points(every(15, 3, 86_400), at -> at % life);
+      long start = threads.getCurrentThreadCpuTime();
+      int size = join(Use.COUNTERS, new Points(), a, b).size();
+      least[round % 2] = Math.min(least[round % 2], threads.getCurrentThreadCpuTime() - start);
+      assertThat(size).isEqualTo(b.size());
+    }
+    assertThat(least[1]).isLessThan(10 * least[0]);
   }
 
   @Test
