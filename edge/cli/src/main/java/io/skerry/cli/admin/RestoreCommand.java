@@ -128,7 +128,7 @@ public final class RestoreCommand extends AdminCommand {
       List<Selection> copies =
           PointRestore.onReplicas(selections, scan.backup().settings(), settings);
       erasures.learn(scan.erasures(), client, s3, receiver);
-      int level = client.get(admin + "/upgrade").path("format_level").asInt(0);
+      int level = new LevelStore(receiver).level();
       long series;
       try {
         series =
