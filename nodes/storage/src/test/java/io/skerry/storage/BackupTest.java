@@ -530,9 +530,32 @@ class BackupTest {
     assertThat(afterwards.unreadPages()).isEmpty();
   }
 
+  @Test
+  void aLostAuditPageIsStillMissedAfterRestores() throws IOException {
+    backUp(source);
+    String page = AuditLog.store(source, new AuditLog.Page(List.of(AuditLine.ofPurge(7, 8, ""))));
+    SettingsStore.update(
+        source, old -> old.with(AuditLog.RECENT, new AuditLog.Page(List.of(), page)));
+    source.delete(page);
+    new LevelStore(source).format(new Levels(AuditLog.CHAINED_LEVEL, AuditLog.CHAINED_LEVEL));
+    restore(source);
+
+    SimStore third = emptyStore();
+    var again =
+        new Restore(new Copier(restored, third, Workforce.SERIAL), OptionalLong.empty(), false);
+    assertThat(again.erasures().unreadPages()).isEmpty();
+    again.run("third", rig.world.cluster().founders());
+
+    for (SimStore successor : List.of(restored, third)) {
+      LaterErasures erasures = erasuresSince(1);
+      erasures.learnFrom(successor);
+      assertThat(erasures.unreadPages()).containsExactly(page);
+    }
+  }
+
   private LaterErasures erasuresSince(int backup) throws IOException {
     return new Restore(
-            new Copier(backups, restored, Workforce.SERIAL), OptionalLong.of(backup), false)
+            new Copier(backups, emptyStore(), Workforce.SERIAL), OptionalLong.of(backup), false)
         .erasures();
   }
 

@@ -68,6 +68,13 @@ public final class AuditLog {
    */
   public static final Setting<String> MASKED_IN = Setting.of("audit-masked-in", String.class, "");
 
+  /** The keys of earlier clusters' pages that a restore could not hand on. */
+  @Since(CHAINED_LEVEL)
+  public record Gaps(List<String> pages) {}
+
+  public static final Setting<Gaps> GAPS =
+      Setting.of("audit-gaps", Gaps.class, new Gaps(List.of()));
+
   private static final int PAGES_PER_READ = 64;
   private static final int FULL_PAGE_BYTES = 1 << 20;
 

@@ -1,6 +1,7 @@
 package io.skerry.storage.backup;
 
 import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
@@ -59,6 +60,10 @@ public final class LaterErasures {
   private final Set<String> ownPages = new HashSet<>();
 
   private final Set<String> foreignPages = new HashSet<>();
+
+  /** Those that the copied cluster began without. No restore of it needs them. */
+  private final Set<String> ownGaps = new HashSet<>();
+
   private Set<Long> undone = Set.of();
 
   /** The deletes up to {@code afterId} had finished when the copy began, so none is later. */
@@ -85,11 +90,12 @@ public final class LaterErasures {
             latest,
             backup.startedMillis(),
             backup.settings().get(Deletes.SETTING).lastId());
-    erasures.own.addAll(erasures.read(backups, erasures.ownPages));
+    erasures.own.addAll(erasures.read(backups, erasures.ownPages, erasures.ownGaps));
     // The newest lines are in the settings, which a store of backups has in its catalogs.
     AuditLog.Page newest = latest.settings().get(AuditLog.RECENT);
     erasures.own.addAll(newest.withPatternsMasked().lines());
     erasures.ownPages.add(newest.previous());
+    erasures.ownGaps.addAll(latest.settings().get(AuditLog.GAPS).pages());
     erasures.knownPages.addAll(latest.auditPages());
     erasures.ownPages.addAll(LostPages.notedIn(backups));
     return erasures;
@@ -112,7 +118,7 @@ public final class LaterErasures {
   /** Takes in the audit log of a cluster's own store, which may be the one that was copied. */
   public void learnFrom(ObjectStore cluster) throws IOException {
     if (latest == null ? hasSameId(cluster) : latest.isTakenFrom(cluster)) {
-      own.addAll(read(cluster, ownPages));
+      own.addAll(read(cluster, ownPages, ownGaps));
     } else {
       learnFromAnother(cluster);
     }
@@ -120,7 +126,7 @@ public final class LaterErasures {
 
   /** The same for another cluster, or for a copy, which has its own later deletes. */
   public void learnFromAnother(ObjectStore cluster) throws IOException {
-    List<AuditLine> lines = read(cluster, foreignPages);
+    List<AuditLine> lines = read(cluster, foreignPages, foreignPages);
     Set<AuditLine> erasures = Set.copyOf(AuditLog.erasuresAmong(lines));
     boolean isCopy = hasSameId(cluster);
     boolean since = false;
@@ -179,10 +185,14 @@ public final class LaterErasures {
    * By id. It goes on past a damaged page, of which another store may have a sound copy.
    *
    * @param named gets the keys that its pages name as their previous ones
+   * @param gaps gets those that its cluster began without
    */
-  private List<AuditLine> read(ObjectStore store, Set<String> named) throws IOException {
+  private List<AuditLine> read(ObjectStore store, Set<String> named, Set<String> gaps)
+      throws IOException {
+    ClusterSettings settings = SettingsStore.load(store);
+    gaps.addAll(settings.get(AuditLog.GAPS).pages());
     List<AuditLog.Page> pages = new ArrayList<>();
-    pages.add(SettingsStore.load(store).get(AuditLog.RECENT));
+    pages.add(settings.get(AuditLog.RECENT));
     for (String key : AuditLog.pages(store)) {
       try {
         pages.add(AuditLog.pageAt(store, key));
@@ -204,11 +214,22 @@ public final class LaterErasures {
   public List<String> unreadPages() {
     Set<String> needed = new TreeSet<>(knownPages);
     Stream.concat(ownPages.stream(), foreignPages.stream())
-        .filter(page -> !page.isEmpty())
+        .filter(page -> !page.isEmpty() && !ownGaps.contains(page))
         .filter(page -> !ownPages.contains(page) || AuditLog.lastIdOf(page) > afterId)
         .forEach(needed::add);
     needed.removeAll(soundPages);
     return List.copyOf(needed);
+  }
+
+  /** All pages with no sound copy. An older backup may need one that this restore does not. */
+  AuditLog.Gaps gaps() {
+    return new AuditLog.Gaps(
+        Stream.of(knownPages, ownPages, foreignPages, ownGaps)
+            .flatMap(Set::stream)
+            .filter(page -> !page.isEmpty() && !soundPages.contains(page))
+            .distinct()
+            .sorted()
+            .toList());
   }
 
   private NavigableMap<Long, AuditLine> ownErasures() {

@@ -167,10 +167,7 @@ public final class Restore {
             manifests,
             settings,
             erasures.deletesFor(cluster, listed, draft, manifests, copier.workforce()));
-    AuditLog.Page recent = placed.get(AuditLog.RECENT);
-    AuditLog.Page chained = recent.after(erasures.storeIn(draft, listed.lastId(), level), level);
-    ClusterSettings audited =
-        chained.equals(recent) ? placed : placed.with(AuditLog.RECENT, chained);
+    ClusterSettings audited = handOnAudit(placed, listed.lastId(), level);
     SettingsStore.update(
         draft,
         _ -> audited.has(Splits.SETTING) ? audited.with(Splits.SETTING, layout.splits()) : audited);
@@ -190,6 +187,18 @@ public final class Restore {
     }
     copier.progress().finish(layout);
     return cluster;
+  }
+
+  private ClusterSettings handOnAudit(ClusterSettings settings, long lastId, int level)
+      throws IOException {
+    AuditLog.Page recent = settings.get(AuditLog.RECENT);
+    AuditLog.Page chained = recent.after(erasures.storeIn(draft, lastId, level), level);
+    ClusterSettings audited =
+        chained.equals(recent) ? settings : settings.with(AuditLog.RECENT, chained);
+    AuditLog.Gaps gaps = erasures.gaps();
+    return level < AuditLog.CHAINED_LEVEL || gaps.equals(settings.get(AuditLog.GAPS))
+        ? audited
+        : audited.with(AuditLog.GAPS, gaps);
   }
 
   /** How far each region has come back, after a run from a cluster's own store. */
