@@ -13,8 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,14 +23,11 @@ import org.slf4j.LoggerFactory;
 final class AuditApi {
   private static final Logger LOG = LoggerFactory.getLogger(AuditApi.class);
   private static final Duration DEFAULT_PERIOD = Duration.ofDays(30);
-  private static final Duration WAIT_FOR_TURN = Duration.ofMinutes(1);
-
-  private static final int WAITING_MAX = 64;
 
   private final NodeContext context;
 
   /** A page can have megabytes, and is charged to no budget. */
-  private final Semaphore turn = new Semaphore(1, true);
+  private final AuditTurns turns = new AuditTurns();
 
   AuditApi(NodeContext context) {
     this.context = context;
@@ -76,17 +72,14 @@ final class AuditApi {
 
   private void readInTurn(HttpExchange exchange, Reader reader) {
     try {
-      if (turn.getQueueLength() >= WAITING_MAX
-          || !turn.tryAcquire(WAIT_FOR_TURN.toSeconds(), TimeUnit.SECONDS)) {
+      AuditTurns.Read read =
+          () -> {
+            if (!exchange.clientLeft()) {
+              reader.run(context.store());
+            }
+          };
+      if (!turns.run(Objects.requireNonNullElse(exchange.caller().db(), ""), read)) {
         exchange.fail(503, "other requests are reading the audit; try again later");
-        return;
-      }
-      try {
-        if (!exchange.clientLeft()) {
-          reader.run(context.store());
-        }
-      } finally {
-        turn.release();
       }
     } catch (IOException | InterruptedException | RuntimeException failure) {
       // An answer that has begun can only break off.
