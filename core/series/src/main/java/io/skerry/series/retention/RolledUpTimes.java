@@ -1,11 +1,14 @@
 package io.skerry.series.retention;
 
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -84,6 +87,46 @@ public final class RolledUpTimes {
         .filter(each -> each.getValue() > fromNanos)
         .map(each -> new Reach(each.getKey(), each.getValue()))
         .toList();
+  }
+
+  /** Lists the values that a label has among a selection's stored series. */
+  public interface StoredValues {
+    Collection<String> of(String label) throws IOException;
+  }
+
+  /** The labels for which a selection has a pattern, and a former rule only digests. */
+  public List<String> labelsInDoubt(Selection read) {
+    return read.matchers().stream()
+        .filter(matcher -> matcher.requiredValues() == null)
+        .map(Matcher::name)
+        .distinct()
+        .filter(this::isMasked)
+        .toList();
+  }
+
+  private boolean isMasked(String label) {
+    return policies.stream()
+        .flatMap(policy -> policy.rules().stream())
+        .flatMap(rule -> rule.selector().masked().stream())
+        .flatMap(masked -> masked.selector().conditions().stream())
+        .anyMatch(masked -> masked.condition().label().equals(label));
+  }
+
+  /** Whether a selection may meet rollups, going by the stored values of its labels in doubt. */
+  public boolean mayBeMetBy(Selection read, StoredValues stored) throws IOException {
+    List<Matcher> listed = new ArrayList<>();
+    for (String label : labelsInDoubt(read)) {
+      List<String> values = new ArrayList<>(stored.of(label));
+      if (read.matchers().stream()
+          .allMatch(each -> !each.name().equals(label) || each.matchesEmpty())) {
+        values.add("");
+      }
+      if (values.isEmpty()) {
+        return false;
+      }
+      listed.add(Matcher.anyOf(label, values));
+    }
+    return !within(read.and(listed)).isEmpty();
   }
 
   /** Every resolution that a rule has, or that files may have, ascending. */

@@ -8,6 +8,7 @@ import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,6 +84,25 @@ class LapsesTest {
       }
     }
     assertThat(closed).isGreaterThan(1_000);
+  }
+
+  @Test
+  void storedValuesTellWhetherAPatternMeetsAMaskedRule() throws IOException {
+    var hourly = new RollupPeriods(List.of(new RollupPeriods.Kept(HOUR, 700 * DAY)));
+    Policy policy =
+        Policy.KEEP_ALL.withRule(Selector.of(List.of(Matcher.equal("site", "oslo"))), DAY, hourly);
+    var former = new FormerRollups(List.of(new FormerRollups.Former(List.of(policy), START)));
+    var times =
+        new RolledUpTimes(
+            FormerRollups.maskingRemovedRules(
+                settings.with(FormerRollups.SETTING, former), "salt"));
+    Selection pattern = Selection.of(new Matcher(Matcher.Type.REGEX, "site", "o.*"));
+
+    assertThat(times.mayBeMetBy(pattern, _ -> List.of("odda"))).isFalse();
+    assertThat(times.mayBeMetBy(pattern, _ -> List.of())).isFalse();
+    assertThat(times.mayBeMetBy(pattern, _ -> List.of("odda", "oslo"))).isTrue();
+    assertThat(times.mayBeMetBy(Selection.of(Matcher.equal("db", "grid")), _ -> List.of()))
+        .isTrue();
   }
 
   @Test

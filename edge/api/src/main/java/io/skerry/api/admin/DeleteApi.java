@@ -24,7 +24,6 @@ import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.AuditSearch;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
-import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
 import java.time.Instant;
@@ -79,10 +78,20 @@ record DeleteApi(
     List<ReadTask.Filter> filters = selection(exchange);
     if (RemovalParameters.isDryRun(exchange)) {
       reads.inspect(exchange, true, points -> count(filters, points, exchange));
-    } else if (isDoubtful(filters)) {
+      return;
+    }
+    var rollups = new ReplicaRollups(filters, settings.get());
+    if (isDoubtful(filters) || rollups.needsValues()) {
       reads.inspect(exchange, false, points -> checkAndDelete(filters, 0, points, exchange));
     } else {
-      controller.accept(request(filters, 0, exchange), exchange);
+      AdminRequest request = request(filters, 0, exchange);
+      rollups
+          .objection()
+          .ifPresent(
+              text -> {
+                throw new HttpException(400, text);
+              });
+      controller.accept(request, exchange);
     }
   }
 
@@ -95,6 +104,12 @@ record DeleteApi(
       List<ReadTask.Filter> filters, int spelling, StoredPoints points, HttpExchange exchange)
       throws IOException {
     AdminRequest request = request(filters, spelling, exchange);
+    new ReplicaRollups(filters, settings.get())
+        .objection(points)
+        .ifPresent(
+            text -> {
+              throw QueryException.badRequest(text);
+            });
     if (isDoubtful(filters) && new LevelStore(context.store()).firstLevel() < LABELS_NOTED_LEVEL) {
       for (ReadTask.Filter filter : filters) {
         Optional<String> objection =
@@ -170,17 +185,6 @@ record DeleteApi(
       }
     }
     ReplicaFilters replicas = ReplicaFilters.of(inForce);
-
-    var rolledUp = new RolledUpTimes(inForce);
-    if (asked.stream()
-        .anyMatch(
-            each ->
-                replicas.isNamedBy(List.of(each)) && !rolledUp.within(each.compile()).isEmpty())) {
-      throw new HttpException(
-          400,
-          "points before %s may be rolled up, and a rollup is of no one replica; give a later start, or no matcher on %s"
-              .formatted(time(rolledUp.latestNanos()), replicas.label()));
-    }
     List<ReadTask.Filter> filters = replicas.each(asked);
     Deletion deletion =
         new Deletion(

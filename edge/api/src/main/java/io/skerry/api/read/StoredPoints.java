@@ -82,6 +82,14 @@ public final class StoredPoints {
     return values.isEmpty() || hasPoint(filters) ? values : new TreeSet<>();
   }
 
+  /** The values of a label among a filter's series, whatever their times. */
+  public SortedSet<String> allValues(ReadTask.Filter filter, String label) throws IOException {
+    var listing =
+        new ReadTask.ListLabels(
+            List.of(filter.between(Long.MIN_VALUE, Long.MAX_VALUE)), Optional.of(label), 0);
+    return Chunks.readTexts(request.fetch(listing), request.budget());
+  }
+
   /** The replicas that sent those of a filter's series which lack a label. */
   public SortedSet<String> replicasWithout(String label, ReadTask.Filter filter)
       throws IOException {
