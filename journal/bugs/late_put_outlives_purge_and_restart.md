@@ -13,7 +13,7 @@ After a crash the upload may be there at the first listing. That look takes what
 
 **Test.** `ErasureTest.aFormerLeadersUploadThatLandsAfterThePurgeGoesWithinSeconds`, while the leader is down, after a failover and after a split. It also checks that replaced files stay for their readers.
 
-**Cost.** At most 180 listings for each such region, and as many for each of its ancestors. After a crash, a follower's read of a file that was replaced over `--deletion-delay` ago can fail sooner.
+**Cost.** At most 180 listings for each such region, and as many for each of its ancestors. At first it also [broke slow exports](failover_after_purge_breaks_export.md).
 
 **A first mistake.** Looks were compared only with each other. A repeated upload has the key of the file that the purge deleted, and if both fell between two looks, nothing seemed to have arrived.
 `ErasedLabelTest` found that. A look now also goes by the purge's last listing.

@@ -169,6 +169,33 @@ class PurgeTest {
     assertThat(rig.storedObjects(0)).doesNotContain(replaced);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"s1", "s3"})
+  void aFailoverAfterAPurgeLeavesALaterReaderItsFiles(String heir) {
+    Duration delay = Duration.ofMinutes(5);
+    rig = new Rig(3, 1, Rig.UNSETTLED.withDeletionDelay(delay));
+    rig.write(0, 5, 100);
+    rig.flush(0);
+    purgePadding(rig.node("s1").services().loop().wallMillis(), List.of("s1", "s2", "s3"));
+    List<String> read = rig.manifest(0).files().stream().map(FileInfo::name).toList();
+    assertThat(rig.pin("s1", 0, false)).isPresent();
+    rig.move(0, "s2");
+    for (int flushes = 0; rig.listedObjects(0).containsAll(read); flushes++) {
+      assertThat(flushes).isLessThan(200);
+      rig.write(0, 2, 0);
+      rig.flush(0);
+    }
+    rig.world.runFor(delay.multipliedBy(2));
+    assertThat(rig.storedObjects(0)).containsAll(read);
+
+    rig.host("s2").kill();
+    rig.lead(heir, 0);
+    rig.write(0, 2, 0);
+    rig.flush(0);
+    rig.world.runFor(delay.multipliedBy(3));
+    assertThat(rig.storedObjects(0)).as("after the failover").containsAll(read);
+  }
+
   @Test
   void aNodeThatIsShortOfMemoryPurges() {
     rig.write(0, 5, 100);
@@ -289,13 +316,19 @@ class PurgeTest {
   }
 
   private void purgePadding() {
+    purgePadding(7, List.of("s1"));
+  }
+
+  private void purgePadding(long id, List<String> told) {
     Selector padding = Selector.of(List.of(Matcher.metric("padding")));
     Deletion deletion = new Deletion(List.of(padding), Long.MIN_VALUE, Long.MAX_VALUE);
-    Deletes deletes = Deletes.NONE.with(1, 7, deletion, Deletes.Reach.EVERYWHERE).purging(true);
+    Deletes deletes = Deletes.NONE.with(1, id, deletion, Deletes.Reach.EVERYWHERE).purging(true);
     ClusterSettings settings = ClusterSettings.NONE.with(Deletes.SETTING, deletes);
     StorageNode leader = rig.node("s1");
-    rig.host("s1").post(() -> leader.services().removals().update(settings));
-    repeatUntil("s1", () -> leader.deleter().survey().regions().getFirst().purgedThrough() == 7);
+    for (String node : told) {
+      rig.host(node).post(() -> rig.node(node).services().removals().update(settings));
+    }
+    repeatUntil("s1", () -> leader.deleter().survey().regions().getFirst().purgedThrough() == id);
   }
 
   /** Runs a step on a node's loop, as the controller's messages would. */

@@ -102,7 +102,11 @@ public final class Janitor {
 
   public void onOpened(Checkpointer region, boolean afterFailure) {
     if (region.epoch() > 1 || services.lineage().isChild(region.region())) {
-      watches.add(new LateArrivals(region, afterFailure, services, this));
+      var watch = new LateArrivals(region, afterFailure, services, this);
+      if (watch.awaitsReaders()) {
+        watch.onStillRead(snapshots.filesInUse());
+      }
+      watches.add(watch);
     }
   }
 
@@ -127,6 +131,7 @@ public final class Janitor {
 
   /** Gives a reader on another node a whole delay again, unless a purge waits for the object. */
   public void spare(List<String> keys) {
+    watches.stream().filter(LateArrivals::awaitsReaders).forEach(watch -> watch.onStillRead(keys));
     keys.stream()
         .filter(key -> willDelete(key) && !overdue.contains(key))
         .forEach(key -> dueNanos.putLast(key, afterDelay()));

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +51,7 @@ final class LateArrivals {
   private final @Nullable Opening unwatched;
 
   private final List<String> toHasten = new ArrayList<>();
+  private final Set<String> stillRead = new HashSet<>();
   private Map<Integer, Set<String>> known = Map.of();
 
   /** What a purge's latest listing showed, until a look has gone by it. */
@@ -79,7 +81,19 @@ final class LateArrivals {
   void onListedForPurge(Checkpointer listed, Set<String> keys) {
     if (listed.equals(region)) {
       survivors = keys;
+      stillRead.retainAll(keys);
     }
+  }
+
+  /** A file that was spared for a reader looks like an upload that landed unwatched. */
+  boolean awaitsReaders() {
+    return unwatched != null
+        && services.loop().nowNanos() - openedNanos < DoubtfulUploads.PACE.toNanos();
+  }
+
+  void onStillRead(Collection<String> keys) {
+    String folder = ObjectKeys.prefix(region.region());
+    keys.stream().filter(key -> key.startsWith(folder)).forEach(stillRead::add);
   }
 
   private boolean hasRecentPurge() {
@@ -108,6 +122,10 @@ final class LateArrivals {
               look -> onLook(look, survived),
               _ -> looking = false);
     }
+    if (awaitsReaders()) {
+      return List.of();
+    }
+    toHasten.removeAll(stillRead);
     // An earlier epoch's files are queued only once this one has a manifest.
     List<String> queued = toHasten.stream().filter(janitor::willDelete).toList();
     toHasten.removeAll(queued);

@@ -21,6 +21,9 @@ public final class Reminders {
 
   private static final int PER_DELETION_DELAY = 4;
 
+  /** A leader that takes over after a purge waits ten seconds to hear of readers. */
+  private static final long PERIOD_NANOS_MAX = Duration.ofSeconds(4).toNanos();
+
   /** A node that leads a region, or has led it and may still have its objects queued. */
   private record Deleter(int region, Address address) {}
 
@@ -46,7 +49,8 @@ public final class Reminders {
   public void onReader() {
     if (!scheduled) {
       scheduled = true;
-      Duration period = services.settings().deletionDelay().dividedBy(PER_DELETION_DELAY);
+      long share = services.settings().deletionDelay().toNanos() / PER_DELETION_DELAY;
+      Duration period = Duration.ofNanos(Math.min(share, PERIOD_NANOS_MAX));
       services.loop().after(period.plusMillis(10), this::remind);
     }
   }
