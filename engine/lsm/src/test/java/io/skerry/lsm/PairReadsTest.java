@@ -52,6 +52,8 @@ final class PairReadsTest {
   private static final long SECOND = 1_000_000_000L;
   private static final double STALE = Double.longBitsToDouble(Points.STALE_BITS);
   private static final Map<String, String> METER = Map.of("device", "m1");
+  private static final Matcher ALL_COPIES =
+      new Matcher(Matcher.Type.REGEX, "replica", ".*").asOnReplica();
 
   /** The others join copies as the first does. */
   private static final List<Selection.Use> USES =
@@ -434,6 +436,50 @@ final class PairReadsTest {
       assertThat(shown()).isEqualTo(expected);
     }
     assertThat(shown()).isEqualTo(expected);
+  }
+
+  @Test
+  void aLateReplicaWithACorrectionsOwnValueDoesNotReplaceIt() {
+    withClaims = false;
+    Stream.of("a", "", "b").forEach(writer -> write(writer, 60, 5));
+    assertThat(read(view(), Selection.of(ALL_COPIES), SMALL))
+        .isEqualTo(Map.of(nameOf("m1"), Map.of(60 * SECOND, 5.0)));
+  }
+
+  /** Each time has another order of five writes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"same", "empty", "unmarked"})
+  void importsOfCopiesGiveTheSameCopiesHoweverOftenTheyCome(String target) throws IOException {
+    withClaims = false;
+    List<String> writers = List.of("", "a", "b");
+    for (int order = 0; order < 243; order++) {
+      for (int digit = 1; digit < 243; digit *= 3) {
+        write(writers.get(order / digit % 3), 60 * order, digit);
+      }
+    }
+    flush();
+    var shown = shown();
+    var copies = read(view(), Selection.of(ALL_COPIES), SMALL);
+    var exported = read(view(), Selection.of(ALL_COPIES, Matcher.COPIES_FOR_IMPORT), SMALL);
+    if (!target.equals("same")) {
+      files.clear();
+      volumes = List.of();
+    }
+    if (target.equals("unmarked")) {
+      shown.keySet().forEach(nanos -> writeAt(METER, "", nanos, -1.0));
+    }
+    for (int round = 0; round < 2; round++) {
+      for (String writer : writers) {
+        String name =
+            writer.isEmpty()
+                ? nameOf("m1")
+                : Labels.of(Labels.METRIC_NAME, "kw", "device", "m1", "replica", writer).toString();
+        exported.get(name).forEach((nanos, value) -> writeAt(METER, writer, nanos, value));
+      }
+      flush();
+      assertThat(shown()).isEqualTo(shown);
+      assertThat(read(view(), Selection.of(ALL_COPIES), SMALL)).isEqualTo(copies);
+    }
   }
 
   /** Writes of one time, where a dash has no mark, under every pattern of flushes and merges. */

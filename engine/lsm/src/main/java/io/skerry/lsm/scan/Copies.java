@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -140,10 +142,58 @@ final class Copies {
 
   /** A piece's stretches, without the points that later writes of the other kind replace. */
   private List<Stretch> surviving(Piece piece) {
-    if (rivalsOf(piece).isEmpty()) {
-      return piece.stretches;
+    return rivalsOf(piece).isEmpty()
+        ? piece.stretches
+        : edited(piece.stretches, Overwritten::takeOut, times -> lost(piece, times, true));
+  }
+
+  /**
+   * One replica's copy. A sample that came late to a correction is a void, as it would be had it
+   * come in time.
+   *
+   * @param forImport leaves out its voids beneath a correction that another replica has replaced.
+   *     They would make that one seem late
+   */
+  List<Stretch> ofReplica(Slice mark, boolean forImport) {
+    NavigableMap<Slice, List<Stretch>> stored = stored();
+    List<Stretch> own = stored.getOrDefault(mark, List.of());
+    if (!mixed) {
+      return own;
     }
-    return piece.stretches.stream()
+    List<Stretch> unmarked = stored.firstEntry().getValue();
+    List<Stretch> copy = edited(own, Overwritten::takeOut, times -> held(unmarked, times, false));
+    return !forImport
+        ? copy
+        : edited(
+            copy,
+            Column::erase,
+            times -> {
+              BitSet gone = new BitSet();
+              stored.values().forEach(each -> gone.or(held(each, times, false)));
+              gone.and(held(unmarked, times, true));
+              gone.and(held(own, times, true));
+              return gone;
+            });
+  }
+
+  /** The places of the ascending times at which a copy has voids, or else points. */
+  private BitSet held(List<Stretch> copy, long[] times, boolean voids) {
+    BitSet places = new BitSet();
+    forEachAt(
+        copy,
+        times,
+        (place, column, at) -> places.set(place, Overwritten.isVoid(column, at) == voids));
+    return places;
+  }
+
+  private interface Edit {
+    void apply(Column points, int from, LongPredicate isPicked);
+  }
+
+  /** Edits a copy at the places that a function picks among ascending times. */
+  private static List<Stretch> edited(
+      List<Stretch> copy, Edit edit, Function<long[], BitSet> picks) {
+    return copy.stream()
         .map(
             stretch ->
                 new Stretch(
@@ -154,9 +204,10 @@ final class Copies {
                       boolean complete = stretch.reader().read(fromNanos, toNanos, weightMax, into);
                       long[] times =
                           Arrays.stream(into.times(), first, into.size()).sorted().toArray();
-                      BitSet lost = lost(piece, times, true);
+                      // A reader narrows its window by the times of a read that was too heavy.
+                      BitSet lost = complete ? picks.apply(times) : new BitSet();
                       if (!lost.isEmpty()) {
-                        Overwritten.takeOut(
+                        edit.apply(
                             into, first, nanos -> lost.get(Arrays.binarySearch(times, nanos)));
                       }
                       return complete;
@@ -199,12 +250,12 @@ final class Copies {
     void accept(int place, Column column, int at);
   }
 
-  /** Gives a piece's points at some ascending times. */
-  void forEachAt(Piece piece, long[] times, PointSink sink) {
+  /** Gives the points at some ascending times. */
+  void forEachAt(List<Stretch> stretches, long[] times, PointSink sink) {
     List<Stretch> near =
         times.length == 0
             ? List.of()
-            : Stretch.within(piece.stretches, times[0], times[times.length - 1]);
+            : Stretch.within(stretches, times[0], times[times.length - 1]);
     if (near.isEmpty()) {
       return;
     }
@@ -224,7 +275,7 @@ final class Copies {
     BitSet lost = new BitSet();
     for (Piece rival : rivals) {
       BitSet shared = new BitSet();
-      forEachAt(rival, times, (place, _, _) -> shared.set(place));
+      forEachAt(rival.stretches, times, (place, _, _) -> shared.set(place));
       if (rival.source == piece.source && !shared.isEmpty()) {
         int[] own = orderOf(piece).lastWrites(times);
         int[] others = orderOf(rival).lastWrites(times);

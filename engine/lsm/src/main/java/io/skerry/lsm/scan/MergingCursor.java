@@ -431,7 +431,7 @@ public final class MergingCursor implements SeriesCursor {
       }
       return copies.rollups().isEmpty() ? loadJoined(raw) : loadRolledUp(copies, raw);
     }
-    List<Stretch> copy = copies.stored().getOrDefault(mark, List.of());
+    List<Stretch> copy = copies.ofReplica(mark, wanted.keepsOverwritten());
     parts = partsOf(inRange(copy, asked), wanted.keepsOverwritten());
     return nextPart();
   }

@@ -1,8 +1,6 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.coding.Column;
-import io.skerry.rows.Values;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,8 +9,7 @@ import java.util.Objects;
 /**
  * Which of one piece's points with no mark the replicas have replaced. A replica's later write
  * replaces such a point, unless that is its first of a time at which the point has corrected
- * another replica: it is then only late. One with the point's own value always does, which an
- * import needs.
+ * another replica: it is then only late.
  *
  * <p>Within a file, a replica's point is the later write, since an earlier one would be a void.
  */
@@ -20,44 +17,24 @@ final class Overruling {
   private final Copies copies;
   private final Copies.Piece own;
   private final long[] times;
-  private final byte[] tags;
-  private final long[] numbers;
   private final Map<Slice, BitSet> before = new HashMap<>();
   private final Map<Slice, BitSet> after = new HashMap<>();
-  private final BitSet repeated = new BitSet();
 
   /** The times ascend, and their places are those that a binary search finds. */
   Overruling(Copies copies, Copies.Piece own, long[] times) {
     this.copies = copies;
     this.own = own;
     this.times = times;
-    tags = new byte[times.length];
-    numbers = new long[times.length];
-    copies.forEachAt(
-        own,
-        times,
-        (place, column, at) -> {
-          tags[place] = tagOf(column, at);
-          numbers[place] = numberOf(column, at);
-        });
     copies.rivalsOf(own).forEach(this::add);
   }
 
   private void add(Copies.Piece rival) {
     BitSet voids = new BitSet();
     BitSet points = new BitSet();
-    BitSet same = new BitSet();
     copies.forEachAt(
-        rival,
+        rival.stretches(),
         times,
-        (place, column, at) -> {
-          (Overwritten.isVoid(column, at) ? voids : points).set(place);
-          same.set(
-              place,
-              tags[place] != Values.STRING
-                  && tags[place] == tagOf(column, at)
-                  && numbers[place] == numberOf(column, at));
-        });
+        (place, column, at) -> (Overwritten.isVoid(column, at) ? voids : points).set(place));
     BitSet earlier = before.computeIfAbsent(rival.mark(), _ -> new BitSet());
     BitSet later = after.computeIfAbsent(rival.mark(), _ -> new BitSet());
     earlier.or(voids);
@@ -71,8 +48,6 @@ final class Overruling {
     } else {
       (rival.source() < own.source() ? earlier : later).or(points);
     }
-    same.and(later);
-    repeated.or(same);
   }
 
   /**
@@ -86,23 +61,11 @@ final class Overruling {
       after.values().forEach(lost::or);
       before.values().forEach(lost::andNot);
     }
-    lost.or(repeated);
     after.forEach(
         (mark, later) ->
             later.stream()
                 .filter(Objects.requireNonNull(before.get(mark))::get)
                 .forEach(lost::set));
     return lost;
-  }
-
-  /** A float may be a decimal in one source and not in another. */
-  private static byte tagOf(Column column, int at) {
-    return column.tags()[at] <= Values.MAX_SCALE ? Values.DOUBLE : column.tags()[at];
-  }
-
-  private static long numberOf(Column column, int at) {
-    return column.tags()[at] <= Values.MAX_SCALE
-        ? Double.doubleToRawLongBits(Values.toDouble(column.numbers()[at], column.tags()[at]))
-        : column.numbers()[at];
   }
 }

@@ -152,8 +152,9 @@ public final class PointsBeneath implements TakenPoints {
       }
       // Only an unmarked point overwrites a replica's, but any replica's an unmarked one.
       boolean takesVoids = takesUnmarked || (takesAny && !leavesPoint);
-      // Without the sample that it corrected, a correction would lose to a late replica's.
-      boolean takesLate = !here.getFirst().isMarked && !takesUnmarked && !leavesVoid;
+      // A late sample reads as a void, but would show without the correction or what it corrected.
+      boolean isCorrected = !here.getFirst().isMarked && !here.getFirst().isAtVoid();
+      boolean takesLate = isCorrected && (takesUnmarked || !leavesVoid);
       for (Walk copy : here) {
         copy.pass(!copy.isDeleted && (copy.isAtVoid() ? takesVoids : takesLate && copy.isMarked));
       }

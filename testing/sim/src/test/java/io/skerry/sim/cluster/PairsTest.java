@@ -161,7 +161,8 @@ final class PairsTest {
             corrected.get(at).remove(replica);
             if (replica.isEmpty()) {
               corrected.get(at).clear();
-            } else if (corrected.get(at).isEmpty() && expected.get("").containsKey(at)) {
+            }
+            if (corrected.get(at).isEmpty() && expected.get("").containsKey(at)) {
               expected.get("a").remove(at);
               expected.get("b").remove(at);
             } else if (replicas.stream()
@@ -184,19 +185,34 @@ final class PairsTest {
           expected.get(replica).put(scrape, value);
         }
       }
-      expected.forEach(
-          (name, points) ->
-              assertThat(read(copy(name).compile()).values())
-                  .as("replica '%s'", name)
-                  .containsExactlyElementsOf(
-                      Collections.nCopies(
-                          points.isEmpty() ? 0 : DEVICES, List.copyOf(points.values()))));
+      for (String name : replicas) {
+        Map<Integer, Integer> points = new TreeMap<>(expected.get(name));
+        points.keySet().removeIf(at -> !name.isEmpty() && expected.get("").containsKey(at));
+        assertThat(read(copy(name).compile()).values())
+            .as("replica '%s'", name)
+            .containsExactlyElementsOf(
+                Collections.nCopies(points.isEmpty() ? 0 : DEVICES, List.copyOf(points.values())));
+      }
     }
 
     expected.forEach((name, points) -> points.keySet().forEach(at -> deleteCopy(name, at, at)));
     assertThat(labels()).isEmpty();
     call(new AdminRequest.Purge());
     assertThat(labels()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a", "b"})
+  void aDeleteOfOneCopyChangesNoOtherThoughAReplicaCameLateToACorrection(String deleted) {
+    start(1);
+    List<String> writers = List.of("a", "", "b");
+    writers.forEach(writer -> write(writer, 0, writers.indexOf(writer), DEVICES));
+    writers.forEach(writer -> write(writer, 1 + writers.indexOf(writer), 7, DEVICES));
+    List<String> others = writers.stream().filter(writer -> !writer.equals(deleted)).toList();
+    var before = others.stream().map(other -> read(copy(other).compile())).toList();
+    deleteCopy(deleted, 0, 3);
+    assertThat(others.stream().map(other -> read(copy(other).compile())).toList())
+        .isEqualTo(before);
   }
 
   @Test
