@@ -99,7 +99,12 @@ final class Skew {
       }
       reset = following;
     }
-    if (further >= turns.size()) {
+    // A point must follow those that give up their values, or what they gained is lost.
+    int keeper = at + direction * (further - Math.max(2, turns.size()));
+    long nanos = copy.timestamps()[at];
+    if (further >= turns.size()
+        || !(isNumberInReach(copy, keeper, nanos)
+            || isNumberInReach(shown, direction > 0 ? next - 1 : next, nanos))) {
       return -1;
     }
     int turn = turns.get(direction > 0 ? turns.size() - 1 - further : further);

@@ -97,6 +97,22 @@ class ReplicaChoiceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theNewestSampleKeepsItsValueJustAfterARestart(int lastGain) {
+    IntUnaryOperator counter =
+        at -> at < 752 ? Math.min(67, at / 10) : at < 769 ? 67 + lastGain : 20 * (at - 769);
+    Points a = points(every(15, 0, 751), counter);
+    for (int now = 770; now < 900; now += 15) {
+      Points joined = join(Use.COUNTERS, new Points(), a, points(every(15, 5, now + 1), counter));
+      assertThat(joined.number(joined.size() - 1)).isEqualTo(counter.applyAsInt(now));
+      assertThat(
+              IntStream.range(1, joined.size())
+                  .filter(at -> joined.number(at) < joined.number(at - 1)))
+          .hasSize(1);
+    }
+  }
+
   /** The copies begin, pause, restart and end anywhere. */
   @Test
   void nothingBeyondTheReachBearsOnACounter() {
