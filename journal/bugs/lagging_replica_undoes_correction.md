@@ -14,4 +14,4 @@ And a delete of the corrected replica alone would let the late sample win, so it
 
 **Tests.** `PairReadsTest.aReplicaThatIsOnlyLateUndoesNoCorrection` tries nine orders of writes under every pattern of flushes. The model in `PairsTest.aDeleteByReplicaUncoversNothingThatWasOverwritten` has the new rule.
 
-**What is left** (`backlog_before_finalize_undoes_correction`). 0.7.0 would always show a point that was kept, so until the finalize a flush must decide without the older files.
+**What is left** (`backlog_before_finalize_undoes_correction`). 0.7.0 would always show a point that was kept, so until the finalize flushes and merges go by its rule.

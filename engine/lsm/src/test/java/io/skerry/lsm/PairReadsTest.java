@@ -446,6 +446,18 @@ final class PairReadsTest {
         .isEqualTo(Map.of(nameOf("m1"), Map.of(60 * SECOND, 5.0)));
   }
 
+  /** 0.7.0 shows any unmarked point that a file keeps beside a replica's. */
+  @Test
+  void aFlushBelowLevel5KeepsNoPointThatAReplicaWroteAfter() throws IOException {
+    withClaims = false;
+    write("b", 60, 1);
+    write("", 60, 2);
+    write("a", 60, 3);
+    files.add(store.flush(Fixtures.buffer(batch.build()), "old", false));
+    batch = new BatchBuilder();
+    assertThat(shown().values()).containsExactly(3.0);
+  }
+
   /** Each time has another order of five writes. */
   @ParameterizedTest
   @ValueSource(strings = {"same", "empty", "unmarked"})

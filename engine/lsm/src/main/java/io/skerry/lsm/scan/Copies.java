@@ -144,7 +144,8 @@ final class Copies {
   private List<Stretch> surviving(Piece piece) {
     return rivalsOf(piece).isEmpty()
         ? piece.stretches
-        : edited(piece.stretches, Overwritten::takeOut, times -> lost(piece, times, true));
+        : edited(
+            piece.stretches, Overwritten::takeOut, times -> lost(piece, times, Overruling::lost));
   }
 
   /**
@@ -238,12 +239,12 @@ final class Copies {
 
   /**
    * The places, as a binary search finds them, of the ascending times at which a piece's points are
-   * replaced. See {@link Overruling#lost}.
+   * replaced. The rule is for points with no mark.
    */
-  BitSet lost(Piece piece, long[] times, boolean hasAllWrites) {
+  BitSet lost(Piece piece, long[] times, Function<Overruling, BitSet> rule) {
     return piece.isMarked()
         ? replaced(piece, rivalsOf(piece), times)
-        : new Overruling(this, piece, times).lost(hasAllWrites);
+        : rule.apply(new Overruling(this, piece, times));
   }
 
   interface PointSink {

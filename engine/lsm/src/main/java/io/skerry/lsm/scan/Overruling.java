@@ -50,17 +50,24 @@ final class Overruling {
     }
   }
 
-  /**
-   * The places of those that are replaced.
-   *
-   * @param hasAllWrites false if older files may have the samples that they correct
-   */
-  BitSet lost(boolean hasAllWrites) {
+  /** The places of those that are replaced, if all sources are in view. */
+  BitSet lost() {
+    BitSet lost = followed();
+    before.values().forEach(lost::andNot);
+    lost.or(sentAgain());
+    return lost;
+  }
+
+  /** Those after which any replica wrote, which 0.7.0 takes for replaced. */
+  BitSet followed() {
+    BitSet followed = new BitSet();
+    after.values().forEach(followed::or);
+    return followed;
+  }
+
+  /** Those that are replaced whatever older files have. */
+  BitSet sentAgain() {
     BitSet lost = new BitSet();
-    if (hasAllWrites) {
-      after.values().forEach(lost::or);
-      before.values().forEach(lost::andNot);
-    }
     after.forEach(
         (mark, later) ->
             later.stream()

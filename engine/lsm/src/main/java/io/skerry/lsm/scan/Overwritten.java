@@ -151,7 +151,9 @@ public final class Overwritten {
     for (long count = 0; count <= boundsMax && windows.next(column); ) {
       long[] times = Arrays.copyOf(column.times(), column.size());
       BitSet lost =
-          piece.isClaim() ? overruled(copies, column) : copies.lost(piece, times, !atLevel5);
+          piece.isClaim()
+              ? overruled(copies, column)
+              : copies.lost(piece, times, atLevel5 ? Overruling::sentAgain : Overruling::followed);
       for (int first = lost.nextSetBit(0); first >= 0; count += 2) {
         int end = lost.nextClearBit(first);
         bounds.add(times[first]).add(times[end - 1]);
