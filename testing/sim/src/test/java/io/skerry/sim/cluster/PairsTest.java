@@ -156,7 +156,7 @@ final class PairsTest {
         case 0, 1, 2 -> call(new AdminRequest.FlushAll());
         case 3 -> {
           int last = scrape + random.nextInt(3);
-          deleteCopy(replica, scrape, last);
+          deleteNoOtherCopy(replica, scrape, last);
           for (int at : IntStream.rangeClosed(scrape, last).toArray()) {
             corrected.get(at).remove(replica);
             if (replica.isEmpty()) {
@@ -208,9 +208,13 @@ final class PairsTest {
     List<String> writers = List.of("a", "", "b");
     writers.forEach(writer -> write(writer, 0, writers.indexOf(writer), DEVICES));
     writers.forEach(writer -> write(writer, 1 + writers.indexOf(writer), 7, DEVICES));
-    List<String> others = writers.stream().filter(writer -> !writer.equals(deleted)).toList();
+    deleteNoOtherCopy(deleted, 0, 3);
+  }
+
+  private void deleteNoOtherCopy(String deleted, int first, int last) {
+    List<String> others = Stream.of("", "a", "b").filter(each -> !each.equals(deleted)).toList();
     var before = others.stream().map(other -> read(copy(other).compile())).toList();
-    deleteCopy(deleted, 0, 3);
+    deleteCopy(deleted, first, last);
     assertThat(others.stream().map(other -> read(copy(other).compile())).toList())
         .isEqualTo(before);
   }
@@ -230,6 +234,37 @@ final class PairsTest {
 
   private static Selector copy(String replica) {
     return Selector.of(List.of(new Matcher(Matcher.Type.EQUAL, "replica", replica).asOnReplica()));
+  }
+
+  @Test
+  void aDeleteByReplicaSearchesAFileThatWasMissingForAWhile() {
+    start(1);
+    write("", 0, 1, 1);
+    call(new AdminRequest.FlushAll());
+    String first =
+        world.store().list("regions/").stream()
+            .filter(key -> key.endsWith(".data"))
+            .findFirst()
+            .orElseThrow();
+    write("a", 0, 2, 1);
+    call(new AdminRequest.FlushAll());
+    byte[] content = world.store().get(first).orElseThrow();
+    world.store().delete(first);
+    for (SimHost node : world.hosts(Role.STORAGE)) {
+      node.kill();
+      node.disk().wipe();
+      cluster.start(node);
+    }
+    cluster.awaitReady(PATIENCE);
+    world.runFor(ofSeconds(15));
+    for (int scrape = 100; scrape < 112; scrape++) {
+      write("a", scrape, 3, 1);
+      call(new AdminRequest.FlushAll());
+    }
+    world.runFor(ofSeconds(10));
+    world.store().put(first, Slice.of(content));
+    deleteCopy("a", 0, 200);
+    assertThat(read()).isEmpty();
   }
 
   @Test
