@@ -11,4 +11,6 @@ No series can gain a rollup meanwhile without being listed, since rolled-up time
 
 **Test.** `LapsesTest.storedValuesTellWhetherAPatternMeetsAMaskedRule`. Only the finder's script covers the gateway's listing.
 
+**A first mistake.** `customer!="jane"` was still refused. It also selects series without the label, and a list with the empty value ruled nothing out.
+
 **Cost.** One listing for each such label. A query by such a pattern still warns that points may be rolled up.

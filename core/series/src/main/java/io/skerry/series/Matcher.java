@@ -141,7 +141,13 @@ public final class Matcher {
    * none empty, so an index can look them up. Null if other values, or a missing label, can match.
    */
   public @Nullable List<String> requiredValues() {
-    return !negated && !onReplica && pattern instanceof ValuePattern.AnyOf anyOf && !matchesEmpty()
+    List<String> listed = listedValues();
+    return listed == null || matchesEmpty() ? null : listed;
+  }
+
+  /** The same, but they may include the empty value, which stands for a missing label. */
+  public @Nullable List<String> listedValues() {
+    return !negated && !onReplica && pattern instanceof ValuePattern.AnyOf anyOf
         ? anyOf.values()
         : null;
   }

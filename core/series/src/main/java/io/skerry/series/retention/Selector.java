@@ -71,7 +71,7 @@ public record Selector(
   }
 
   private static boolean rulesOut(Matcher test, Matcher listing) {
-    List<String> values = test.name().equals(listing.name()) ? listing.requiredValues() : null;
+    List<String> values = test.name().equals(listing.name()) ? listing.listedValues() : null;
     return values != null && values.stream().noneMatch(test::matches);
   }
 

@@ -101,6 +101,8 @@ class LapsesTest {
     assertThat(times.mayBeMetBy(pattern, _ -> List.of("odda"))).isFalse();
     assertThat(times.mayBeMetBy(pattern, _ -> List.of())).isFalse();
     assertThat(times.mayBeMetBy(pattern, _ -> List.of("odda", "oslo"))).isTrue();
+    Selection others = Selection.of(new Matcher(Matcher.Type.NOT_EQUAL, "site", "oslo"));
+    assertThat(times.mayBeMetBy(others, _ -> List.of("odda"))).isFalse();
     assertThat(times.mayBeMetBy(Selection.of(Matcher.equal("db", "grid")), _ -> List.of()))
         .isTrue();
   }
