@@ -217,6 +217,9 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Whose body is refused when memory runs out](request-memory.md)
 - [A bucket is an interval](buckets-as-intervals.md)
 - [A spelling belongs to a series](spellings-by-series.md)
+- [Files record spellings](spellings-in-files.md)
+- [Checks of eased tests](eased-tests.md)
+- [Each alert on its fault](alerts-on-their-faults.md)
 - [A JSON line says which label is its replica](replicas-in-lines.md)
 - [A table is data, and no cache](tables-are-data.md)
 - [What 0.8.0's fixes cost](cost-of-0.8.0.md)

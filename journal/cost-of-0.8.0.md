@@ -11,6 +11,16 @@
 
 The median fell by 8%, and the fixes were lower in each pair of runs, mostly on storage nodes. The ranges overlap, and the host held up the fixes' first run and 0.7.0's second. No single fix was measured.
 
+The same runs with 3ae89c06, which adds spellings in files, checksums for log entries and a proof for each manifest, showed no difference beyond their spread. So the 8% above may have been the host's.
+
+| | 0.7.0 | 3ae89c06 |
+| --- | --- | --- |
+| M points per CPU-second | 0.668, 0.702, 0.671 | 0.693, 0.660, 0.673 |
+| Storage nodes' cores | 3.3, 3.3, 3.4 | 3.2, 3.4, 3.3 |
+| Remote write's p99, ms | 126, 55, 56 | 61, 59, 57 |
+| Flushes | 393, 404, 377 | 449, 470, 471 |
+| GiB resident | 18.3, 17.7, 17.9 | 18.8, 18.8, 18.8 |
+
 ## Remote write and history
 
 On the same kind of machine, b548eec5 and 28810886 took turns at the manual's [remote write](../docs/benchmarks.md#a-small-cluster), and at loading a year of 200 meters with `tools/bench/history warm`.

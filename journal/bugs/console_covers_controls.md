@@ -6,6 +6,8 @@ Found by an independent review of the console.
 
 **Cause.** The note and the field were both at the top right. The table scrolled sideways.
 
-**Fix.** The note keeps to the left of the field, and a row's button stays at the table's right edge.
+**Fix.** The note is at the bottom of the page, and a row's button stays at the table's right edge.
 
 **Test.** `ConsoleStateTest.aRefusedActionLeavesTheTokenFieldInView` and `aLogNodesDrainButtonFitsALaptopsScreen`. Both failed before the fix.
+
+**A first attempt** put the note at the top left, where an independent test found that it covered the page's own error.

@@ -11,3 +11,5 @@ Found by an independent review of the console.
 **Test.** `MoveTest.nobodyIsToldToStartANodeThatWasDrainedAndStopped` and `ConsoleStateTest.aNodeThatWasDrainedAndStoppedDoesNotLookCrashed`. Both failed before the fix.
 
 **Not chosen.** A new state would break programs that drain, stop and wait for `down`. Dropping the problem would hide that purges wait for the node.
+
+**A first attempt** counted such nodes as running, which an independent test found. They are now left out of that tile.

@@ -12,6 +12,8 @@ import io.skerry.lsm.LsmSettings;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
+import io.skerry.storage.manifest.FileSet;
+import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.WatchedStore;
@@ -71,6 +73,27 @@ class FilesTest {
       awaitClean(rig);
       rig.assertWhole(0);
     }
+  }
+
+  @Test
+  void anIdleRegionWithAManifestOfLevel3Settles() throws IOException {
+    Rig rig = new Rig(1, 1, StorageSettings.tiny().withDeletionDelay(Duration.ofHours(1)));
+    rig.lead("s1", 0);
+    rig.write(0, 3, 0);
+    rig.flush(0);
+    rig.host("s1").kill();
+    Manifest flushed = rig.manifest(0);
+    assertThat(flushed.files().getLast().isSettled()).isFalse();
+    flushed
+        .with(new FileSet(flushed.files(), flushed.tombstones(), flushed.rules(), 0))
+        .save(rig.world.store(), rig.log.state(0).checkpoint().key());
+    assertThat(rig.manifest(0).nextSerial()).isZero();
+
+    rig.start("s1");
+    rig.lead("s1", 0);
+
+    rig.await("it to settle", () -> rig.manifest(0).files().getLast().isSettled());
+    rig.assertWhole(0);
   }
 
   @Test

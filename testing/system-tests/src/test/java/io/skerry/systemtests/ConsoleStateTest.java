@@ -183,6 +183,7 @@ class ConsoleStateTest {
 
     assertThat(browser.text("#others")).contains("drained and stopped");
     assertThat(browser.count("#others .bad, #summary .bad")).isZero();
+    assertThat(browser.text("#summary")).contains("Nodes running1 of 1");
   }
 
   @Test

@@ -51,11 +51,11 @@ export function createEditor(host, range, onRun) {
   return {
     text: () => view.state.doc.toString().trim(),
     set: (insert) => view.dispatch({ changes: { from: 0, to: view.state.doc.length, insert } }),
-    /** Puts a metric in place of the selection, and of any name that touches it. After a closing bracket, where none can follow, it replaces the query. */
+    /** Puts a metric in place of the selection, and of any name that touches it. After the last closing bracket, where none can follow, it replaces the query. */
     insert(text) {
       const { from, to } = view.state.selection.main;
       const before = view.state.sliceDoc(0, from).replace(/(?:(?<![\w:])\{"[^{}]*"\}|[\w:]*)$/, "");
-      const finished = /[)\]}]\s*$/.test(before) && !/\b(?:on|ignoring|group_left|group_right)\s*\([^()]*\)\s*$/.test(before);
+      const finished = !view.state.sliceDoc(to).trim() && /[)\]}]\s*$/.test(before) && !/\b(?:by|without|on|ignoring|group_left|group_right)\s*\([^()]*\)\s*$/i.test(before);
       const start = finished ? 0 : before.length;
       const end = finished ? view.state.doc.length : to + /^[\w:]*/.exec(view.state.sliceDoc(to))[0].length;
       view.dispatch({ changes: { from: start, to: end, insert: text }, selection: { anchor: start + text.length } });

@@ -27,7 +27,7 @@ export function showSummary({ nodes, regions, topics, moves }) {
     return [name, `${count(good)} of ${count(items.length)}`, good < items.length];
   };
   const tiles = [
-    share("Nodes running", nodes, (node) => node.state !== "down"),
+    share("Nodes running", nodes.filter((node) => node.state !== "drained and stopped"), (node) => node.state !== "down"),
     share("Regions served", regions, (region) => ["active", "moving", "splitting"].includes(region.state)),
     share("Topics in sync", topics, inSync),
     ["Writes", `${bytes(writes)}/s`],

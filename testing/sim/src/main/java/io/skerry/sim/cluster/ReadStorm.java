@@ -52,7 +52,7 @@ public final class ReadStorm {
     this.cluster = cluster;
     world = cluster.world();
     // As rules, the run's other queries would rightly keep the bystanders waiting for seconds.
-    cluster.querier = new ReadClient(Rank.LOW, "", 0);
+    cluster.querier = new ReadClient(Rank.DASHBOARD, "", 0);
     Matcher matcher = new Matcher(Matcher.Type.REGEX, "d", "absent.*");
     if (world.chance(0.5)) {
       // Nodes answer this at once. Gateways would not even ask, if they had the summaries.
