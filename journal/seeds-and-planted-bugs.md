@@ -62,6 +62,8 @@ Each search was stopped for time, and its count is that of its last progress lin
 
 All 128 planted bugs were caught: 31 on f2944cf2, and the other 97 on d742de3d. There `demotion-before-commit` took 480 runs.
 
-**Open: seed 207012326 of `READ_STORM`.** A rule waited 3,465 ms where 1 s is allowed, once in about 530 storms. No answer was wrong. The cluster has one region and two gateways.
+**Seed 207012326 of `READ_STORM`.** A rule waited 3,465 ms where 1 s is allowed, once in about 530 storms. No answer was wrong. The cluster has one region and two gateways.
 The storage node sent about 200 pages a second throughout, but almost no pong in the last three seconds, and gateways repeated the rules' scans. The cause is not known. The seed passes on eedb8e23, which says little, since changes shift seeds.
-The fixes for 0.8.0 shifted that seed. The 335th of new storms, seed 800021094, failed the same check: a dashboard outside the storm waited 2,817 ms. `RunTest` expects that one to fail.
+The fixes for 0.8.0 shifted that seed. The 335th of new storms, seed 800021094, failed the same check: a dashboard outside the storm waited 2,817 ms.
+Both came from the run's own panels, which ranked as rules, and the turns among rules were fair. An independent check agreed that the test asked more than is promised. It had them rank as dashboards, and not lower as [first tried](eased-tests.md).
+Storms then failed 0 times in 627, against 1 in 648 before, which is too few to prove the failure gone.

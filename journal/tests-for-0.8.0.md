@@ -16,6 +16,9 @@ Known bugs broke 22 promises, and three new ones in HA pairs the rest. The unche
 
 A test of the log and the controller found eight bugs, and no lost point in about 176,000 acknowledged requests. One of clients found four, and 30.1M points right under the gateway's evictions. Telegraf could not be had.
 
+Three more tests ran on f366b10d. A second record held 50 promises and 72 in part, found 5 broken, and left 94 unchecked. It did not rerun the known bugs. None of its 7.5M acknowledged points was lost through 49 power losses, 222 other faults and two upgrades.
+It found three bugs, a test of the operator's tools five, and one of overload and the suspected bugs six. One of these was found twice. Nobody has tested Telegraf, systemd itself, or forked logs whose terms collide.
+
 ## Tests of the fixes
 
 The fixes were then given to tests that had no part in them. Those found over twenty bugs that the fixes had caused, though each fix had passed its own test and script. Three ideas were undone:
@@ -25,6 +28,9 @@ The fixes were then given to tests that had no part in them. Those found over tw
 - **Starting a log node despite unreadable sectors.** Passing read errors on several disks [destroyed sound journals](bugs/unreadable_sector_stops_log.md).
 
 Each had replaced a refusal or a visible flaw by a guess that acted on stored data. A fourth, a delete that takes a pair's hidden twins, destroyed readings until it was [narrowed](bugs/pair_twin_uncovered.md). A second test then found no wrong one among 1,331.
+
+Seven tests took the fixes that followed f366b10d. They found two bugs that were worse than the old ones: [a pair's rate failed](bugs/reset_while_replica_down_fails_rate.md), which was mended, and a log disk with a passing error counted as empty.
+That was the second attempt at [unreadable sectors](bugs/unreadable_sector_stops_log.md), and it was undone too.
 
 ## Tests and scripts that were changed
 
@@ -43,3 +49,8 @@ Each was judged by a test that had no part in the change, mostly by reading.
 | What c29d701d had eased | `PairsTest` is as strict again. `PairReadsTest`'s slow cases declare their interval. Daily polls are [an open bug](bugs/pair_rare_polls_counted_twice.md) |
 | Copies of the scripts on bills, lost tables, a copy's backups, a caretaker's drain and a silent machine | As strict |
 | A copy of `known_otlp_resources_share_series` with a wider selector | Weaker, and not taken |
+| The storm's panels rank below rules, and its pinned seed is gone | Eased more than needed. They now rank as dashboards |
+| `FilesTest` lost its case for level 3 | It guarded live code, and is back in a new form |
+| `TickTest` has a log of the default size | It still catches its bug, but no longer covers a log under pressure |
+| `MemoryBoundTest`, `QueryApiTest`, `NewTopicTest`, `LostEntryTest`, `NewestManifestTest`, `DiskContentsTest`, `DamagedByteTest`, `JvmOptionsTest`, the tests of spellings, and the variants with settling | Sound |
+| The scripts on an old fork, a queued read and a split in a store outage | As strict |

@@ -11,7 +11,7 @@ import java.util.List;
  * object for each, since no other page names one from before format level 5.
  */
 final class LostPages {
-  private static final String PREFIX = Catalog.FOLDER + "lost/";
+  private static final String PREFIX = "backup/lost/";
 
   private LostPages() {}
 
