@@ -1,6 +1,6 @@
 # One unreadable sector keeps a log node from starting
 
-**Partly fixed.** The topic now goes on, but the node stays down (`unreadable_sector_keeps_node_down`). An earlier fix was undone, because it lost data.
+**Open.** Two fixes were tried and undone, because each lost data.
 
 **Found by** an independent test of the log and the controller, on 0.7.0. All three log nodes crashed, and one sector of one journal gave `EIO`.
 That node ended at every start, and the other two waited for its answer, so nothing was served. Rubbish in the same sector healed by itself.
@@ -16,12 +16,8 @@ A start in which no read at all succeeded still failed, so that a detached disk 
 
 The wrong guess was that one read that works proves the later errors to be lasting damage. An outage that an operator can end is better than a loss, so all of the attempt was taken out.
 
-**Fix.** A node that cannot read its disk touches no file. For 8 s it answers its peers' recoveries as a node with an empty disk would, and then ends as before. The other two recover from each other, and a spare replaces it.
-Two such nodes stop the topic like two empty disks, but lose nothing once the errors pass. A forced recovery gets no answer, since it would go on without writes that may be only there.
+**What failed next** (f93f1009). A node that could not read its disk touched no file, but for 8 s answered its peers' recoveries as if the disk were empty. The other two then went on without it.
+That made [a sound disk with a passing error count as the topic's one bad disk](passing_disk_error_counts_as_empty.md), and beside one old disk it lost acknowledged writes.
 
-**Test.** `RegroupTest.thePeersOfANodeThatCannotReadItsDiskRecoverWithoutIt`.
-
-**Cost.** A disk whose errors would have passed counts as the topic's one bad disk meanwhile.
-
-**An attempt at the rest** must delete no file that gave an error until its topics have recovered from the peers, tell the export of the damage, and replace a bad floors file.
+**Another attempt** must never report a shorter log than the disk may hold. It must delete no file that gave an error until its topics have recovered from the peers, tell the export of the damage, and replace a bad floors file.
 `RegroupTest.readErrorsAtAStartDeleteNothing` guards against the loss.

@@ -14,7 +14,6 @@ import io.skerry.log.members.Directory;
 import io.skerry.log.raft.Host;
 import io.skerry.log.raft.LinkRates;
 import io.skerry.log.raft.PeerMessage;
-import io.skerry.log.raft.Recovery;
 import io.skerry.log.raft.Replica;
 import io.skerry.log.service.Batches;
 import io.skerry.log.service.Clients;
@@ -24,20 +23,15 @@ import io.skerry.log.store.DiskContents;
 import io.skerry.log.store.LogSettings;
 import io.skerry.log.store.LogStore;
 import io.skerry.logclient.LogMessage;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A log node: it loads its disk, reads which topics it holds, and routes messages to them. */
 public final class LogNode implements Node {
   private static final int TICKS_PER_GAUGE_UPDATE = 10;
-  private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
-  private static final Duration TIME_TO_TELL_PEERS = Duration.ofSeconds(8);
 
   private final NodeContext context;
   private final LogSettings settings;
@@ -56,7 +50,6 @@ public final class LogNode implements Node {
 
   private boolean gaugesDue;
   private boolean stopping;
-  private boolean unreadable;
   private long ticks;
 
   public LogNode(NodeContext context, LogSettings settings) {
@@ -80,27 +73,8 @@ public final class LogNode implements Node {
             Loop.Pool.IO,
             () -> DiskContents.load(context.disk(), context.cluster(), settings, context.formats()),
             this::start,
-            this::onUnreadable);
-  }
-
-  /**
-   * The error may pass, so no file is touched. But restarted peers cannot recover without this
-   * node's answer, so it first answers them as if its disk were empty.
-   */
-  private void onUnreadable(Exception failure) {
-    var end = new IllegalStateException("cannot load the log: " + failure, failure);
-    if (!(failure instanceof IOException)) {
-      throw end;
-    }
-    LOG.error(
-        "cannot read its disk, and ends once its peers have heard so: {}", failure.toString());
-    unreadable = true;
-    context
-        .loop()
-        .after(
-            TIME_TO_TELL_PEERS,
-            () -> {
-              throw end;
+            failure -> {
+              throw new IllegalStateException("cannot load the log: " + failure, failure);
             });
   }
 
@@ -279,10 +253,6 @@ public final class LogNode implements Node {
         answer(from, envelope, replicas.standings());
       } else if (replica != null) {
         replica.onPeerMessage(envelope.from(), envelope.body());
-      } else if (unreadable && envelope.body() instanceof PeerMessage.RecoveryRequest request) {
-        Recovery.answerWithoutDisk(
-                context, envelope.topic(), directory.stored(envelope.topic()), request)
-            .ifPresent(response -> answer(from, envelope, response));
       } else if (!(envelope.body() instanceof PeerMessage.SpareRequest)) {
         directory.refresh();
         if (envelope.storedVersion() > 0

@@ -170,8 +170,9 @@ class RegroupTest {
     assertThat(failure).hasStackTraceContaining("cannot load the log");
   }
 
+  /** That disk may be sound, and one of theirs old. */
   @Test
-  void thePeersOfANodeThatCannotReadItsDiskRecoverWithoutIt() {
+  void restartedPeersWaitForANodeThatCannotReadItsDisk() {
     write(claimAll(), TICKS, 40);
     cluster.ids().forEach(id -> cluster.host(id).losePower());
     SimDisk disk = cluster.host("l3").disk();
@@ -180,10 +181,12 @@ class RegroupTest {
         .forEach(name -> disk.makeUnreadable(name, 2));
 
     cluster.ids().forEach(cluster::start);
-    cluster.world.runFor(Duration.ofSeconds(5));
+    Throwable failure = catchThrowable(() -> cluster.world.runFor(Duration.ofSeconds(10)));
     cluster.host("l3").kill();
+    cluster.world.runFor(Duration.ofSeconds(10));
 
-    assertThat(client.takeOver(0).committed).isEqualTo(TICKS);
+    assertThat(failure).hasStackTraceContaining("cannot load the log");
+    assertThat(cluster.leader(0)).isEmpty();
   }
 
   private long newestSegment(String id) {

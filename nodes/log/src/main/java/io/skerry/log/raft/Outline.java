@@ -17,12 +17,9 @@ import java.util.stream.IntStream;
  */
 public record Outline(Position committed, Lineage lineage, long[] nextSequences) {
   static Outline of(TopicLog log) {
-    return of(log.state().applied(), log.projected().snapshot());
-  }
-
-  static Outline of(Position committed, Snapshot whole) {
+    Snapshot whole = log.projected().snapshot();
     return new Outline(
-        committed,
+        log.state().applied(),
         whole.lineage(),
         whole.regions().stream().mapToLong(RegionState::nextSequence).toArray());
   }

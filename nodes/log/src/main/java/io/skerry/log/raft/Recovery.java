@@ -1,11 +1,9 @@
 package io.skerry.log.raft;
 
 import io.skerry.base.Invariant;
-import io.skerry.base.cluster.NodeContext;
 import io.skerry.log.members.Directory;
 import io.skerry.log.members.StoredMembership;
 import io.skerry.log.state.Position;
-import io.skerry.log.state.Snapshot;
 import io.skerry.log.store.Remnants;
 import io.skerry.log.store.TopicLog;
 import java.util.ArrayList;
@@ -71,31 +69,6 @@ public final class Recovery implements Phase {
   /** For a replica whose last reading of the store had the topic as yet to be born. */
   static Recovery afterBirth(Replica replica) {
     return new Recovery(replica, replica.storedVersion() == 1 && isUnusedAddedTopic(replica));
-  }
-
-  /**
-   * What a node that cannot read its disk answers: the same as one with an empty disk. A forced
-   * recovery gets no answer, since it would go on without writes that may be only there.
-   */
-  public static Optional<PeerMessage> answerWithoutDisk(
-      NodeContext context,
-      int topic,
-      @Nullable StoredMembership stored,
-      PeerMessage.RecoveryRequest request) {
-    if (stored == null || stored.forced()) {
-      return Optional.empty();
-    }
-    Outline empty = Outline.of(Position.START, Snapshot.initial(context.cluster(), topic));
-    return Optional.of(
-        new PeerMessage.RecoveryResponse(
-            request.nonce(),
-            context.incarnation(),
-            stored.term(),
-            Position.START,
-            false,
-            stored.version(),
-            Optional.of(empty),
-            Optional.empty()));
   }
 
   private static boolean isUnusedAddedTopic(Replica replica) {

@@ -1,4 +1,4 @@
-"""One unreadable sector on one log disk keeps its node from starting. The other two go on, but its entries are not fetched again.
+"""One unreadable sector on one log disk keeps its node from starting. After a power loss the other two wait for it, so all is down.
 
 Promised: a topic survives any crashes and one corrupt disk (L1), and damaged entries are fetched from a peer (L5).
 All log nodes are killed. Reads of one sector of l3's journal then give EIO, as a disk reports a bad one. Needs cc.
@@ -33,17 +33,19 @@ else:
     source = SHIM % (os.stat(journal).st_ino, os.stat(journal).st_dev)
     subprocess.run(['cc', '-shared', '-fPIC', '-o', DATA + '/sector.so', '-xc', '-'], input=source, text=True, check=True)
     c.env_of['l3'] = dict(LD_PRELOAD=DATA + '/sector.so')
-answers = []
+answers, starts = [], []
 
 
 def taken():
     for id in 'l1', 'l2', 'l3':
         if not c.alive(id):
+            starts.append(id)
             c.start(id)
     answers.append(c.write(f'm v=1 {ms()}')[0])
     return answers[-1] == 204
 
 
-assert until(taken), answers
-until(lambda: c.ready('l3') or not c.alive('l3'))
-verdict(not c.ready('l3'), f'l3 says {[line for line in c.log("l3").splitlines() if "cannot" in line][-1:]}')
+if until(taken, 35):
+    verdict(False, f'writes are taken, and l3 gets ready: {until(lambda: c.ready("l3"))}')
+cause = [line for line in c.log('l3').splitlines() if 'cannot' in line][-1:]
+verdict(True, f'writes got {answers}; l3 was started {starts.count("l3")} times, and says {cause}; l1 says {c.log("l1").splitlines()[-1][-100:]}')
