@@ -25,8 +25,8 @@ class BackupCareTest {
     String to = "--to=" + dir.resolve("backups");
     try (var cluster = LocalCluster.start(dir, SHAPE)) {
       String url = "--url=" + cluster.url();
-      assertThat(cluster.write("meter,customer=a kwh=1 1700000000000000000").statusCode())
-          .isEqualTo(204);
+      // An old point would soon settle into another file, and leave none to mend from.
+      assertThat(cluster.write("meter,customer=a kwh=1").statusCode()).isEqualTo(204);
       assertThat(skerry("backup", url, to)).contains("4 of 4 regions");
 
       Path file;
