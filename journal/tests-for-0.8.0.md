@@ -54,3 +54,4 @@ Each was judged by a test that had no part in the change, mostly by reading.
 | `TickTest` has a log of the default size | It still catches its bug, but no longer covers a log under pressure |
 | `MemoryBoundTest`, `QueryApiTest`, `NewTopicTest`, `LostEntryTest`, `NewestManifestTest`, `DiskContentsTest`, `DamagedByteTest`, `JvmOptionsTest`, the tests of spellings, and the variants with settling | Sound |
 | The scripts on an old fork, a queued read and a split in a store outage | As strict |
+| `BackupCareTest` writes a current point | Its old point settled into another file within 10 s, which failed it on a slow machine |

@@ -5,90 +5,77 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 
 ## With a script that still shows the bug
 
-- [Open: a whole URL as a request's target gets 404](absolute_target_gets_404.md)
-- [Open: the audit's digests can be guessed](audit_digests_are_guessable.md)
-- [Open: cached files cannot be read without their volume](cached_files_unreadable_without_volume.md)
+- [No fix: the audit's digests can be guessed](audit_digests_are_guessable.md)
 - [A region that could not flush refused every shuffled write](closed_region_refuses_shuffled_writes.md)
-- [Open: a damaged audit page lets a restore bring erased points back](damaged_audit_page_revives_erased.md)
-- [Open: a delete before the finalize leaves part of a bucket](delete_before_finalize_leaves_bucket.md)
-- [A delete waits for the other regions of a split](delete_waits_for_split_sibling.md)
-- [Open: deleting the last rolled-up bucket uncovers a twin](deleted_last_bucket_uncovers_twin.md)
-- [Open: a founder's drain returns after a split's put that failed but landed](drain_returns_beside_unanswered_split.md)
 - [An export fails through a link into a folder that is not writable (open)](export_fails_through_link_into_closed_folder.md)
-- [Open: failed credentials are not counted as failures of the store](failed_credentials_not_counted.md)
-- [Open: a failover fails large listings and spilled queries](failover_fails_series_and_spilled_reads.md)
 - [Open: a failover lifts the limit on new series](failover_lifts_series_limit.md)
+- [Open: reads fail once a buffer overflows in a store outage](full_buffer_fails_reads_in_outage.md)
+- [Open: two full followers stop a topic whose leader restarts too](full_followers_stop_restarted_topic.md)
 - [Open: `hung_uploads_stop_shuffled_writes`](hung_uploads_stop_shuffled_writes.md)
-- [Open: `idle_topic_on_other_log_nodes`](idle_topic_on_other_log_nodes.md)
-- [An InfluxDB delete takes a series of another spelling that begins meanwhile](influx_delete_races_new_spelling.md)
-- [Open: an InfluxDB delete takes a spelling that it cannot see](influx_delete_takes_unseen_spelling.md)
-- [SIGTERM to a storage node broke exports](known_export_breaks_on_sigterm.md)
+- [Open: a second spelling takes over an imported series](imported_series_has_no_spelling.md)
+- [Open: a few large instant queries break off an export that is read steadily](instant_queries_break_export.md)
 - [OTLP resources that differ in spelling or type share a series](known_otlp_resources_share_series.md)
 - [A split in a store outage leaves its range unreadable](known_split_unreadable_in_store_outage.md)
 - [A failover in a store outage waits for the store](known_storage_dies_in_store_outage.md)
-- [Open: two cloned voters make two quorums](known_two_cloned_voters.md)
-- [Open: a replica's backlog undoes a correction](lagging_replica_undoes_correction.md)
+- [ill open. [A later record](../forced-recovery-asks.md#two-cases-that-cannot-be-mended) has what was done about it.](known_two_cloned_voters.md)
 - [Open: `large_failover_waits_for_flushes`](large_failover_waits_for_flushes.md)
 - [Open: a write that the network delays undoes a correction](late_write_undoes_correction.md)
 - [Open: `light_writers_first_request_refused`](light_writers_first_request_refused.md)
-- [Further spellings of a known series do not count as new series](line_spellings_pass_series_limit.md)
 - [Open: `log_restart_at_the_moment_of_a_death`](log_restart_at_the_moment_of_a_death.md)
-- [Open: a manifest that is lost just after its flush goes unnoticed](lost_manifest_unnoticed.md)
-- [Open: one replica matcher makes a whole restore give copies](match_restore_mixed_selectors.md)
-- [Open: voids of 0.6.0 keep an erased series' labels](old_voids_outlive_purge.md)
-- [Open: another metric's rule keeps rolled-up times closed](other_metrics_rule_keeps_times_closed.md)
+- [Open: a second spelling takes over a series whose files are missing](missing_file_frees_its_names.md)
+- [Open: names in doubt slow a large region's listings and flushes](name_in_doubt_slows_listings.md)
+- [Open: a late node's regions do not go back if the controller restarts first](new_controller_forgets_homes.md)
+- [Open: one old disk and a late node in one topic stop the others](one_old_disk_stops_other_topics.md)
 - [Deltas of several workers replaced each other](otlp_deltas_overwrite.md)
 - [The OTLP counters `jobs` and `jobs.total` were one series](otlp_metric_names_merge.md)
-- [Open: writes that overload refuses are not counted](overload_503s_not_counted.md)
 - [perseded by [one rule that goes by timestamps](../ha-pairs-by-timestamps.md).](pair_delete_hides_sample_outside.md)
+- [Open: a late scrape after a missed one counts twice](pair_late_scrape_after_miss_doubles.md)
 - [Open: a pair's newest scrape can count once too often](pair_newest_scrape_counted_twice.md)
 - [Open: daily polls count twice unless their interval is declared](pair_rare_polls_counted_twice.md)
 - [perseded by [one rule that goes by timestamps](../ha-pairs-by-timestamps.md).](pair_skew_lowers_raw_counter.md)
-- [Open: a paused gateway refuses a token that is under its limit](paused_gateway_refuses_token_under_limit.md)
-- [Founders that die between the placing and the opening of a split's children stop flushes](placed_children_stop_flushes.md)
-- [A purge leaves a hash of an erased series](purge_keeps_spelling_hash.md)
-- [Open: a removed rule's labels outlive a purge](purge_leaves_labels.md)
-- [Open: a purge waits after an unrelated split](purge_stalls_after_unrelated_split.md)
+- [Open: as PID 1, a node ignores an early SIGTERM](pid1_ignores_early_sigterm.md)
+- [No fix: a proxy can deliver a delete after its repeat](proxy_delays_delete_without_id.md)
 - [Open: the wait for a place uses up a read's minute, and old rows pass the limit](queued_read_frees_old_rows.md)
 - [Open: `refused_manifests_stop_shuffled_writes`](refused_manifests_stop_shuffled_writes.md)
-- [Open: a reloaded token's first loss raises no alert](reloaded_token_misses_first_alert.md)
+- [Open: a storage node that restarts with a later clock fails waiting writes](restart_with_later_clock_fails_writes.md)
 - [Open: `restore --match` cannot bring rollups back](restore_match_refused_for_rollups.md)
-- [Open: a short rollback of every disk goes unseen](short_rollback_goes_unseen.md)
-- [Open: two restarts under skew count wrongly](skewed_double_restart_counts_twice.md)
+- [Open: one topic's old disks stop sound topics that start with it](rolled_back_topic_stops_sound_ones.md)
+- [Open: under wide skew, lives of a scrape or two can count twice](skewed_crash_loop_counts_twice.md)
 - [Open: old rows pass the limit on new series after a read that failed slowly](slow_failure_frees_old_rows.md)
-- [Open: a store that takes 12 to 15 s for each read fails every export of uncached files](slow_store_fails_every_export.md)
-- [Open: a sparse range query is refused](sparse_range_query_refused.md)
-- [Open: a split breaks a slow export](split_breaks_slow_export.md)
-- [Open: a staggered restart loses the placement](staggered_restart_loses_placement.md)
 - [Open: `stuttering_heir_not_set_aside`](stuttering_heir_not_set_aside.md)
 - [In a store outage a tied region fails over past its follower](tied_region_passes_over_follower.md)
-- [Open: a twin in a missing file outlives its delete](twin_survives_in_missing_file.md)
+- [Open: a range join of series without the partition label is never spilled](unpartitioned_join_not_spilled.md)
 - [Open: old rows pass the limit on new series while their files cannot be read](unreadable_file_lets_old_rows_pass.md)
 - [One unreadable sector keeps a log node from starting](unreadable_sector_stops_log.md)
-- [Open: a write token can learn which series exist](write_token_learns_of_series.md)
+- [No fix: a write token can learn which series exist](write_token_learns_of_series.md)
 
 ## The others, by name
 
 - [`absent_over_time` refuses a nested subquery that 0.5.0 answers](absent_over_nested_subquery_refused.md)
+- [A whole URL as a request's target got 404](absolute_target_gets_404.md)
 - [An accepted loss brought expired points back](accepted_loss_revives_expired.md)
 - [`--accept-data-loss` took merged files for lost](accepting_restore_drops_merged_files.md)
 - [The rule that an upgrade added kept the old default for good](added_rule_outlasts_longer_default.md)
 - [An empty or repeated tenant header reached other dbs](ambiguous_tenant_header_crosses_dbs.md)
 - [A write token could list every tenant](any_token_lists_dbs.md)
+- [Listings of a large audit ended a gateway](audit_listings_end_gateway.md)
 - [The audit omitted a recent purge of an old delete](audit_omits_recent_purge.md)
 - [The stored series of a backlog counted as new after a move](backfill_counted_new_after_move.md)
 - [A backlog after a pause undid corrections](backlog_after_pause_undoes_correction.md)
 - [A backlog's reads of older files let another region's new series pass the limit](backlog_frees_other_regions_series.md)
 - [Backups from before the finalize keep a delete's expression in clear](backup_catalog_keeps_clear_expression.md)
 - [A backup copies a masked page to where 0.5.0's backups need it in clear](backup_copies_masked_page_for_last_release.md)
+- [A backup could not succeed beside constant purges](backup_fails_beside_purges.md)
 - [A backup never ended](backup_never_ends.md)
 - [A backup left out a region whose manifest was lost](backup_omits_region_without_manifest.md)
 - [A backup took an older manifest for the newest](backup_takes_older_manifest.md)
 - [A log node with a bad sector in a floors file never trimmed](bad_floor_sector_stops_trimming.md)
 - [Seven bugs before the finalize from 0.6.0](before_the_finalize_from_0.6.0.md)
+- [Open: fixes of the log that wait for the finalize](before_the_finalize_from_0.7.0.md)
 - [`skerry bench` let its timestamps fall behind the clock](bench_timestamps_fall_behind.md)
 - [A bucket expired with its first point](bucket_expires_before_its_points.md)
 - [A node that was short of memory never purged](busy_node_never_purges.md)
+- [Cached files could not be read without their volume](cached_files_unreadable_without_volume.md)
 - [A gateway that was called down outlived all that knew the election](called_down_gateway_outlives_election.md)
 - [Calm buffers kept a replay from its room](calm_buffers_block_replay.md)
 - [`status/tsdb` lost metrics with long names](cardinality_low_for_long_names.md)
@@ -103,9 +90,14 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Completion deleted a neighbouring name or alternative](console_completion_eats_neighbour.md)
 - [Completion kept the tail of the old value](console_completion_keeps_tail.md)
 - [Completion after `=~` did not escape the value](console_completion_not_escaped.md)
+- [The console counted stopped nodes as running](console_counts_stopped_nodes.md)
+- [The console covered its token field, and cut off its Drain buttons](console_covers_controls.md)
 - [The console dropped its problems when the gateway failed](console_drops_problems_without_gateway.md)
+- ["Find a metric" appended to a finished query](console_finder_appends.md)
 - [The console searched only the first 10,000 names](console_finder_misses_metrics.md)
+- ["Find a metric" wiped an unfinished query](console_finder_wipes_query.md)
 - [The graph showed infinities and NaN as missing data](console_hides_infinity_and_nan.md)
+- [The console hid the warnings of an empty answer](console_hides_warnings.md)
 - [A late answer to "Find a series" replaced a newer one](console_late_answer_names_wrong_region.md)
 - [A long range said "0 series" with no reason](console_long_range_misses_points.md)
 - [The console looked live while its gateway was silent](console_looks_live_without_gateway.md)
@@ -123,29 +115,37 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A copy passed for the original while that pruned](copy_passes_while_original_prunes.md)
 - [A copy pruned the original's backups](copy_prunes_backups_before_finalize.md)
 - [`count_values` kept a label that its `without` names](count_values_keeps_dropped_label.md)
+- [A log node in a crash loop was never replaced](crash_looping_log_node_stays.md)
 - [A controller that was cut from its standby and the store stayed active](cut_controller_without_store_stays_active.md)
 - [Two controllers that were cut from each other took turns](cut_controllers_take_turns.md)
 - [A gateway that was cut from the controller served by replaced settings](cut_gateway_keeps_old_settings.md)
 - [A storage node that was cut from the controller dropped a backfill](cut_storage_drops_backfill.md)
 - [A half-written tokens file freed a confined token](cut_tokens_file_lifts_confinement.md)
 - [Damage that a log node found as it started raised no alert](damage_at_start_raises_no_alert.md)
+- [A damaged audit page let a restore bring erased points back](damaged_audit_page_revives_erased.md)
 - [A backup copied a damaged audit page over the good one](damaged_audit_page_spoils_backups.md)
 - [One bad bit in a claim stopped every backup](damaged_claim_stops_backups.md)
 - [A damaged file made a node rewrite a later file without end](damaged_file_starts_endless_merges.md)
 - [One damaged file stopped a region's merges and every purge](damaged_file_stops_merges.md)
 - [A damaged manifest kept the gateways unready for five minutes](damaged_manifest_unreadies_gateways.md)
+- [A damaged old file failed a rule over another series' buffered point](damaged_old_file_fails_fresh_reads.md)
 - [One tag with a dash ended Prometheus' alerts](dashed_tag_ends_prometheus_alerts.md)
+- [One db's listings of deletes shut out the others](db_listing_stalls_others.md)
 - [A token of one db was shown other dbs' purged deletes](db_token_lists_others_deletes.md)
 - [A tenant's delete showed in a neighbour's list](db_token_sees_neighbours_delete.md)
 - [Two storage nodes that died together left harmless regions held](dead_follower_gets_region_held.md)
 - [A delete just after the finalize was audited in clear](delete_after_finalize_audited_in_clear.md)
 - [The audit kept in clear the expression of a delete from before the finalize](delete_before_finalize_audited_in_clear.md)
+- [A delete before the finalize left part of a bucket](delete_before_finalize_leaves_bucket.md)
 - [A delete missed the bucket that it cut](delete_misses_rolled_up_bucket.md)
 - [A delete was refused as a late copy after a controller's clock was ahead](delete_refused_after_clock_step.md)
 - [A delete that waits out a lease runs twice if the controller changes](delete_runs_twice_after_takeover.md)
 - [A delete took another scrape for a twin](delete_takes_another_scrape_as_twin.md)
 - [A delete took a lone event for a twin](delete_takes_lone_reading_as_twin.md)
+- [A delete waited for the other regions of a split](delete_waits_for_split_sibling.md)
 - [A deleted bucket's first point kept its labels](deleted_bucket_keeps_labels.md)
+- [Deleting a correction uncovered the other replica's bad reading](deleted_correction_uncovers_twin.md)
+- [Deleting the last rolled-up bucket uncovered a twin](deleted_last_bucket_uncovers_twin.md)
 - [Look-ups named a series that had no points left](deleted_series_still_listed.md)
 - [Listings failed after a delete in a series of long texts](deleted_text_fails_listings.md)
 - [A delta that was resent across the finalize counted twice](delta_resent_across_finalize_doubles.md)
@@ -153,14 +153,17 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A deposed leader's late append put erased points back in the log's journals](deposed_leader_logs_erased_points.md)
 - [A deposed leader reported a purge as done](deposed_leader_reports_purge_done.md)
 - [A doubled slash made a full store look empty](doubled_slash_empties_listings.md)
+- [A founder's drain returned after a split's put that failed but landed](drain_returns_beside_unanswered_split.md)
 - [A drain returned while the node still led a region](drain_returns_while_caretaker_leads.md)
 - [An empty log node's drain got no answer in a store outage that met the end of a split](drain_waits_for_finished_split.md)
 - [A drain counted a sick node as a taker](drain_without_taker_hangs.md)
 - [Two drains returned while a split was naming their nodes as founders](drained_founders_block_split.md)
+- [A node that was drained and stopped looked crashed](drained_node_looks_crashed.md)
 - [An order to drop an unknown child region stopped a storage node](drop_of_unknown_child_stops_node.md)
 - [A topic that splits had dropped raised a critical alert for good](dropped_topic_alerts_for_good.md)
 - [Dropped topics stopped log drains and repairs](dropped_topics_block_log_repairs.md)
 - [Each retry of a flush waited a whole round of the refused regions](each_retry_waits_a_round.md)
+- [A clock that was wrong at boot stopped a node for good](early_certificate_stops_node_for_good.md)
 - [A listing that a replacement overtakes loses the settings](empty_listing_drops_settings.md)
 - [`backup --keep` deletes what another run's backup needs](empty_listing_prunes_other_backup.md)
 - [An empty page closed a flooded region to its light senders](empty_page_closes_region.md)
@@ -185,14 +188,18 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [From a folder that cannot be listed, an export or a backup went under /tmp](export_vanishes_from_write_only_folder.md)
 - [An export waited too long for a silent store](export_waits_on_silent_store.md)
 - [A query with several `extra_filters\[\]` showed half of a batch](extra_filters_two_snapshots.md)
+- [Failed credentials were not counted as failures of the store](failed_credentials_not_counted.md)
 - [A failed index left a file of runs that no purge deleted](failed_index_leaves_erased_runs.md)
 - [A failed `init` left its retention to the next](failed_init_leaves_retention.md)
 - [One failed read let old rows pass the limit on new series during the next](failed_read_frees_old_rows.md)
 - [A recovery that failed left labels which no purge removed](failed_recovery_keeps_erased_labels.md)
+- [A failover after a purge broke a slow export](failover_after_purge_breaks_export.md)
+- [A failover failed large listings and spilled queries](failover_fails_series_and_spilled_reads.md)
 - [A `--failure-timeout` over 6 s had no effect](failure_timeout_capped_at_six_seconds.md)
 - [Open: a short query of a fast pair fails within 32 minutes of a correction](fast_pair_fails_query_beside_correction.md)
 - [A short query of a fast pair failed beside what 0.5.0 had stored](fast_pair_fails_query_in_upgrade.md)
 - [A short query of a fast pair was refused](fast_pair_fails_short_query.md)
+- [Sixteen faults of 0.7.0's manual and deployment files](faults_of_the_manual_in_0.7.0.md)
 - [A finalize ended a new node that was just starting](finalize_fences_starting_node.md)
 - [A first flush's table passed for a lost manifest](first_flush_table_taken_for_lost_manifest.md)
 - [A first flush was taken for a lost manifest](first_flush_taken_for_lost_manifest.md)
@@ -211,13 +218,16 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A follower without its store fails reads](follower_without_store_fails_reads.md)
 - [Followers without tables stopped unseen](followers_without_tables_stop_unseen.md)
 - [`force-recovery --all-topics` left out a demoted survivor](force_all_topics_drops_survivor.md)
+- [`force-recovery` ran out of heap on a large table](force_recovery_out_of_heap.md)
 - [Open: before the finalize, a forced recovery can take another history's manifest](forced_recovery_before_finalize_takes_other_manifest.md)
 - [Entries written just after the finalize could not be read past a lost one](forced_recovery_drops_entries_after_finalize.md)
 - [A forced recovery dropped all that followed damage in the newest journal file](forced_recovery_drops_journal_tail.md)
 - [One lost entry cost a region all its unflushed writes](forced_recovery_drops_sound_entries.md)
 - [A forced recovery drops a topic that began behind damage](forced_recovery_drops_topic_behind_damage.md)
 - [A lost manifest of a delete cost the writes after that delete](forced_recovery_drops_writes_after_delete.md)
+- [An entry behind one disk's damage did not fill the gap in another's log](forced_recovery_ignores_remnant_for_gap.md)
 - [A region stayed unreadable after a forced recovery if its survivor lacked an entry](forced_recovery_leaves_region_unreadable.md)
+- [A forced recovery lost more than the damaged entry](forced_recovery_loses_sound_neighbours.md)
 - [A forced recovery replayed one history's entries over another's manifest](forced_recovery_replays_other_history.md)
 - [A forced recovery replayed another history's entry after a finished delete](forced_recovery_shows_deleted_point.md)
 - [A forced recovery put a point in another series](forced_recovery_swaps_series.md)
@@ -225,6 +235,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Another file's block in `floors-0` ended a log node](foreign_floors_file_stops_log_node.md)
 - [A change did not wait for a gateway that had been forgotten](forgotten_gateway_misses_change.md)
 - [A forgotten node of an earlier release rejoined a finalized cluster](forgotten_old_node_rejoins.md)
+- [A forgotten spelling was overwritten](forgotten_spelling_is_overwritten.md)
 - [A form ended at its first `#`](form_cut_at_hash.md)
 - [format_query gave an info call that did not parse](format_query_breaks_info.md)
 - [A delete does not wait for a follower of an earlier controller](former_follower_shows_deleted_points.md)
@@ -233,15 +244,19 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A founder that died while a topic's birth was being stored stopped it for good](founder_dies_during_birth.md)
 - [A mistaken start took a founding log node's id for good](founder_id_taken_for_good.md)
 - [Long field names escaped flow control, and ended a gateway](frame_of_long_names.md)
+- [Frequent resets made a gappy pair's increase time out](frequent_resets_slow_gappy_pair.md)
 - [A copy made since the latest backup pruned the original's backups](fresh_copy_prunes_originals_backups.md)
 - [A gateway with full caches died of a burst](full_caches_end_gateway.md)
 - [Two full followers stopped a topic](full_followers_stop_topic.md)
 - [Admitted writes ended in doubt though the log had room for them](full_leader_keeps_admitted_writes.md)
 - [A full learner was promoted beside a spare with room](full_learner_is_promoted.md)
 - [A large log disk that other files filled stayed full](full_log_disk_stays_full.md)
+- [A large region renamed a series that clashed with none](full_region_renames_by_name.md)
 - [A replica was rebuilt on a full spare for ever](full_spare_blocks_rebuild.md)
+- [A gateway's budgets added up to more than its heap](gateway_budgets_exceed_heap.md)
 - [A count that was stored by a clock ahead did not lapse](gateway_clock_freezes_stored_usage.md)
 - [A gateway that missed the end of an upgrade counted a pair twice](gateway_misses_finalize_counts_pair_twice.md)
+- [A gateway testified before it had read its file](gateway_testifies_before_reading.md)
 - [Gateways overshot the log's reserve](gateways_overshoot_log_reserve.md)
 - [Two gateways ended each other's rule for a renamed bucket](gateways_overtake_each_others_rule.md)
 - [Labels that a join copied ended the gateway](group_left_labels_fill_gateway.md)
@@ -265,15 +280,21 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A hung link to the store stopped a log node's trimming](hung_store_link_stops_trimming.md)
 - [A controller with a storage node's id stranded that node's regions](id_of_another_role_strands_regions.md)
 - [Idle topics refused the latest disks after a start on old ones](idle_topic_blocked_without_a_write.md)
+- [An idle topic on other log nodes went on from old disks](idle_topic_on_other_log_nodes.md)
 - [An idle topic stopped waiting for the topic that would have exposed its old disks](idle_topic_outwaits_its_neighbour.md)
+- [An idle topic went on from old disks if one node of the busy topic was late](idle_topic_passes_one_late_node.md)
 - [`import` let an earlier line win](import_lets_earlier_line_win.md)
 - [`import` named only some of the lines that it left out](import_names_only_some_lines.md)
+- [An import of unflushed writes swapped two spellings' names](import_of_unflushed_swaps_names.md)
 - [An import renamed a live sender](import_renames_upgraded_sender.md)
 - [An import lost corrections of a pair](import_reorders_pair_and_correction.md)
 - [An import turned NaNs into stale markers](import_turns_nan_run_into_markers.md)
 - [A restored pair's twin outlived a delete](imported_pair_twin_uncovered.md)
+- [An InfluxDB delete took a series of another spelling that began meanwhile](influx_delete_races_new_spelling.md)
 - [An InfluxDB delete took series of another measurement](influx_delete_takes_other_spelling.md)
+- [An InfluxDB delete took a spelling that it could not see](influx_delete_takes_unseen_spelling.md)
 - [info took its labels from the wrong time](info_reads_labels_at_wrong_time.md)
+- [A controller that took over beside large deletes answered nothing for minutes](inherited_deletes_stall_controller.md)
 - [Open: a region that is held by mistake can be unreadable for 20 s](innocent_region_held_for_twenty_seconds.md)
 - [InfluxDB's Java client for 1.x resent a batch with one bad point at every flush](java_client_repeats_partial_write.md)
 - [A join missed partners from before the replica label](join_across_replica_label_misses_partners.md)
@@ -289,6 +310,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A delete waited for a region that could not hold its series](known_delete_waits_for_unrelated_region.md)
 - [A delete that waited in a paused gateway took later writes](known_delete_waits_in_paused_gateway.md)
 - [One entry lost everywhere kept a region's flushed points unreadable](known_entry_damaged_on_all_replicas.md)
+- [SIGTERM to a storage node broke exports](known_export_breaks_on_sigterm.md)
 - [A follower that was cut from the log's leader showed deleted points](known_follower_shows_deleted_points.md)
 - [A node without tokens served a foreign `Host`](known_foreign_host_header.md)
 - [Two full log disks and a restart waited for an operator](known_full_log_disks_and_restart.md)
@@ -315,6 +337,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A long name in `label_replace` ended the gateway](label_replace_name_kills_gateway.md)
 - [`label_replace` read names otherwise than Prometheus](label_replace_names_differ.md)
 - [`/labels` listed `__name__` after every series was deleted](labels_lists_name_after_delete.md)
+- [A replica's backlog undid a correction](lagging_replica_undoes_correction.md)
 - [A large entry was sent again while it was still on the wire](large_append_sent_many_times.md)
 - [vmctl's batch got 413 when it all went to one region](large_batch_for_one_region_refused.md)
 - [Large bodies starved each other](large_bodies_starve_each_other.md)
@@ -326,16 +349,21 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Large writes ended log nodes with a small heap](large_writes_kill_small_log_heap.md)
 - [0.5.0 restored a backup that it cannot read](last_release_restores_pairs.md)
 - [A delete that was held up in its handshake took later writes](late_delete_takes_later_writes.md)
+- [A delete that was held up behind a SYN cookie took later writes](late_delete_under_syn_cookies.md)
 - [A region that killed its leaders late hid behind one that failed over with it](late_killer_hides_behind_neighbour.md)
 - [A region whose leaders died over 5 s after its replay was never held](late_killer_region_never_held.md)
 - [A pair's delayed marker hid newer points](late_pair_marker_leaves_cache_stale.md)
 - [An upload that timed out outlived a purge](late_put_outlives_purge.md)
+- [An upload that timed out outlived a purge and a restart](late_put_outlives_purge_and_restart.md)
+- [A late replica replaced corrections that had its value](late_replica_delete_takes_corrections.md)
 - [A restore's late DELETE took a file of the new cluster](late_restore_delete_takes_new_file.md)
 - [Late writes made a cached join time out](late_writes_break_cached_join.md)
 - [Two latest log disks were set aside for one old one](latest_disks_set_aside_for_old_one.md)
 - [A selector in Latin-1 deleted the series that it was to spare](latin1_selector_deletes_spared_series.md)
 - [One line from the JVM made the launcher exit with 0](launcher_exits_0_on_jvm_output.md)
 - [A light writer was refused with a flood from its address](light_writer_waits_with_flood.md)
+- [A JSON line could make replicas of different jobs](line_names_job_as_replica.md)
+- [Further spellings of a known series did not count as new series](line_spellings_pass_series_limit.md)
 - [Listing series with long names ended a gateway](listing_long_names_ends_gateway.md)
 - [An OTLP series was forgotten while it was written, and then renamed](live_spelling_loses_its_name.md)
 - [A drain onto a full spare neither ended nor said why](log_drain_onto_full_spare_hangs.md)
@@ -352,25 +380,32 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A lost page of the audit was forgotten](lost_audit_page_forgotten.md)
 - [A target that had lost an audit page passed `--verify`](lost_audit_page_passes_verify.md)
 - [A splitting region with a lost entry stayed unreadable](lost_entry_in_splitting_region.md)
+- [A lost entry took the later rows of a series that it named](lost_entry_takes_its_series.md)
+- [A manifest that was lost just after its flush went unnoticed](lost_manifest_unnoticed.md)
 - [One lost table stopped a region](lost_table_stops_region.md)
 - [No critical alert fired when all replicas of a topic were down](lost_topic_raises_no_alert.md)
 - [Alerts ended when one vmalert died](lost_vmalert_resolves_alerts.md)
 - [Low log disks stopped the failover that would have freed them](low_disks_stop_the_controller.md)
 - [A sender with many names stalled storage nodes for 20 s](many_names_stall_storage.md)
 - [Nine shortenings in one grace made retention forget what it had dropped](many_rules_then_longer_retention_shows_gaps.md)
+- [After a purge, a removed rule refused another customer's delete](masked_rule_refuses_others_delete.md)
 - [The fivefold wait for a mass silence ended at 6 s, or at one failure timeout](mass_silence_ends_at_one_timeout.md)
 - [The wait in a mass silence ended once a third of the nodes were back](mass_silence_ends_with_first_back.md)
 - [`restore --match` applied the receiver's erasures from before the backup](match_restore_applies_older_erasure.md)
 - [`restore --match` applied the receiver's plain deletes](match_restore_applies_receivers_delete.md)
 - [A restore doubled daily polls](match_restore_doubles_rare_polls.md)
 - [A restore doubled series from before the replica label](match_restore_doubles_series_older_than_label.md)
+- [The new `restore --match` failed on a gateway of 0.7.0](match_restore_fails_on_old_gateway.md)
 - [A restore did not name a delete that it undid](match_restore_hides_undone_delete.md)
 - [A restore from an old backup ignored a matcher on the replica](match_restore_ignores_replica_matcher_on_old_backup.md)
 - [A restore left a bad value in a replica's gap](match_restore_keeps_bad_value_in_gap.md)
+- [One replica matcher made a whole restore give copies](match_restore_mixed_selectors.md)
+- [`restore --match` put one spelling's history into the other's series](match_restore_mixes_spellings.md)
 - [`restore --match` left out the bucket that the cutoff cut](match_restore_omits_cut_bucket.md)
 - [`restore --match` left out points in their grace](match_restore_omits_points_in_grace.md)
 - [A gateway of 0.7.0 refused every restore](match_restore_refused_by_old_gateway.md)
 - [`restore --match` reported deletes that it had not undone](match_restore_reports_unrelated_deletes_undone.md)
+- [A restore undid a delete by replica, unseen and for good](match_restore_silent_on_replica_delete.md)
 - [A region that always had a merge due never purged](merges_starve_purge.md)
 - [A locale that was not installed garbled selectors](missing_locale_garbles_selectors.md)
 - [The manual's monthly bills lost the energy of a gap](monthly_bills_lose_energy_in_gap.md)
@@ -397,6 +432,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A delete's id was forgotten within a minute](old_delete_id_runs_again.md)
 - [A disk from before a forced recovery replaced later writes](old_disk_after_forced_recovery.md)
 - [The last release's force-recovery had flushed files deleted](old_force_recovery_deletes_flushed_files.md)
+- [A disk of a history that parted over 64 terms ago replaced writes](old_fork_replaces_writes.md)
 - [Open: beside a new gateway, an old one answers a standby's write with one 504](old_gateway_fails_standby_beside_new.md)
 - [An old namesake held up `upgrade --finalize`](old_namesake_blocks_finalize.md)
 - [An old node that started as it was forgotten was missed by `upgrade --finalize`](old_node_starts_as_it_is_forgotten.md)
@@ -404,11 +440,14 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A cluster that 0.4.0 restored kept a purged delete's points](old_restore_keeps_missed_delete.md)
 - [One old row and one unreadable file stopped a sender's live series](old_row_and_bad_file_block_known_series.md)
 - [Old rows passed the limit on new series while the store was slow](old_rows_pass_series_limit.md)
+- [Voids of 0.6.0 kept an erased series' labels](old_voids_outlive_purge.md)
 - [One lost entry cost all later rows](one_lost_entry_drops_all_later_rows.md)
 - [One missing file cost a restored region all its others](one_missing_file_drops_restored_region.md)
 - [One short key among long ones failed scans](one_short_key_fails_scans.md)
 - [One region that could not open kept every gateway unready](one_unopened_region_unreadies_gateways.md)
 - [One line from another db took a tenant's series out of its sums](other_db_renames_metric.md)
+- [One line from another db stalled a tenant's rules](other_dbs_spelling_stalls_reads.md)
+- [Another metric's rule kept rolled-up times closed](other_metrics_rule_keeps_times_closed.md)
 - [One site's pending deletes made another's reads time out](other_regions_deletes_slow_reads.md)
 - [Eight OTLP requests of 8 KB ended a gateway](otlp_attribute_kills_gateway.md)
 - [The check for clashing names dropped a whole histogram](otlp_clash_drops_whole_histogram.md)
@@ -424,6 +463,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [An OTLP sender that changed only a spelling was renamed for good](otlp_sender_upgrade_renames_series.md)
 - [OTLP answered 200 when a limit had left out every point](otlp_success_with_nothing_stored.md)
 - [Two exports to one name garbled the file](overlapping_exports_garble_file.md)
+- [Writes that overload refused were not counted](overload_503s_not_counted.md)
 - [A list of overwritten points killed a storage node](overwritten_list_kills_node.md)
 - [A restore from a cluster's own store took an older manifest for the newest](own_store_restore_takes_older_manifest.md)
 - [Open: a backlog before the finalize counts twice beside what 0.5.0 had stored](pair_backlog_counted_twice_before_finalize.md)
@@ -461,7 +501,9 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A deleted reading came back from the other replica](pair_twin_uncovered.md)
 - [A purge left the labels of a pair that had no point](pair_void_outlives_purge.md)
 - [Writes on their way together each paid for the same new series](parallel_writes_count_series_again.md)
+- [A sound log disk that failed to open once counted as empty](passing_disk_error_counts_as_empty.md)
 - [Read errors that passed made every log node delete its log](passing_read_errors_destroy_log.md)
+- [A paused gateway refused a token that was under its limit](paused_gateway_refuses_token_under_limit.md)
 - [A log node that was paused during a write was set aside for a slow disk](paused_log_node_taken_for_slow_disk.md)
 - [Listings of many files failed while a delete awaited its purge](pending_delete_fails_listings.md)
 - [Pending deletes filled a storage node's heap](pending_deletes_exhaust_heap.md)
@@ -469,15 +511,19 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A write that was pipelined in a paused gateway undid its correction](pipelined_in_pause_undoes_correction.md)
 - [A pipelined write undid its correction](pipelined_write_undoes_correction.md)
 - [Pipelined requests could stop a gateway for good](pipelines_exhaust_network_memory.md)
+- [Founders that died between the placing and the opening of a split's children stopped flushes](placed_children_stop_flushes.md)
 - [Rare queries had other answers than in Prometheus](promql_corners_differ.md)
 - [After a rollback to 0.4.0, purges waited for good](purge_hangs_after_rollback.md)
+- [A purge left a hash of an erased series](purge_keeps_spelling_hash.md)
 - [A purge left a broken upload in a directory store](purge_leaves_broken_upload.md)
+- [A removed rule's labels outlived a purge](purge_leaves_labels.md)
 - [A purge made reads of older time a hundred times slower](purge_makes_old_reads_time_out.md)
 - [A purge missed the logs set aside, on a node that was rolled back](purge_misses_aside_after_rollback.md)
 - [A purge misses a remnant on a node that was rolled back](purge_misses_remnant_after_rollback.md)
 - [A purge did not wait for the old version of a page that was masked](purge_overlooks_old_audit_version.md)
 - [A purge passed over a node that returned before an upgrade was finalized](purge_passes_over_returning_node.md)
 - [Dozens of masked rules still make reads of older time fail](purge_slows_reads_by_many_rules.md)
+- [A purge waited after an unrelated split](purge_stalls_after_unrelated_split.md)
 - [A purge that forgot a rule uncovered the leftovers of every series](purge_uncovers_other_series_leftovers.md)
 - [`--purge` hung on a log node that was up but not ready](purge_waits_for_unready_log_node.md)
 - [An erased label stayed in the current manifest](purged_label_stays_in_manifest.md)
@@ -487,6 +533,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A quantile beside an infinity was NaN](quantile_beside_infinity_is_nan.md)
 - [Quarter hours outlived their retention](quarter_hours_outlive_raw_retention.md)
 - [An extra report hid a missed reading](quick_next_sample_hides_fill.md)
+- [A second restart in a replica's gap passed for skew](quick_restarts_in_gap_lose_reset.md)
 - [A range query listed one series twice](range_query_lists_series_twice.md)
 - [A pair whose polls were over 32 minutes apart was counted twice](rare_pair_counted_twice.md)
 - [A gateway got ready without a route that the others had](ready_gateway_lacks_followers.md)
@@ -507,6 +554,10 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [One request's expressions filled a storage node's heap](regex_selectors_fill_heap.md)
 - [A reload ended a local cluster that was starting](reload_ends_starting_up.md)
 - [A reload ended a node that was starting](reload_kills_starting_node.md)
+- [A reloaded token's first loss raised no alert](reloaded_token_misses_first_alert.md)
+- [A reminder ran a finished scan again](reminder_runs_scan_again.md)
+- [A remnant filled no gap if the region had a new leader that had written nothing](remnant_unused_after_idle_claim.md)
+- [Prometheus' own `rate` saw resets that skew had faked](remote_read_gets_skewed_reset.md)
 - [A remote read showed half a line](remote_read_shows_half_a_batch.md)
 - [An upgrade shortened a renamed bucket that had a rule of its own](renamed_bucket_with_own_rule_shortened.md)
 - [Renamed buckets ran out of rules](renamed_buckets_run_out_of_rules.md)
@@ -516,20 +567,26 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A query of many files timed out after the upgrade](reopened_files_time_out.md)
 - [Log nodes that topic 0 had left vouched for replaced settings](replaced_witnesses_vouch_for_old_settings.md)
 - [A delete by replica passed over a file that had been missing](replica_delete_skips_damaged_file.md)
+- [A delete of one replica changed its late partner's copy](replica_delete_takes_late_partner.md)
 - [A delete by replica uncovers an overwritten point](replica_delete_uncovers_overwritten.md)
 - [An export by replica gave a series in two lines](replica_export_gives_series_twice.md)
 - [The order of extra filters changed a sum](replica_extra_filters_depend_on_order.md)
 - [A plan that was sent again and again held up writes](resent_plan_stops_writes.md)
 - [One NaN was taken for "no point"](reserved_nan_vanishes.md)
+- [A restart while the first replica was down failed every rate](reset_while_replica_down_fails_rate.md)
 - [A restart's index file took the last room](restart_index_takes_last_room.md)
+- [An increase lacked the newest scrape just after a restart](restart_while_replica_down_loses_increase.md)
 - [A new controller ended a log drain before it began](restarted_controller_ends_log_drain_early.md)
 - [A log follower that restarted on a full disk stayed full](restarted_log_follower_stays_full.md)
 - [A restore beside `backup --keep 1` skipped the cluster's erasures](restore_beside_prune_skips_erasures.md)
 - [A restore stores later erasures in forms that 0.5.0 cannot read](restore_breaks_its_format_level.md)
 - [A restore could not take over from one of another cluster](restore_cannot_take_over_from_another_cluster.md)
 - [A restore deleted other programs' files under `manifests/`](restore_deletes_foreign_manifests.md)
+- [A restore forgot that a page of the audit was lost](restore_forgets_lost_audit_page.md)
 - [A restore into a copy skips the erasures of an original that it cannot read](restore_into_copy_skips_unreadable_original.md)
+- [A repeated restore or import of copies undid a correction](restore_of_copies_undoes_correction.md)
 - [A restore from a store of 0.5.0 can take an older manifest](restore_of_last_release_takes_older_manifest.md)
+- [A restore printed undone deletes without their bounds](restore_prints_deletes_without_bounds.md)
 - [A restore applies an erasure of 0.5.0 with its expression's corrected meaning](restore_rereads_old_erasure.md)
 - [A repeated restore kept the first run's baselines](restore_rerun_breaks_later_split.md)
 - [A short file failed a restore in spite of `--accept-data-loss`](restore_stops_at_short_file.md)
@@ -544,6 +601,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A retry starved behind refused regions](retry_starves_behind_refused_regions.md)
 - [An often overwritten text could not be exported](rewritten_point_not_exportable.md)
 - [Stated numbers ended storage nodes of 0.7.0](rollback_recovery_kills_storage.md)
+- [A rollback revived a replaced correction](rollback_revives_replaced_correction.md)
 - [Open: after a rollback, 0.5.0 counts a pair twice and lists its claims](rollback_shows_pair_claims.md)
 - [After a rollback, a store outage stopped writes and reads](rollback_store_outage_stops_writes.md)
 - [One start on old disks made the latest ones useless](rolled_back_log_beats_latest.md)
@@ -570,10 +628,12 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A second spelling's estimate had no warning](second_spelling_estimate_unwarned.md)
 - [Settings were expanded as templates](settings_expand_variables.md)
 - [Full log disks were not freed after an append was shed](shed_append_leaves_log_full.md)
+- [A short rollback of every log disk went unseen](short_rollback_goes_unseen.md)
 - [Points in random order exported in quadratic time](shuffled_points_export_quadratic.md)
 - [The manual's alerts ended when a machine went silent](silent_machine_resolves_alerts.md)
 - [A silent store stopped reads of buffered points](silent_store_blocks_buffer_reads.md)
 - [After a forced recovery, 204 meant one copy](single_voter_acknowledges.md)
+- [Two restarts under skew added a counter's old value](skewed_double_restart_counts_twice.md)
 - [A delete of the bucket `grid/west` also took the db `grid/west`](slash_bucket_delete_takes_other_db.md)
 - [A token whose db has a slash got 204 for a delete of nothing](slash_db_delete_deletes_nothing.md)
 - [A slow gateway clock blocked takeovers](slow_gateway_clock_blocks_takeover.md)
@@ -586,6 +646,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Requests that waited for a starting gateway undid corrections](slow_start_undoes_correction.md)
 - [A slow store had a backlog's series charged again](slow_store_charges_backlog_again.md)
 - [A failover on a slow store ran a storage node out of heap](slow_store_failover_exhausts_heap.md)
+- [A store that took 12 to 15 s for each read failed every export of uncached files](slow_store_fails_every_export.md)
 - [Small flushes kept a busy region waiting](small_flushes_keep_busy_region_waiting.md)
 - [A small write was refused beside large bodies](small_write_refused_beside_large_bodies.md)
 - [A copy in the original's place prunes its backups](snapshot_in_originals_place_prunes_backups.md)
@@ -593,10 +654,13 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Kills from outside got a harmless region held](spaced_kills_hold_harmless_region.md)
 - [An export of sparse fields took quadratic time, and outlived its client](sparse_fields_export_unstoppable.md)
 - [One write with many choices of fields stalled every leader of its region](sparse_fields_write_fails_over_forever.md)
+- [A sparse range query was refused](sparse_range_query_refused.md)
 - [Regions gave one name to different spellings](spelling_differs_by_region.md)
 - [A longer rule for a second spelling opened its buckets](spelling_rule_reopens_buckets.md)
 - [After 16,384 names, two spellings overwrote each other again](spellings_cap_merges_series.md)
 - [Shared files that had lost their first part blocked all purges](split_blocks_purges.md)
+- [A split broke a slow export](split_breaks_slow_export.md)
+- [A staggered restart lost the placement](staggered_restart_loses_placement.md)
 - [A count of new series that had ended came back at a restart](stale_usage_returns_at_restart.md)
 - [Clients that stopped reading blocked the list of alerts](stalled_clients_block_alerts_page.md)
 - [Unread answers kept rules from a gateway's memory](stalled_panels_starve_rules.md)
@@ -610,6 +674,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Status was silent on a lost table](status_silent_on_lost_table.md)
 - [A steady pipeline of writes was refused](steady_pipeline_is_refused.md)
 - [A storage node's wrong clock made live series new](storage_clock_makes_series_new.md)
+- [A store outage failed a rule over buffered points of a name in doubt](store_outage_fails_name_in_doubt.md)
 - [A store that answered in 12 to 15 s took no flush](store_that_answers_in_13_s_never_serves.md)
 - [A log leader without the store stopped its topic after a rolling restart](storeless_log_leader_stops_topic.md)
 - [One log node without the store blocked repairs and drains](storeless_log_node_blocks_repairs.md)
@@ -632,6 +697,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A subquery sees a renamed metric as two series](subquery_over_renamed_metric.md)
 - [A step of a range query can differ from the instant query](subquery_step_differs_from_instant.md)
 - [Subqueries with no exact metric name got 422 or timed out](subquery_without_name_refused.md)
+- [A suspended gateway's old write undid a correction, across a storage node's restart](suspended_gateway_misses_restart.md)
 - [Short pauses under a storm of connections refuse every fresh write](sweep_refuses_fresh_writes.md)
 - [Tables broke a steady export](tables_break_steady_export.md)
 - [A takeover faked a counter reset](takeover_fakes_counter_reset.md)
@@ -639,7 +705,9 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Reads of the whole cluster ignored the tenant header](tenant_header_ignored_by_admin_reads.md)
 - [A throttled store made reads fail](throttled_store_fails_reads.md)
 - [A command with `--tls-ca` could send its token in clear](tls_command_sends_token_in_clear.md)
+- [The command's errors on TLS named no remedy](tls_errors_name_no_remedy.md)
 - [The purge of a pair's twins merged files across a lapse](twin_purge_merges_across_lapse.md)
+- [A twin in a missing file outlived its delete](twin_survives_in_missing_file.md)
 - [A copied settings file ended the healthy node](twin_with_same_address_takes_over.md)
 - [A twin that could not verify a certificate ended the healthy node](twin_without_tls_takes_over.md)
 - [Two storage nodes that died in turn had a harmless region held](two_nodes_hold_harmless_region.md)
@@ -651,9 +719,11 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A rescue doubled a pair whose label had ended](unflushed_export_doubles_former_pair.md)
 - [An old disk could not be exported after a failover](unflushed_export_fails_after_failover.md)
 - [An old disk could not be exported after a split](unflushed_export_fails_after_split.md)
+- [A log directory on a read-only disk could not be exported](unflushed_export_needs_writable_disk.md)
 - [An export of a child's lost writes merged two spellings](unflushed_export_of_child_merges_spellings.md)
 - [An export of lost writes swapped two spellings](unflushed_export_swaps_spellings.md)
 - [Nodes flushed into the mount point of an unmounted store](unmounted_store_taken_for_empty.md)
+- [A rule for another metric passed for a longer period](unrelated_rule_warns_of_gaps.md)
 - [Two gateways gave lines without a timestamp one time](untimed_lines_collide_across_gateways.md)
 - [Two lines without a timestamp got one time](untimed_lines_share_a_time.md)
 - [`up` forgot its nodes in an early loss of power](up_forgets_layout_in_power_loss.md)
@@ -672,6 +742,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A pair that polled less often than daily was counted twice](weekly_pair_counted_twice.md)
 - [After a whole start on old log disks, two of the latest were not enough](whole_start_sets_latest_disks_aside.md)
 - [Wide lines with one renamed field killed every storage node that replayed them](wide_renamed_lines_kill_storage.md)
+- [A gateway's directory stops a cluster that is put back to a snapshot](witness_file_stops_restored_snapshot.md)
 - [A woken leader uploaded erased points after the purge](woken_leader_uploads_erased_points.md)
 - [A write token could spell out labels through `/query`](write_token_reads_labels.md)
 - [A wrong certificate stopped all writes some restarts later](wrong_certificate_stops_writes_later.md)
