@@ -29,7 +29,7 @@ The fixes were then given to tests that had no part in them. Those found over tw
 
 Each had replaced a refusal or a visible flaw by a guess that acted on stored data. A fourth, a delete that takes a pair's hidden twins, destroyed readings until it was [narrowed](bugs/pair_twin_uncovered.md). A second test then found no wrong one among 1,331.
 
-Seven tests took the fixes that followed f366b10d. They found two bugs that were worse than the old ones: [a pair's rate failed](bugs/reset_while_replica_down_fails_rate.md), which was mended, and a log disk with a passing error counted as empty.
+Eight tests took the fixes that followed f366b10d. They found two bugs that were worse than the old ones: [a pair's rate failed](bugs/reset_while_replica_down_fails_rate.md), which was mended, and a log disk with a passing error counted as empty.
 That was the second attempt at [unreadable sectors](bugs/unreadable_sector_stops_log.md), and it was undone too.
 
 ## Tests and scripts that were changed
@@ -55,3 +55,5 @@ Each was judged by a test that had no part in the change, mostly by reading.
 | `MemoryBoundTest`, `QueryApiTest`, `NewTopicTest`, `LostEntryTest`, `NewestManifestTest`, `DiskContentsTest`, `DamagedByteTest`, `JvmOptionsTest`, the tests of spellings, and the variants with settling | Sound |
 | The scripts on an old fork, a queued read and a split in a store outage | As strict |
 | `BackupCareTest` writes a current point | Its old point settled into another file within 10 s, which failed it on a slow machine |
+| `PairsTest`'s model follows the new rule for late replicas | Eased at first. It now also checks that a delete changes no other copy, but accepts [an open bug](bugs/late_replica_cannot_rewrite.md) |
+| `RunbookTest` empties the gateway's directory for its unseen rollback | As strict |

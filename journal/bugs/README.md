@@ -19,6 +19,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A failover in a store outage waits for the store](known_storage_dies_in_store_outage.md)
 - [ill open. [A later record](../forced-recovery-asks.md#two-cases-that-cannot-be-mended) has what was done about it.](known_two_cloned_voters.md)
 - [Open: `large_failover_waits_for_flushes`](large_failover_waits_for_flushes.md)
+- [Open: a replica that came late to a correction cannot write that time again](late_replica_cannot_rewrite.md)
 - [Open: a write that the network delays undoes a correction](late_write_undoes_correction.md)
 - [Open: `light_writers_first_request_refused`](light_writers_first_request_refused.md)
 - [Open: `log_restart_at_the_moment_of_a_death`](log_restart_at_the_moment_of_a_death.md)
@@ -37,6 +38,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [No fix: a proxy can deliver a delete after its repeat](proxy_delays_delete_without_id.md)
 - [Open: the wait for a place uses up a read's minute, and old rows pass the limit](queued_read_frees_old_rows.md)
 - [Open: `refused_manifests_stop_shuffled_writes`](refused_manifests_stop_shuffled_writes.md)
+- [Open: a restart in a gap of one scrape is hidden](restart_in_short_gap_is_hidden.md)
 - [Open: a storage node that restarts with a later clock fails waiting writes](restart_with_later_clock_fails_writes.md)
 - [Open: `restore --match` cannot bring rollups back](restore_match_refused_for_rollups.md)
 - [Open: one topic's old disks stop sound topics that start with it](rolled_back_topic_stops_sound_ones.md)

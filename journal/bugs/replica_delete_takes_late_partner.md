@@ -9,3 +9,5 @@
 **Not chosen.** Keeping `a`'s void would keep a deleted replica's name stored and listed.
 
 **Test.** `PairsTest.aDeleteOfOneCopyChangesNoOtherThoughAReplicaCameLateToACorrection`.
+
+**An independent check** found the new rule right, but that the script holds only because those five samples are now hidden before the delete too. So this is a changed rule, and no data is kept that was lost.

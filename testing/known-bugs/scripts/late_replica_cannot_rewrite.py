@@ -1,0 +1,13 @@
+"""A replica that came late to a correction can never write that time again: it gets 204, and no read shows the value.
+
+Promised (docs/ha-pairs.md): a replica that sends that very timestamp again replaces the correction. In --control, b is not late.
+"""
+from lib import CONTROL, Cluster, ms, verdict
+
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'])
+at = ms() - 3_600_000
+a, b, correction, again = ',replica=a kw=1', ',replica=b kw=1', ' kw=2', ',replica=b kw=3'
+for line in (a, b, correction, again) if CONTROL else (a, correction, b, again):
+    assert c.write(f'meter{line} {at}')[0] == 204 and c.post('/admin/flush')[0] == 200
+got = [[points[at] for points in c.export(match)[1].values()] for match in ('meter_kw', 'meter_kw{replica="b"}')]
+verdict(got != [[3], [3]], f'b sent the time again with 3: the pair reads {got[0]}, and b {got[1]}')
