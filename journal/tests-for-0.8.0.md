@@ -57,3 +57,4 @@ Each was judged by a test that had no part in the change, mostly by reading.
 | `BackupCareTest` writes a current point | Its old point settled into another file within 10 s, which failed it on a slow machine |
 | `PairsTest`'s model follows the new rule for late replicas | Eased at first. It now also checks that a delete changes no other copy, but accepts [an open bug](bugs/late_replica_cannot_rewrite.md) |
 | `RunbookTest` empties the gateway's directory for its unseen rollback | As strict |
+| `SmallReadsTest` begins with one more write | It allows for [a cost](bugs/lost_entry_takes_its_series.md): a new key is logged twice |

@@ -16,3 +16,5 @@
 
 **What is left** (`lost_large_entry_takes_its_series`). Larger definitions are logged once. Copying them needs that first way, and admission that charges for it, which is still to be tried.
 Rows are also lost if both entries are, or if a new leader defined their series before it had the table and wrote them in that time.
+
+**A cost to reads.** To the log, a repeated definition looks like a new key, so gateways ask that region's node once more. `SmallReadsTest` showed it. A first guess blamed the leader's summary, and changing that did nothing.

@@ -8,6 +8,6 @@ Found by an independent test of the fixes to pairs.
 
 **Test.** The script of this name.
 
-**Why that commit stays.** Another independent test found 114 of 4,000 counters too high on 0.7.0, and 4 with the rules for skew, of which that commit is the latest.
+**Why that commit stays.** Another independent test found 114 of 4,000 counters too high on 0.7.0, and 4 with all of this release's rules for skew. That commit alone was not weighed.
 
 **Left to try.** Keep a gap's point that is its own copy's reset, if the shown points have no fall near the gap.

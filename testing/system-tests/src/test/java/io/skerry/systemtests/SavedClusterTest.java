@@ -105,9 +105,11 @@ class SavedClusterTest {
     try (LocalCluster cluster = LocalCluster.start(dir, OPTIONS)) {
       String url = "--url=" + cluster.url();
       String backup = dir.resolve("of-spellings").toString();
-      String line = "{'metric':{'__name__':'x_y_z::x','k':'v'},'values':[1],'timestamps':[%d]}";
+      String line =
+          "{'metric':{'__name__':'x_y_z::x','k':'v'},'values':[1],'timestamps':[%d]}"
+              .formatted(System.currentTimeMillis());
       Path file = dir.resolve("lines.jsonl");
-      Files.writeString(file, line.formatted(System.currentTimeMillis()).replace('\'', '"'));
+      Files.writeString(file, line.replace('\'', '"'));
       Programs.run(Programs.skerry(), "import", url, file.toString());
       Programs.run(Programs.skerry(), "backup", url, "--to", backup);
       Programs.run(Programs.skerry(), "restore", url, "--from", backup, "--match", "{k='v'}");

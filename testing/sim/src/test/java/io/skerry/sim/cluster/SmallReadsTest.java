@@ -56,6 +56,8 @@ final class SmallReadsTest {
 
   @Test
   void aGatewayAsksOnlyNodesWithAMatchOrANewKey() {
+    // A new key is logged in two entries in a row. This is the second for the last of them.
+    write("x,meter=m1", "v");
     Matcher absent = Matcher.equal("meter", "absent");
     assertThat(nodesAskedFor(absent)).isEqualTo(3);
     assertThat(nodesAskedFor(absent)).isZero();
