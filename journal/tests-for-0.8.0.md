@@ -54,7 +54,7 @@ Each was judged by a test that had no part in the change, mostly by reading.
 | `TickTest` has a log of the default size | It still catches its bug, but no longer covers a log under pressure |
 | `MemoryBoundTest`, `QueryApiTest`, `NewTopicTest`, `LostEntryTest`, `NewestManifestTest`, `DiskContentsTest`, `DamagedByteTest`, `JvmOptionsTest`, the tests of spellings, and the variants with settling | Sound |
 | The scripts on an old fork, a queued read and a split in a store outage | As strict |
-| `BackupCareTest` writes a current point | Its old point settled into another file within 10 s, which failed it on a slow machine |
+| `BackupCareTest` writes a current point | Its old point settled into another file within 10 s, which failed it on a slow machine. As strict |
 | `PairsTest`'s model follows the new rule for late replicas | Eased at first. It now also checks that a delete changes no other copy, but accepts [an open bug](bugs/late_replica_cannot_rewrite.md) |
 | `RunbookTest` empties the gateway's directory for its unseen rollback | As strict |
-| `SmallReadsTest` begins with one more write | It allows for [a cost](bugs/lost_entry_takes_its_series.md): a new key is logged twice |
+| `SmallReadsTest` begins with one more write | It allows for [a cost](bugs/lost_entry_takes_its_series.md): a new key is logged twice. Slightly eased, until further assertions bounded that cost |

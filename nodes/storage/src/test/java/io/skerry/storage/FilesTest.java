@@ -93,6 +93,7 @@ class FilesTest {
     rig.lead("s1", 0);
 
     rig.await("it to settle", () -> rig.manifest(0).files().getLast().isSettled());
+    assertThat(rig.manifest(0).nextSerial()).isPositive();
     rig.assertWhole(0);
   }
 

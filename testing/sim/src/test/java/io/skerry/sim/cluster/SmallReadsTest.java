@@ -69,6 +69,11 @@ final class SmallReadsTest {
     write("x,meter=new", "v");
     assertThat(nodesAskedFor(absent)).isOne();
     assertThat(nodesAskedFor(absent)).isZero();
+    write("x,meter=new", "v");
+    assertThat(nodesAskedFor(absent)).isOne();
+    assertThat(nodesAskedFor(absent)).isZero();
+    write("x,meter=new", "v");
+    assertThat(nodesAskedFor(absent)).isZero();
   }
 
   @Test
