@@ -49,6 +49,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Open: a range join of series without the partition label is never spilled](unpartitioned_join_not_spilled.md)
 - [Open: old rows pass the limit on new series while their files cannot be read](unreadable_file_lets_old_rows_pass.md)
 - [One unreadable sector keeps a log node from starting](unreadable_sector_stops_log.md)
+- [A gateway's directory stops a cluster that is put back to a snapshot](witness_file_stops_restored_snapshot.md)
 - [No fix: a write token can learn which series exist](write_token_learns_of_series.md)
 
 ## The others, by name
@@ -744,7 +745,6 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A pair that polled less often than daily was counted twice](weekly_pair_counted_twice.md)
 - [After a whole start on old log disks, two of the latest were not enough](whole_start_sets_latest_disks_aside.md)
 - [Wide lines with one renamed field killed every storage node that replayed them](wide_renamed_lines_kill_storage.md)
-- [A gateway's directory stops a cluster that is put back to a snapshot](witness_file_stops_restored_snapshot.md)
 - [A woken leader uploaded erased points after the purge](woken_leader_uploads_erased_points.md)
 - [A write token could spell out labels through `/query`](write_token_reads_labels.md)
 - [A wrong certificate stopped all writes some restarts later](wrong_certificate_stops_writes_later.md)
