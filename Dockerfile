@@ -7,9 +7,9 @@ RUN mvn -B -q -T 4 -Dquick -Dmaven.test.skip -pl edge/cli -am package \
  && cp -r bin LICENSE edge/cli/target/skerry.jar edge/cli/target/lib /package
 
 FROM eclipse-temurin:25-jdk
-# For health checks, and for the chart to look up a pod's zone.
+# curl is for health checks, and for the chart to look up a pod's zone.
 RUN apt-get update \
- && apt-get install -y --no-install-recommends curl \
+ && apt-get install -y --no-install-recommends curl tini \
  && rm -rf /var/lib/apt/lists/*
 COPY --from=build /package /opt/skerry
 ENV PATH=/opt/skerry/bin:$PATH
@@ -20,4 +20,5 @@ RUN skerry train \
 USER 10001
 WORKDIR /var/lib/skerry
 EXPOSE 9400 9401
-ENTRYPOINT ["skerry"]
+# As PID 1, a JVM would miss a SIGTERM that comes while it starts.
+ENTRYPOINT ["tini", "--", "skerry"]

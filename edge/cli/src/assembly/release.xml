@@ -29,10 +29,10 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>journal/**</include>
+        <!-- The manual links to these. -->
+        <include>*/*/src/main/java/**</include>
+        <include>testing/known-bugs/scripts/**</include>
       </includes>
-      <excludes>
-        <exclude>journal/bugs/**</exclude>
-      </excludes>
     </fileSet>
   </fileSets>
 </assembly>

@@ -188,7 +188,7 @@ class CommandLineTest {
         home.toString(),
         "--strip-components=1");
     assertThat(home.resolve("journal/README.md")).exists();
-    assertThat(home.resolve("journal/bugs")).doesNotExist();
+    assertThat(home.resolve("journal/bugs/README.md")).exists();
     assertThat(
             Programs.run(
                 home.resolve("bin/skerry").toString(),
