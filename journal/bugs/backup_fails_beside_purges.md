@@ -13,4 +13,4 @@ It waits 10 minutes at most, however often the hold is renewed, so a `backup` to
 
 **Not chosen.** Firm holds from the start would let any slow backup hold up a single urgent erasure. A gateway that keeps a whole file for its reader saves that file, but not the manifest's others.
 
-**What is left.** A region whose replaced files take over 10 minutes to copy can still be overtaken each time. Copied files are kept, so each attempt needs only those that have changed.
+**What is left.** A region whose replaced files take over 10 minutes to copy can still be overtaken each time. Copied files are kept, so each attempt needs only those that have changed. `purge_overrules_slow_backup` shows one such overtaking, with a clock that leaps.

@@ -17,4 +17,4 @@ Older pages are in no chain. So a backup that finds no sound copy of a page leav
 
 **Not chosen.** A list of all pages in the settings would grow with every purge, and goes to every node. A count would hide a loss behind a page that was stored twice, as after a controller's crash.
 
-**What is left.** A page from before the finalize that the store loses whole, before any backup has seen it, still leaves no trace.
+**What is left.** A page from before the finalize that the store loses whole, before any backup has seen it, still leaves no trace, as `audit_lost_before_finalize` shows. A chain before the finalize would be an interim encoding, and a controller of 0.7.0 would break it.

@@ -12,4 +12,6 @@ Found by an independent test that followed the manual. A second one followed the
 | The scrape job and HAProxy had no TLS; SSO profiles were implied; two metrics and the bills' times were not explained | Each has a sentence |
 | [Errors of TLS](tls_errors_name_no_remedy.md), and [a certificate that is not yet valid](early_certificate_stops_node_for_good.md) | Fixed in the code |
 
-**Left.** `promtool` objects to the name `skerry_gateway_summary_bytes`, but a new name would break dashboards. The release archive leaves out the sources and these notes on purpose, so about 20 links of its manual work only in a checkout.
+**Left.** `promtool` objects to the name `skerry_gateway_summary_bytes`, but a new name would break dashboards that follow 0.7.0's manual, for no gain. `metric_name_fails_promtool` shows it.
+
+**Since then.** The release archive left out the sources and these notes, so about 20 links of its manual were dead. It now has them. `ArchiveLinksTest` fails without that.

@@ -12,7 +12,7 @@
 
 **Cost.** A listing of each such region every 10 s, only between a purge and the end of the doubt.
 
-**What is left.** The object is in the store for up to 10 s while the delete is `purged`. A restart or a move needed [another fix](late_put_outlives_purge_and_restart.md).
+**What is left.** The object is in the store for up to 10 s while the delete is `purged`, as `late_put_stays_after_purge` shows. A restart or a move needed [another fix](late_put_outlives_purge_and_restart.md).
 
 **A wrong guess.** We first took the leader to have given the key up, and the unit test passed. The script still failed: the S3 client had repeated the put under the same key, and the leader saw only a success.
 

@@ -1,4 +1,4 @@
-# Open: as PID 1, a node ignores an early SIGTERM
+# As PID 1, a node ignored an early SIGTERM
 
 Found by an independent test of the suspected bugs.
 
@@ -6,6 +6,9 @@ Found by an independent test of the suspected bugs.
 
 **Cause.** The kernel drops a signal for which PID 1 has no handler, and the JVM has none until it has started.
 
-**Test.** The script of this name.
+**Fix.** The image's entry point is `tini`, which passes on every signal, SIGHUP too. The chart uses that entry point.
 
-**Not built.** A trap in the launcher would not cover the JVM's start. An init such as `tini` in the image would, but the image could not be built to test it.
+**Test.** `EntryPointTest` runs the Dockerfile's entry point as PID 1 of a namespace, and fails with the old one. It replaces the script, which ran the launcher as PID 1 since the image did. The image itself could not be built.
+
+**Not chosen.** A trap in the launcher would not cover the JVM's start. The launcher could stay as PID 1 and pass signals on, but a shell cannot trap a SIGHUP that it inherits as ignored. A revoked token would then go on working.
+So the launcher as PID 1 of someone else's image still needs an init, as any JVM does.
