@@ -82,7 +82,7 @@ final class MemoryTurns {
       while (!budget.equals(queue.getFirst()) || !memory.hasRoomFor(roomBytes)) {
         request.noteQueued();
         budget.check();
-        if (!budget.equals(queue.getFirst()) || !freesRoomForRules()) {
+        if (!budget.equals(queue.getFirst()) || !freesRoomForRules(roomBytes)) {
           wait(POLL_MILLIS);
         }
       }
@@ -93,7 +93,11 @@ final class MemoryTurns {
   }
 
   /** A rule that waits anywhere in the queue needs the first to get its turn. */
-  private boolean freesRoomForRules() {
+  private boolean freesRoomForRules(long roomBytes) {
+    if (unread.heldBytes() + roomBytes <= memory.largeQueriesBytes()) {
+      // The queries that are running will free enough.
+      return false;
+    }
     return queue.stream()
         .filter(unread::isUrgent)
         .findFirst()

@@ -18,7 +18,19 @@ final class UnreadAnswers {
   /** A client that has kept its answer waiting for less than this is not slow. */
   static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  private record Read(HttpExchange exchange, ReadClient.Rank rank, boolean export) {}
+  /** An export is promised to a client that keeps this pace. */
+  private static final long EXPORT_BYTES_PER_SECOND = 100 << 10;
+
+  private record Read(HttpExchange exchange, ReadClient.Rank rank, boolean export) {
+    boolean waitsForClient() {
+      return exchange.waitForClient().compareTo(PATIENCE) >= 0;
+    }
+
+    boolean isUnread() {
+      long earnedSeconds = export ? exchange.streamedBytes() / EXPORT_BYTES_PER_SECOND : 0;
+      return exchange.waitForClient().compareTo(PATIENCE.plusSeconds(earnedSeconds)) >= 0;
+    }
+  }
 
   private record Victim(Read read, QueryBudget budget, long bytes) {}
 
@@ -37,6 +49,14 @@ final class UnreadAnswers {
     return read != null && read.rank.isUrgent();
   }
 
+  /** The memory that comes back only at clients' pace. */
+  long heldBytes() {
+    return reads.entrySet().stream()
+        .filter(each -> each.getValue().export || each.getValue().waitsForClient())
+        .mapToLong(each -> each.getKey().reservedBytes())
+        .sum();
+  }
+
   /**
    * Frees so many bytes for a read, from the least urgent and then the largest. Returns false, and
    * breaks off nothing, if they do not hold that much.
@@ -53,7 +73,7 @@ final class UnreadAnswers {
                     each.read.export
                         ? rank.isUrgent() && each.bytes >= bytes
                         : rank.isUrgent() || each.bytes >= bytes)
-            .filter(each -> each.read.exchange.waitForClient().compareTo(PATIENCE) >= 0)
+            .filter(each -> each.read.isUnread())
             .sorted(
                 Comparator.comparing((Victim each) -> each.read.rank)
                     .thenComparingLong(Victim::bytes)

@@ -74,6 +74,23 @@ class UnreadAnswersTest {
   }
 
   @Test
+  void anExportThatKeepsThePromisedPaceKeepsItsMemory() throws Exception {
+    QueryBudget export = stalled(Rank.LOW, 9_000);
+    HttpExchange exchange = begun.element();
+    unread.add(export, exchange, Rank.LOW, true);
+    // That is 100 s ahead.
+    sockets.getFirst().getInputStream().skipNBytes(10 << 20);
+    while (exchange.waitForClient().toSeconds() < 2) {
+      Thread.sleep(10);
+    }
+    QueryBudget rule = memory.newBudget();
+    unread.add(rule, exchange, Rank.RULE, false);
+
+    assertThat(unread.breakOffFor(rule, 600)).isFalse();
+    assertThat(export.isStopped()).isFalse();
+  }
+
+  @Test
   void theyLeaveTheEvaluatorOfRulesToOthers() throws Exception {
     var rules = new RulesApi(URI.create("http://127.0.0.1:" + server.port()));
     try (var gateway = new HttpServer(HttpServer.Options.local(), rules.routes())) {

@@ -269,6 +269,12 @@ public final class HttpExchange {
     return stream == null ? Duration.ZERO : stream.waitForClient();
   }
 
+  /** The most of a streamed answer that its client can have read so far. */
+  public long streamedBytes() {
+    ResponseStream stream = streamed;
+    return stream == null ? 0 : stream.sentBytes();
+  }
+
   /** Breaks the answer off if it is waiting for its client, and says whether it did. */
   public boolean stopWaitingForClient() {
     ResponseStream stream = streamed;

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class ResponseStream extends OutputStream {
   private volatile long waitingSinceNanos;
 
   private long waitedNanos;
+  private final AtomicLong sentBytes = new AtomicLong();
 
   ResponseStream(Channel channel, Duration patience, Runnable end) {
     this.channel = channel;
@@ -123,6 +125,7 @@ public final class ResponseStream extends OutputStream {
       throw new IOException("the connection is closed");
     }
     ByteBuf content = channel.alloc().directBuffer(count).writeBytes(bytes, offset, count);
+    sentBytes.addAndGet(count);
     inFlight.add(channel.writeAndFlush(new DefaultHttpContent(content)));
     if (inFlight.size() > CHUNKS_IN_FLIGHT) {
       await(inFlight.remove());
@@ -153,6 +156,10 @@ public final class ResponseStream extends OutputStream {
   /** See {@link HttpExchange#waitForClient}. */
   Duration waitForClient() {
     return taken == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - waitingSinceNanos);
+  }
+
+  long sentBytes() {
+    return sentBytes.get();
   }
 
   /** See {@link HttpExchange#stopWaitingForClient}. */

@@ -46,7 +46,8 @@ public final class QueryMemory {
     favoured = budget;
   }
 
-  private long largeQueriesBytes() {
+  /** What large queries may use together. */
+  public long largeQueriesBytes() {
     return totalBytes - totalBytes / HEADROOM_DIVISOR;
   }
 
