@@ -153,17 +153,20 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
   /** The {@link Skew#turnBeyond} at either end of a sample's gap, or -1. */
   private int peakFor(Skew skew, Points copy, int at, Points other, int next, long interval) {
     long nanos = copy.timestamps()[at];
-    int turn = -1;
+    int earlier = Integer.MAX_VALUE;
+    int later = Integer.MAX_VALUE;
     if (isInReach(other, next - 1, nanos)) {
-      int first =
-          Timelines.firstFrom(copy, other.timestamps()[next - 1] + Math.ceilDiv(interval, 2));
-      turn = skew.turnBeyond(at, next, -1, at - first);
+      earlier =
+          at - Timelines.firstFrom(copy, other.timestamps()[next - 1] + Math.ceilDiv(interval, 2));
     }
-    if (turn < 0 && isInReach(other, next, nanos)) {
-      int end = Timelines.firstFrom(copy, other.timestamps()[next] - interval / 2);
-      turn = skew.turnBeyond(at, next, 1, end - 1 - at);
+    if (isInReach(other, next, nanos)) {
+      later = Timelines.firstFrom(copy, other.timestamps()[next] - interval / 2) - 1 - at;
     }
-    return turn;
+    int turn = skew.turnBeyond(at, next, -1, earlier);
+    if (turn >= 0 && later == 0) {
+      return skew.asLastOfGap(turn, at, next);
+    }
+    return turn >= 0 ? turn : skew.turnBeyond(at, next, 1, later);
   }
 
   private long quickest(List<Points> copies, long nanos) {

@@ -24,6 +24,9 @@ final class Skew {
   /** So many that disagree are no sign of skew, since one replica alone may see a brief peak. */
   private static final int STRAYS = 2;
 
+  /** A skew of up to so many samples may leave no more strays than that. */
+  private static final int NEAR = 2 * STRAYS;
+
   private final ReplicaChoice choice;
   private final Points copy;
   private final Points shown;
@@ -67,7 +70,18 @@ final class Skew {
    * Judges the copy's point that lies between the shown points {@code next - 1} and {@code next}.
    */
   boolean fakesReset(int at, int next) {
-    return isOutOfOrder(at, next - 1, 1) || isOutOfOrder(at, next, -1);
+    return isOutOfOrder(at, next - 1, 1)
+        || (isOutOfOrder(at, next, -1) && !precedesUnseenReset(at, next));
+  }
+
+  /** Whether the shown points fall across the gap, and but for that fit the copy with no skew. */
+  private boolean precedesUnseenReset(int at, int next) {
+    long nanos = copy.timestamps()[at];
+    return isNumberInReach(shown, next - 1, nanos)
+        && isNumberInReach(shown, next, nanos)
+        && shown.number(next) < shown.number(next - 1)
+        && placeOf(next, at) < 0
+        && agreeWithoutSkew(next, at);
   }
 
   /**
@@ -109,6 +123,15 @@ final class Skew {
     }
     int turn = turns.get(direction > 0 ? turns.size() - 1 - further : further);
     return direction * (turn - at) > 0 ? turn : -1;
+  }
+
+  /** A peak that the next shown point is not below would hide its reset, so the reset shows. */
+  int asLastOfGap(int turn, int at, int next) {
+    return resets.get(turn + 1)
+            && placeOf(next, at) > turn
+            && shown.number(next) >= copy.number(turn)
+        ? turn + 1
+        : turn;
   }
 
   /**
@@ -168,7 +191,6 @@ final class Skew {
     if (Math.abs(byTime - at) > SAMPLES) {
       return -1;
     }
-    long edgeNanos = shown.timestamps()[edge];
     // In a gap of the copy's own, the counter may have had any value.
     if (isStepInReach(byTime, at)
         && !(isWatched(byTime) && isStepInReach(byTime - 1, at) && isStepInReach(byTime + 1, at))
@@ -178,10 +200,17 @@ final class Skew {
                     isStepInReach(step, at)
                         && !resets.get(step + 1)
                         && passes(step, shown.number(edge)))
-        && agree(edge, new Guess(edgeNanos, edgeNanos, 0), STRAYS, at)) {
+        && agreeWithoutSkew(edge, at)) {
       return byTime;
     }
     for (int tried = 0; tried <= 2 * SAMPLES; tried++) {
+      // A restart within one step leaves no fall in the copy if the counter climbs back in time.
+      if (tried == 2 * NEAR + 1
+          && isStepInReach(byTime, at)
+          && shown.number(edge) < copy.number(byTime)
+          && agreeWithoutSkew(edge, at)) {
+        return byTime;
+      }
       int place = byTime + (tried % 2 == 0 ? -tried / 2 : (tried + 1) / 2);
       if (isStepInReach(place, at) && passes(place, shown.number(edge))) {
         int strays = Math.abs(place - byTime) <= 1 ? STRAYS : 0;
@@ -195,6 +224,11 @@ final class Skew {
       }
     }
     return -1;
+  }
+
+  private boolean agreeWithoutSkew(int edge, int at) {
+    long edgeNanos = shown.timestamps()[edge];
+    return agree(edge, new Guess(edgeNanos, edgeNanos, 0), STRAYS, at);
   }
 
   /** Whether the copy passes the values around a shown point when a guess says that it should. */

@@ -88,6 +88,34 @@ class ReplicaChoiceTest {
   }
 
   @Test
+  void aRestartInAGapOfOneScrapeShowsThoughTheCounterClimbsBackAtOnce() {
+    IntUnaryOperator counter = at -> at < 592 ? 330 : Math.min(900, 20 * (at - 592));
+    Points a = points(every(15, 0, 1200).filter(at -> at != 600), counter);
+    for (int phase = -7; phase <= 7; phase++) {
+      Points joined = join(Use.COUNTERS, new Points(), a, points(every(15, phase, 1190), counter));
+      assertThat(
+              IntStream.range(1, joined.size())
+                  .filter(at -> joined.number(at) < joined.number(at - 1)))
+          .containsExactly(40);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {760, 2000})
+  void aRestartThatOnlyTheFirstReplicaSawHidesNoSample(int again) {
+    IntUnaryOperator counter =
+        at ->
+            at < 613
+                ? Math.min(58, at / 10)
+                : at < again ? Math.min(400, 12 * (at - 613)) : 12 * (at - again);
+    Points a = points(every(15, 0, 1200).filter(at -> at != 600), counter);
+    Points b = points(every(15, 5, 1200), counter);
+    Points joined = join(Use.COUNTERS, new Points(), a, b);
+    assertThat(seconds(joined)).contains(605);
+    assertThat(joined.number(40)).isEqualTo(58);
+  }
+
+  @Test
   void aRestartWhileTheFirstReplicaIsStillDownHidesNoSample() {
     IntUnaryOperator counter = at -> at < 640 ? 1000 + at : at - 640;
     Points a = points(every(15, 0, 600), counter);
