@@ -16,8 +16,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import okhttp3.OkHttpClient;
 import org.influxdb.BatchOptions;
 import org.influxdb.InfluxDB;
+import org.influxdb.InfluxDB.ResponseFormat;
 import org.influxdb.InfluxDBException;
 import org.influxdb.InfluxDBFactory;
 import org.influxdb.dto.Point;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** InfluxDB's Java client for 1.x, which goes by an error's words, repeats no refused write. */
 class InfluxOneClientTest {
@@ -52,36 +56,39 @@ class InfluxOneClientTest {
     cluster.close();
   }
 
-  @Test
-  void itGoesOnAfterABadPointAndSendsTheGoodOnesOnce() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void itGoesOnAfterABadPointAndSendsTheGoodOnesOnce(ResponseFormat format) throws IOException {
     List<Throwable> failures = new CopyOnWriteArrayList<>();
-    try (InfluxDB influx = connect(GRID)) {
+    try (InfluxDB influx = connect(format, GRID)) {
       influx.enableBatch(
           BatchOptions.DEFAULTS
               .flushDuration(Integer.MAX_VALUE)
               .exceptionHandler((_, failure) -> failures.add(failure)));
-      influx.write(Point.measurement("breaker").addField("trips", 1).build());
+      influx.write(Point.measurement("breaker" + format).addField("trips", 1).build());
       influx.write(Point.measurement("bad").tag("__name__", "x").addField("f", 1).build());
       influx.flush();
       influx.write(
-          Point.measurement("later")
+          Point.measurement("later" + format)
               .addField("f", 1)
               .time(System.currentTimeMillis(), TimeUnit.MILLISECONDS)
               .build());
       influx.flush();
     }
     StoreClient admin = new StoreClient(cluster.client().urls(), ADMIN);
-    assertThat(admin.get("/api/v1/export?match=breaker_trips").path("values")).hasSize(1);
-    assertThat(admin.get("/api/v1/export?match=later_f").path("values")).hasSize(1);
+    assertThat(admin.get("/api/v1/export?match=breaker" + format + "_trips").path("values"))
+        .hasSize(1);
+    assertThat(admin.get("/api/v1/export?match=later" + format + "_f").path("values")).hasSize(1);
     assertThat(failures).singleElement().asString().contains("partial write: line 2");
   }
 
-  @Test
-  void itGivesUpOnAWrongTokenAndOnABodyThatIsTooLarge() {
-    assertGivesUp("unknown", "grid", "m f=1", "unknown");
-    assertGivesUp(READER, "grid", "m f=1", "write access");
-    assertGivesUp(GRID, "staff", "m f=1", "only for the db");
-    assertGivesUp(GRID, "grid", "#".repeat(Limits.BODY_BYTES + 1), "over the limit");
+  @ParameterizedTest
+  @EnumSource
+  void itGivesUpOnAWrongTokenAndOnABodyThatIsTooLarge(ResponseFormat format) {
+    assertGivesUp(format, "unknown", "grid", "m f=1", "unknown");
+    assertGivesUp(format, READER, "grid", "m f=1", "write access");
+    assertGivesUp(format, GRID, "staff", "m f=1", "only for the db");
+    assertGivesUp(format, GRID, "grid", "#".repeat(Limits.BODY_BYTES + 1), "over the limit");
   }
 
   @Test
@@ -95,8 +102,9 @@ class InfluxOneClientTest {
     }
   }
 
-  private static void assertGivesUp(String token, String db, String lines, String cause) {
-    try (InfluxDB influx = connect(token).setDatabase(db)) {
+  private static void assertGivesUp(
+      ResponseFormat format, String token, String db, String lines, String cause) {
+    try (InfluxDB influx = connect(format, token).setDatabase(db)) {
       assertThatThrownBy(() -> influx.write(lines))
           .hasMessageContaining(cause)
           .isInstanceOfSatisfying(
@@ -104,7 +112,9 @@ class InfluxOneClientTest {
     }
   }
 
-  private static InfluxDB connect(String token) {
-    return InfluxDBFactory.connect(cluster.url().toString(), "me", token).setDatabase("grid");
+  private static InfluxDB connect(ResponseFormat format, String token) {
+    return InfluxDBFactory.connect(
+            cluster.url().toString(), "me", token, new OkHttpClient.Builder(), format)
+        .setDatabase("grid");
   }
 }

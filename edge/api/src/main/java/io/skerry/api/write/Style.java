@@ -47,8 +47,8 @@ sealed interface Style {
             case 503 -> "unavailable";
             default -> "invalid";
           };
-      byte[] body = JsonMapper.shared().writeValueAsBytes(new Problem(cause, stored, code, cause));
-      exchange.respond(status, HttpExchange.JSON, body);
+      var problem = new Problem(cause, stored, code, cause);
+      exchange.fail(status, cause, JsonMapper.shared().writeValueAsString(problem));
     }
   }
 

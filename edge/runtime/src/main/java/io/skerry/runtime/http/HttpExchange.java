@@ -18,6 +18,8 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Caller;
 import io.skerry.runtime.security.Tokens;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +35,8 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.msgpack.core.MessageBufferPacker;
+import org.msgpack.core.MessagePack;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
@@ -42,6 +46,8 @@ import tools.jackson.core.io.JsonStringEncoder;
 public final class HttpExchange {
   private static final Pattern SCHEME_AND_HOST =
       Pattern.compile("(?i)https?://([\\w.~%:\\[\\]-]++)(?:/|(?=\\?)|$)");
+
+  private static final String MESSAGE_PACK = "application/x-msgpack";
 
   /** The content type of JSON answers. */
   public static final String JSON = "application/json";
@@ -241,7 +247,24 @@ public final class HttpExchange {
       // InfluxDB 2's clients show only this member.
       JsonStringEncoder.getInstance().quoteAsString(message, json.append("\",\"message\":\""));
     }
-    respond(status, JSON, json.append("\"}\n").toString());
+    fail(status, message, json.append("\"}\n").toString());
+  }
+
+  /**
+   * Answers with an error's JSON, or with its message in MessagePack if the client asks for that.
+   * InfluxDB's Java client would otherwise repeat a write whose error it cannot read.
+   */
+  public void fail(int status, String message, String json) {
+    if (!MESSAGE_PACK.equals(header("Accept"))) {
+      respond(status, JSON, json);
+      return;
+    }
+    try (MessageBufferPacker packer = MessagePack.newDefaultBufferPacker()) {
+      packer.packMapHeader(1).packString("error").packString(message);
+      respond(status, MESSAGE_PACK, packer.toByteArray());
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
   }
 
   /** Starts an answer of unknown length, to be written from a thread that may block. */
