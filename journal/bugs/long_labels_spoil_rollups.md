@@ -8,6 +8,6 @@ Found by an independent test of 0.7.0.
 
 **Fix.** Readers take nine bytes more, and the writer asserts the same limit (8c21691e). The files were sound, so they open again.
 
-**Test.** `WholeBucketsTest.theLongestKeysRollUpBesideOthers`, which fails without the fix.
+**Test.** `WholeBucketsTest.theLongestKeysRollUpBesideOthers`, which fails without the fix. `SavedFilesTest.theLastReleasesRollupsOfTheLongestKeysOpenWhole` reads and merges the file that a real cluster of 0.7.0 wrote, and then answered 503 for.
 
 **Cost.** None. After a rollback, 0.7.0 still cannot read such a file.
