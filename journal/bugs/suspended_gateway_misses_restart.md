@@ -10,4 +10,4 @@ Found by an independent test of the suspected bugs.
 
 **Test.** `NodeClockTest`, whose first case failed before the fix. The finder's script and its control hold.
 
-**Still open.** A gateway has no earlier reading of a node that is new to it (`suspended_gateway_meets_new_node`). Comparing with other nodes' wall clocks would refuse writes wherever clocks differ, which is tolerated. A woken gateway also trusts its lease on the settings for up to 5 s (`suspended_gateway_keeps_lease`). With both of its clocks stopped, only a round trip before each request could show that.
+**Since replaced.** It left [a node that is new to the gateway](suspended_gateway_meets_new_node.md) and [the lease](suspended_gateway_keeps_lease.md). The fix for the first covers a restart too, and `SuspensionTest` took the place of this test.

@@ -260,7 +260,7 @@ final class Admission {
     Peer peer = destinations.leader(region);
     return peer != null
         && peer.reachable
-        && !peer.clock.doubts(write.arrivedNanos)
+        && !peer.doubts(write.arrivedNanos)
         && !destinations.stalled[region]
         && hasRoom(peer, small)
         && (!write.yields || peer.unansweredBytes < peer.backFillCreditBytes())
@@ -361,6 +361,9 @@ final class Admission {
       return "the gateway's clock has stood still, by that of "
           + peer.address
           + ", so the write may be out of date";
+    } else if (peer.doubts(write.arrivedNanos)) {
+      return "the log nodes of topic 0 do not confirm that the gateway's clock has kept running,"
+          + " so the write may be out of date";
     } else if (!peer.reachable
         || destinations.stalled[write.blocker]
         || peer.isUnconfirmed(write.blocker)) {

@@ -2,6 +2,7 @@ package io.skerry.gateway;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.env.Address;
+import io.skerry.control.WitnessClocks;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * cache.
  */
 final class Destinations {
+  private final WitnessClocks witnesses;
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
 
   /** Null until the region has had a leader. */
@@ -25,6 +27,10 @@ final class Destinations {
 
   /** Whether its oldest part is so old that more writes would likely end in doubt too. */
   boolean[] stalled = {};
+
+  Destinations(WitnessClocks witnesses) {
+    this.witnesses = witnesses;
+  }
 
   void resize(int regions) {
     leaders = Arrays.copyOf(leaders, regions);
@@ -61,7 +67,7 @@ final class Destinations {
   }
 
   Peer route(int region, Address address) {
-    Peer next = peers.computeIfAbsent(address, Peer::new);
+    Peer next = peers.computeIfAbsent(address, _ -> new Peer(address, witnesses));
     Peer last = leaders[region];
     keepClosed(region);
     if (last == null || last.confirm(region)) {

@@ -152,7 +152,7 @@ final class Frames {
             identity.slot(),
             identity.generation(),
             cut.number,
-            peer.clock.noLaterThan(cut.nanos + lifetimeNanos - peer.clock.leapSince(cut.nanos)),
+            peer.deadline(cut, lifetimeNanos),
             Slice.EMPTY,
             packed,
             timing != TickTimer.Timing.AT_ONCE,

@@ -91,7 +91,7 @@ public final class GatewayNode implements Node {
     partitioner = new Partitioner(context.cluster(), new Digests(loop.random().nextLong()));
     link = new GatewayLink(context, this::identified);
     link.onSpread(partitioner::spreadOver);
-    destinations = new Destinations();
+    destinations = new Destinations(link.lease().clocks());
     cutter = new Cutter();
     numbers = new KeyNumbers(loop, this::numberBytesMax);
     resize();
@@ -443,9 +443,14 @@ public final class GatewayNode implements Node {
       node.heard(reply.room());
       node.takesNumbers = reply.takesNumbers();
       node.takesInquiries = reply.takesInquiries();
+      if (node.clock.isFirst(reply)) {
+        node.met(loop.nowNanos());
+        link.lease().ask();
+      }
       if (node.clock.heard(reply, loop.nowNanos())) {
         LOG.warn("the clock of {} has leapt ahead: this machine may have been suspended", from);
         destinations.peers().forEach(this::readClock);
+        link.lease().lapse();
       }
     }
     if (from.equals(routes().leader(routes().tree().regionOf(0)))) {

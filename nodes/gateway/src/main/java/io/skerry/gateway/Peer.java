@@ -1,6 +1,8 @@
 package io.skerry.gateway;
 
 import io.skerry.base.env.Address;
+import io.skerry.control.WitnessClocks;
+import io.skerry.write.Deadline;
 import io.skerry.write.NodeClock;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
@@ -21,8 +23,13 @@ final class Peer {
 
   private static final int STAND_IN_SWEEPS = 20;
 
+  /** For how long a write may have waited, in its socket and for admission, when it is cut. */
+  private static final long UNCUT_NANOS =
+      GatewaySettings.defaults().admissionDeadline().toNanos() + NodeClock.UNCOUNTED_NANOS;
+
   final Address address;
   private final int rank;
+  private final WitnessClocks witnesses;
   final NodeClock clock = new NodeClock();
   final BackFillShare backFillShare = new BackFillShare();
 
@@ -55,6 +62,9 @@ final class Peer {
 
   int lastPart;
 
+  /** When its present process was first heard. Only the witnesses can vouch for the time before. */
+  private OptionalLong metNanos = OptionalLong.empty();
+
   /** Regions that it is believed to lead, and that admit nothing until it says so itself. */
   private final Set<Integer> unconfirmed = new TreeSet<>();
 
@@ -84,9 +94,41 @@ final class Peer {
 
   private int sweepsUntilStandInsEnd;
 
-  Peer(Address address) {
+  Peer(Address address, WitnessClocks witnesses) {
+    this.witnesses = witnesses;
     this.address = address;
     rank = address.toString().hashCode();
+  }
+
+  void met(long nowNanos) {
+    metNanos = OptionalLong.of(nowNanos);
+  }
+
+  /** Whether a request may have waited through a suspension of the gateway. */
+  boolean doubts(long arrivedNanos) {
+    long sinceNanos = arrivedNanos - NodeClock.UNCOUNTED_NANOS;
+    return clock.doubts(arrivedNanos) || (wasMetSince(sinceNanos) && isUnvouched(sinceNanos));
+  }
+
+  /** One that has passed, for as long as the cut's age is unknown. */
+  Deadline deadline(Cut cut, long lifetimeNanos) {
+    long leftNanos =
+        wasMetSince(cut.nanos) && isUnvouched(cut.nanos - UNCUT_NANOS) ? 0 : lifetimeNanos;
+    return clock.noLaterThan(cut.nanos + leftNanos - clock.leapSince(cut.nanos));
+  }
+
+  /** Whether a cut has reached a limit of age, or waited through a suspension of unknown length. */
+  boolean hasAged(Cut cut, long ageNanos, long limitNanos) {
+    return ageNanos + clock.leapSince(cut.nanos) >= limitNanos
+        || (wasMetSince(cut.nanos) && witnesses.stoodStillSince(cut.nanos - UNCUT_NANOS));
+  }
+
+  private boolean isUnvouched(long sinceNanos) {
+    return !witnesses.ranBetween(sinceNanos, metNanos.orElseThrow());
+  }
+
+  private boolean wasMetSince(long nanos) {
+    return metNanos.isPresent() && metNanos.getAsLong() - nanos >= 0;
   }
 
   long creditBytes() {

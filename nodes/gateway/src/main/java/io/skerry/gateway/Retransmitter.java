@@ -276,8 +276,7 @@ final class Retransmitter {
         continue;
       }
       for (int part = 0; part < cut.parts(); part++) {
-        if (cut.isOpen(part)
-            && ageNanos + leaderOf(cut.region(part)).clock.leapSince(cut.nanos) >= doubtNanos) {
+        if (cut.isOpen(part) && leaderOf(cut.region(part)).hasAged(cut, ageNanos, doubtNanos)) {
           close(cut, part, "region " + cut.region(part) + " did not answer in time");
         } else if (cut.isOpen(part)) {
           onOverdue(cut, cut.region(part), nowNanos);

@@ -157,8 +157,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             periods,
             takesNumbers,
             takesInquiries,
-            List.of(),
-            context.loop().wallMillis()));
+            List.of()));
   }
 
   private WriteMessage.Notice whoLeads(int id) {

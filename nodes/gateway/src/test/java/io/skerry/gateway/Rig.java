@@ -46,6 +46,7 @@ final class Rig {
   final List<FakeStorage.Region> regions = new ArrayList<>();
   private final List<Map<String, String>> labels = new ArrayList<>();
   NodeContext context;
+  List<Address> witnesses = List.of();
   private long writes;
 
   Rig(long seed, GatewaySettings settings) {
@@ -178,7 +179,7 @@ final class Rig {
               channel.send(to, new ControlMessage.Offer(context.incarnation(), session));
               channel.send(
                   to,
-                  new ControlMessage.Ack(session, 0, false, List.of(), identity, List.of(), false));
+                  new ControlMessage.Ack(session, 0, false, List.of(), identity, witnesses, false));
             });
   }
 }

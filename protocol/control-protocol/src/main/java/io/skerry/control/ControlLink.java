@@ -57,6 +57,7 @@ public abstract class ControlLink {
   private final List<Consumer<ClusterSettings>> settingsWatchers = new ArrayList<>();
   private final SettingsLease lease;
   private final Starvation starvation;
+  private final long clockOriginNanos;
   private volatile ClusterSettings settings = ClusterSettings.NONE;
   private ToLongFunction<ControlMessage.Wipe> wiper = _ -> 0;
   private Supplier<List<TopicCommit>> commits = List::of;
@@ -74,6 +75,7 @@ public abstract class ControlLink {
   protected ControlLink(NodeContext context) {
     this.context = context;
     starvation = new Starvation(context.loop());
+    clockOriginNanos = context.loop().wallMillis() * 1_000_000 - context.loop().nowNanos();
     lease = new SettingsLease(context, this);
     channel =
         context
@@ -251,7 +253,8 @@ public abstract class ControlLink {
           new ControlMessage.Testimony(
               question.incarnation(),
               question.askedAfterNanos(),
-              Optional.of(settings).filter(own -> own.version() > question.version())));
+              Optional.of(settings).filter(own -> own.version() > question.version()),
+              clockOriginNanos + context.loop().nowNanos()));
     }
   }
 

@@ -7,6 +7,7 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.control.wire.ControlMessage;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,12 @@ public final class SettingsLease {
 
   private static final long RENEW_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** For how long a {@link #confirm} waits for the witnesses before it tries the store. */
+  private static final Duration PATIENCE = Duration.ofMillis(100);
+
+  private record Waiter(long sinceNanos, Runnable task) {}
+
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final NodeContext context;
   private final Loop loop;
   private final ControlLink link;
@@ -38,12 +45,15 @@ public final class SettingsLease {
   /** For each witness, the latest question that it has answered. */
   private final Map<Address, Long> answered = new HashMap<>();
 
+  private final WitnessClocks clocks = new WitnessClocks();
   private List<Address> witnesses = List.of();
   private volatile long vouchedNanos;
   private volatile boolean forgotten;
+  private long lapsedNanos;
   private long nextQuestionNanos;
   private long nextLoadNanos;
   private boolean loading;
+  private boolean pressing;
 
   SettingsLease(NodeContext context, ControlLink link) {
     this.context = context;
@@ -51,6 +61,7 @@ public final class SettingsLease {
     loop = context.loop();
     bornNanos = loop.nowNanos();
     vouchedNanos = bornNanos - TERM.toNanos();
+    lapsedNanos = bornNanos;
     nextQuestionNanos = bornNanos;
     nextLoadNanos = bornNanos;
     link.watchSettings(
@@ -68,6 +79,50 @@ public final class SettingsLease {
     return ageNanos() < TERM.toNanos() && !forgotten;
   }
 
+  /**
+   * Runs a task on the loop once a question that is asked from now on has renewed the lease, or
+   * never if that takes over a {@link #TERM}. Unlike {@link #held}, this does not trust the node's
+   * clock. Any thread may call it.
+   */
+  public void confirm(Runnable task) {
+    loop.post(() -> await(task));
+  }
+
+  private void await(Runnable task) {
+    waiters.add(new Waiter(loop.nowNanos(), task));
+    if (waiters.size() == 1) {
+      ask();
+    }
+    pressSoon();
+  }
+
+  private void pressSoon() {
+    if (!pressing && !waiters.isEmpty()) {
+      pressing = true;
+      loop.after(PATIENCE, this::press);
+    }
+  }
+
+  private void press() {
+    pressing = false;
+    long now = loop.nowNanos();
+    waiters.removeIf(waiter -> now - waiter.sinceNanos > TERM.toNanos());
+    if (!waiters.isEmpty() && now - waiters.getFirst().sinceNanos >= PATIENCE.toNanos()) {
+      ask();
+      if (!loading) {
+        load();
+      }
+    }
+    pressSoon();
+  }
+
+  /** Gives the lease up until it is renewed, since the node's clock may have stood still. */
+  public void lapse() {
+    lapsedNanos = loop.nowNanos();
+    vouchedNanos = lapsedNanos - TERM.toNanos();
+    confirm(() -> {});
+  }
+
   /** Call it only once the node has joined, since no change waits for a node that is unknown. */
   void renew() {
     long now = loop.nowNanos();
@@ -83,6 +138,7 @@ public final class SettingsLease {
     if (!named.isEmpty() && !named.equals(witnesses)) {
       witnesses = named;
       answered.keySet().retainAll(named);
+      clocks.onWitnesses(named);
       ask();
     }
   }
@@ -92,6 +148,8 @@ public final class SettingsLease {
       return;
     }
     answer.newer().ifPresent(link::adopt);
+    clocks.onAnswer(
+        from, bornNanos + answer.askedAfterNanos(), answer.clockNanos(), loop.nowNanos());
     answered.merge(from, answer.askedAfterNanos(), Math::max);
     answered.values().stream()
         .sorted(Comparator.reverseOrder())
@@ -100,7 +158,12 @@ public final class SettingsLease {
         .ifPresent(askedAfterNanos -> extend(bornNanos + askedAfterNanos));
   }
 
-  private void ask() {
+  public WitnessClocks clocks() {
+    return clocks;
+  }
+
+  /** Asks the witnesses now, and not only when the next second is up. */
+  public void ask() {
     long now = loop.nowNanos();
     nextQuestionNanos = now + RENEW_NANOS;
     var question =
@@ -129,8 +192,15 @@ public final class SettingsLease {
   }
 
   private void extend(long askedNanos) {
-    if (askedNanos - vouchedNanos > 0) {
+    if (askedNanos - vouchedNanos > 0 && askedNanos - lapsedNanos >= 0) {
       vouchedNanos = askedNanos;
+    }
+    int waited = waiters.size();
+    while (!waiters.isEmpty() && askedNanos - waiters.getFirst().sinceNanos >= 0) {
+      waiters.removeFirst().task.run();
+    }
+    if (!waiters.isEmpty() && waiters.size() < waited) {
+      ask();
     }
   }
 }

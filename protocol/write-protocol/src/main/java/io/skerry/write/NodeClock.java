@@ -6,8 +6,7 @@ package io.skerry.write;
  * common origin, and must only run at about the same rate.
  *
  * <p>If the node's clock <i>leaps</i> ahead of the gateway's, the gateway's may have stood still,
- * as on a suspended machine. What the gateway had by then is that much older than it looks. Across
- * a restart of the node, its wall clock shows the leap.
+ * as on a suspended machine. What the gateway had by then is that much older than it looks.
  */
 public final class NodeClock {
   /** The clocks' rates may differ by one part in this many. */
@@ -31,10 +30,6 @@ public final class NodeClock {
   private long leadNanos;
 
   private long leadHeardNanos;
-
-  /** The node's wall clock less its monotonic one; 0 if it does not tell. */
-  private long originNanos;
-
   private long leapNanos;
   private long leapHeardNanos;
 
@@ -43,17 +38,12 @@ public final class NodeClock {
    * Returns whether it shows a leap.
    */
   public boolean heard(WriteMessage.Reply reply, long nowNanos) {
-    boolean comparable = known && incarnation == reply.room().incarnation();
+    boolean comparable = !isFirst(reply);
     long gainNanos = reply.clockNanos() - nowNanos - leadNanos;
     long driftNanos = (nowNanos - leadHeardNanos) / DRIFT_DIVISOR;
-    long origin = reply.wallMillis() == 0 ? 0 : reply.wallMillis() * 1_000_000 - reply.clockNanos();
-    long missedNanos =
-        comparable
-            ? gainNanos
-            : origin == 0 || originNanos == 0 ? 0 : gainNanos + origin - originNanos;
-    boolean leaps = missedNanos > LEAP_NANOS + driftNanos;
+    boolean leaps = comparable && gainNanos > LEAP_NANOS + driftNanos;
     if (leaps) {
-      leapNanos = missedNanos + leapSince(nowNanos - KEPT_NANOS);
+      leapNanos = gainNanos + leapSince(nowNanos - KEPT_NANOS);
       leapHeardNanos = nowNanos;
     }
     if (!comparable || gainNanos >= -driftNanos) {
@@ -61,11 +51,15 @@ public final class NodeClock {
       leadHeardNanos = nowNanos;
     }
     known = true;
-    originNanos = origin;
     incarnation = reply.room().incarnation();
     readingNanos = reply.clockNanos();
     heardNanos = nowNanos;
     return leaps;
+  }
+
+  /** Whether the reply is the first of its process, and so can show no leap. */
+  public boolean isFirst(WriteMessage.Reply reply) {
+    return !known || incarnation != reply.room().incarnation();
   }
 
   /** For how long the gateway's clock may have stood still since it showed this time. */

@@ -65,7 +65,6 @@ public sealed interface WriteMessage {
    *     gateway's numbers. If not, each part stands alone
    * @param takesInquiries whether the node answers an {@link Inquiry}
    * @param points how far the topics of the parts that are done have committed
-   * @param wallMillis the node's wall clock, which outlasts its restarts; 0 from 0.7.0
    */
   @Tag(2)
   record Reply(
@@ -78,8 +77,7 @@ public sealed interface WriteMessage {
       int periods,
       boolean takesNumbers,
       boolean takesInquiries,
-      List<CommitPoint> points,
-      long wallMillis)
+      List<CommitPoint> points)
       implements WriteMessage {}
 
   /**

@@ -104,8 +104,7 @@ class WriteMessageTest {
             12,
             true,
             true,
-            List.of(new CommitPoint(13, 14, 15)),
-            16);
+            List.of(new CommitPoint(13, 14, 15)));
     assertThat(overTheWire(reply)).isEqualTo(reply);
   }
 

@@ -2,6 +2,8 @@ package io.skerry.api.read;
 
 import io.skerry.control.SettingsLease;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Has a request's thread wait until the gateway can vouch for the cluster's settings. */
@@ -17,5 +19,21 @@ public record LeaseWait(SettingsLease lease) {
       LockSupport.parkNanos(POLL_NANOS);
     }
     return true;
+  }
+
+  /** The same for a lease that is renewed after this call, in case the machine was suspended. */
+  boolean untilConfirmed(long deadlineNanos) {
+    if (!until(deadlineNanos)) {
+      return false;
+    }
+    CountDownLatch confirmed = new CountDownLatch(1);
+    lease.confirm(confirmed::countDown);
+    try {
+      return confirmed.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+          && lease.held();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 }

@@ -246,7 +246,8 @@ public final class ReadApi {
   }
 
   private void serve(HttpExchange exchange, ReadLimits limits, Job job, boolean export) {
-    if (!new LeaseWait(link.lease()).until(System.nanoTime() + SettingsLease.TERM.toNanos())) {
+    if (!new LeaseWait(link.lease())
+        .untilConfirmed(System.nanoTime() + SettingsLease.TERM.toNanos())) {
       fail(exchange, new QueryException(QueryException.Kind.UNAVAILABLE, SettingsLease.NOT_HELD));
       return;
     }

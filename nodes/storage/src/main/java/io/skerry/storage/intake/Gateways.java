@@ -276,8 +276,9 @@ public final class Gateways {
               periods,
               true,
               true,
-              session.topicsDone.stream().flatMap(topic -> log.lastCommit(topic).stream()).toList(),
-              context.loop().wallMillis()));
+              session.topicsDone.stream()
+                  .flatMap(topic -> log.lastCommit(topic).stream())
+                  .toList()));
       session.done.reset();
       session.topicsDone.clear();
       session.notices.clear();

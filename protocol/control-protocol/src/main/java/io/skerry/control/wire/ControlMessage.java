@@ -216,9 +216,15 @@ public sealed interface ControlMessage {
   record AskWitness(long incarnation, long askedAfterNanos, long version)
       implements ControlMessage {}
 
-  /** The answer to an {@link AskWitness}, whose first two fields it repeats. */
+  /**
+   * The answer to an {@link AskWitness}, whose first two fields it repeats.
+   *
+   * @param clockNanos the witness's wall clock at its start, plus the monotonic time since; 0 from
+   *     0.7.0
+   */
   @Tag(81)
-  record Testimony(long incarnation, long askedAfterNanos, Optional<ClusterSettings> newer)
+  record Testimony(
+      long incarnation, long askedAfterNanos, Optional<ClusterSettings> newer, long clockNanos)
       implements ControlMessage {}
 
   /** Asks a storage node to go on with the deletes in the settings, and for its progress. */
