@@ -1,4 +1,4 @@
-# Open: a range join of series without the partition label is never spilled
+# A range join of series without the partition label was never spilled
 
 **Found by** an independent test of [the fix for sparse range queries](sparse_range_query_refused.md) (66682565), which left this case. 0.7.0 has it too.
 
@@ -7,5 +7,10 @@ With ` or absent_metric` appended, it is spilled and answered.
 
 **Cause,** by reading. `Planner.planResult` reports a passed-through fragment for a `Divided` plan too. `Evaluation.run` then takes `asItComes` and never `inSlices`, which keeps the join's inputs in memory.
 
-**Left to try.** Take `asItComes` only for a plan with one fragment, or fall back to `inSlices` when it outgrows its budget.
-A fall-back must first cancel the abandoned read and drain its events, since `Request` has one queue. No fix was tried.
+**Fix.** `asItComes` puts the join's inputs in a temporary file, so its read always ends. If they then outgrow the query's memory, it falls back to `inSlices`.
+
+**Not chosen.** Slices for every divided plan. A large sparse join that is mostly done in the regions would then be bounded by the temporary space.
+
+**Cost.** Such a query is read three times.
+
+**Test.** `QueryMemoryTest.aJoinOfSeriesWithoutThePartitionLabelIsWorkedThroughInSlices`.

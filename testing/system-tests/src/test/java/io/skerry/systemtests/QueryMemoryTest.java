@@ -80,6 +80,25 @@ class QueryMemoryTest {
     }
   }
 
+  @Test
+  void aJoinOfSeriesWithoutThePartitionLabelIsWorkedThroughInSlices(@TempDir Path dir)
+      throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            dir,
+            "--storage 1 --regions 4 --controllers 1 --query-memory 32MiB --partition-by site")) {
+      String lines =
+          IntStream.range(0, 1000)
+              .mapToObj(id -> "disk,host=%d used=%1$d,size=1000 1700000000000000000".formatted(id))
+              .collect(joining("\n"));
+      assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
+
+      String range = "query_range?start=1700000000&end=1700900000&step=600";
+      assertThat(result(cluster, range, "disk_used / disk_size > 0.998"))
+          .hasToString("[{\"metric\":{\"host\":\"999\"},\"values\":[[1700000000,\"0.999\"]]}]");
+    }
+  }
+
   private static JsonNode result(LocalCluster cluster, String path, String query) throws Exception {
     return cluster
         .client()

@@ -124,10 +124,11 @@ final class Evaluation implements AutoCloseable {
 
   /**
    * A partial has a place for every step, and the answer only for those with a value. So each is
-   * finished as it arrives, and an answer that is itself too large is refused once that shows.
+   * finished as it arrives, and an answer that is itself too large is refused once that shows. What
+   * is left for the gateway to compute may not fit either, and then takes slices.
    */
   private Answer asItComes(int passedThrough) throws IOException {
-    record Gathered(List<Result.Series> series, ByteWriter others, QueryBudget memory) {}
+    record Gathered(List<Result.Series> series, Spool others, QueryBudget memory) {}
     QueryBudget scratch = budget.newPart();
     Query query = plan(request.pushDown(), 1, scratch);
     int fragments = query.fragments().size();
@@ -135,14 +136,18 @@ final class Evaluation implements AutoCloseable {
     Gathered all =
         request.gather(
             taskOf(query),
-            memory -> new Gathered(new ArrayList<>(), new ByteWriter(), memory),
+            memory -> new Gathered(new ArrayList<>(), newSpool(), memory),
             (into, chunk) -> {
               var passed = new ByteWriter();
               Chunks.forEachPartial(
                   chunk,
-                  (entry, fragment) ->
-                      (fragment % fragments == passedThrough ? passed : into.others).write(entry));
-              into.memory.reserve(2L * (chunk.length() - passed.size()));
+                  (entry, fragment) -> {
+                    if (fragment % fragments == passedThrough) {
+                      passed.write(entry);
+                    } else {
+                      into.others.add(0, entry);
+                    }
+                  });
               var partials = load(Stream.of(passed.slice()), query, scratch);
               for (Result.Series series : ((Result.Matrix) query.finish(partials)).series()) {
                 into.memory.reserve(series.heapBytes());
@@ -151,7 +156,17 @@ final class Evaluation implements AutoCloseable {
               scratch.release(scratch.reservedBytes() - planBytes);
               return true;
             });
-    Result others = query.finish(load(Stream.of(all.others.slice()), query, budget));
+    Result others;
+    try {
+      others = query.finish(load(all.others.read(0), query, budget));
+    } catch (QueryException failure) {
+      if (!budget.takeOutgrown()) {
+        throw failure;
+      }
+      all.series.clear();
+      budget.release(budget.reservedBytes());
+      return inSlices();
+    }
     all.series.addAll(((Result.Matrix) others).series());
     all.series.sort(Comparator.comparing(Result.Series::labels));
     return new Answer(new Result.Matrix(all.series), query.notes(), Collections.emptyIterator());
@@ -161,16 +176,18 @@ final class Evaluation implements AutoCloseable {
     int fragments = query.fragments().size();
     return request.gather(
         taskOf(query),
-        _ -> {
-          close();
-          spool = new Spool(disk.newBudget());
-          return spool;
-        },
+        _ -> newSpool(),
         (into, chunk) -> {
           Chunks.forEachPartial(
               chunk, (entry, fragment) -> into.add(binOf.applyAsInt(fragment % fragments), entry));
           return true;
         });
+  }
+
+  private Spool newSpool() throws IOException {
+    close();
+    spool = new Spool(disk.newBudget());
+    return spool;
   }
 
   private static List<List<Partial>> load(Stream<Slice> spooled, Query query, QueryBudget memory) {
