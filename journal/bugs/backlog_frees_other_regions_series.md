@@ -10,7 +10,7 @@ In the fifth, 20 of 20 writes of 100 new series were stored under a limit of 250
 **Test.** `SeriesCensusTest.readsOfOlderFilesLeaveRoomForAnotherRegionsReads`, which failed without the fix. It covers a first read and one that catches up. The script holds for old and live rows.
 
 **Cost.** A backlog over four or more of a node's regions is read three at a time, and so uses up sooner the minute [after which its rows pass](unreadable_file_lets_old_rows_pass.md).
-Four regions that need 40 s each [now do](queued_read_frees_old_rows.md), which is open.
+Four regions that need 40 s each [did](queued_read_frees_old_rows.md), which is since fixed.
 
 **Left.** By reading, a first read that is slow itself can take the last place. Rows that wait behind it for 1.5 s pass, as limits.md says.
 

@@ -11,4 +11,4 @@ Its first draft combined the simulated store's latency and errors, which refused
 
 **Cost.** After quick failures, a large backlog can get 503 during the next slow read, for a minute at most.
 
-**Left.** [A slower failure](slow_failure_frees_old_rows.md) still ends the wait until a read succeeds.
+**Left.** [A slower failure](slow_failure_frees_old_rows.md) still ended the wait until a read succeeded. Its fix replaces this one.

@@ -11,6 +11,6 @@ Found by an independent test of the fix for [late_put_outlives_purge_and_restart
 **Test.** `PurgeTest.aFailoverAfterAPurgeLeavesALaterReaderItsFiles`, with the reader on the new leader and on another node.
 
 **Cost.** An upload that landed while the region had no leader stays 10 s longer. A long read of a region that its node does not lead sends a reminder, and asks the log, every 4 s.
-A reader whose node cannot reach the new leader in those 10 s can still fail. It never answers short.
+A reader whose node cannot reach the new leader in those 10 s [can still fail](cut_off_reader_loses_files.md). It never answers short.
 
 **Not chosen.** Waiting for the old, rare reminders would keep an erased customer in the store for minutes.

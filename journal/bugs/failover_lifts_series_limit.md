@@ -1,11 +1,17 @@
-# Open: a failover lifts the limit on new series
+# A failover lifted the limit on new series
 
 Found by an independent test of limits in 0.7.0.
 
 **How it showed.** A write during a failover stored 5,100 series under a limit of 100.
 
-**Cause.** The gateway asks once, and never the new leader. Rows that nobody has judged pass. That is the finder's reading.
+**Cause.** The gateway asked once, and never the new leader. Rows that nobody had judged passed, also while a new leader read its region's series.
 
-**Test.** The script `failover_lifts_series_limit`, which is expected to fail.
+**Fix.** Such series count as pending, like those that wait for older files. A tenth of the limit passes. Past that the gateway asks again, and answers 503 once the write could no longer be admitted in time.
+A leader calls every series pending for the first 5 s of its first read.
 
-**Not yet tried.** It should ask again when the route changes.
+**Cost.** A token with this limit gets 503 if a leader that it needs is missing or silent for about 2.5 s. Its writes used to wait. Other tokens are not touched.
+
+**Test.** `SeriesLimitTest.aWriteDuringAFailoverKeepsToTheLimit`, seen to fail without the fix, and `SeriesCensusTest.writesWaitForARegionsFirstReadButNotWithoutEnd`.
+A test in `LimiterTest` demanded the bug, since silent leaders had to pass a write under a limit of 0. Two tests replace it.
+
+**Left.** [A first read that fails or takes longer](unread_region_lifts_series_limit.md).

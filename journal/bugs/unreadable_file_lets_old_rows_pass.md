@@ -1,14 +1,21 @@
-# Open: old rows pass the limit on new series while their files cannot be read
+# Old rows passed the limit on new series while their files could not be read
 
-**Found by** the independent test that found [the same with a slow store](old_rows_pass_series_limit.md), which is fixed. While reads of data files fail, 10 of 10 writes of 100 new series,
-three days old, pass a limit of 250 uncharged. So they do once a read has taken over a minute. No data is lost, and limits.md says that such rows pass.
-[The script](../../testing/known-bugs/scripts/unreadable_file_lets_old_rows_pass.py) shows it.
+**Found by** the independent test that found [the same with a slow store](old_rows_pass_series_limit.md). While reads of data files failed, 10 of 10 writes of 100 new series,
+three days old, passed a limit of 250 uncharged. So they did once a read had taken over a minute.
 
-**Why it stays.** Only the unreadable file says whether the series are known. A backlog of known series and a leak of new ones look the same to the leader, so they must get the same answer.
+**Cause.** Only the unreadable file says whether the series are known. A backlog of known series and a leak of new ones look the same, and both passed without end.
 
-| Answer | What it does to the backlog |
+**Fix.** The leader calls them new, and says that it is unsure. A gateway stores as many as would fit if they were new, and answers 503 for the rest. It counts them apart, so they take no room from series that are surely new.
+Once stored, they are known. The rules for quick and slow failures are gone.
+
+**Cost.** A backlog of series that have been silent for two days gets 503 past the limit's room, until the file can be read or the limit is raised. Its sender's queue waits behind it. None of it gets 400.
+Each gateway counts for itself, so each can pass one more hour's worth during the fault.
+
+**Test.** `SeriesLimitTest.whileOldFilesFailSeriesPassOnlyAsFarAsTheyWouldFitAndNoneIsLeftOut`, seen to fail without the fix.
+
+| Not chosen | What it does to the backlog |
 | --- | --- |
 | 400, as in 0.5.0 | Agents drop it: [points are lost](backfill_counted_new_after_move.md) |
-| 503 | It waits for as long as the file is unreadable, and [the sender's live series](old_row_and_bad_file_block_known_series.md) queue behind it |
+| 503 for all | One stray old row holds up [its sender's live series](old_row_and_bad_file_block_known_series.md) |
 | Stored and charged | New series that fit [get 400](slow_store_charges_backlog_again.md) |
-| Stored and not charged, as now | Nothing. The leak passes too |
+| Pass as many series as the unread files hold | Nothing, but in a large region that is no limit |

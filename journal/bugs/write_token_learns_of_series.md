@@ -18,3 +18,5 @@ Found by an independent test of tenants and tokens in 0.7.0. The script `write_t
 The last keeps the most, but it redefines the limit. Rows and files do not say who wrote them, so every region would also have to store a set of series for each token, through moves, splits and restores. None was built.
 
 A guess writes a point into each series that it finds, so it needs the right to overwrite that series, and leaves a trace. A token with `db=` learns nothing of other dbs.
+
+A second reading agrees. Equal answers would not even end the leak: known series take no room, so a token can also tell them from how many new ones still fit afterwards. Only the last option closes that.

@@ -59,8 +59,16 @@ class LimiterTest implements Sender {
   }
 
   @Test
-  void leadersThatDoNotCountSeriesDelayAWriteButDoNotStopIt() {
+  void leadersThatDoNotCountSeriesDoNotLiftTheLimit() {
     limit(Limit.NEW_SERIES_PER_HOUR, 0);
+    writeAndRun(ofSeconds(4));
+    assertThat(endings).containsExactly("Refused");
+    assertThat(rig.regions).allMatch(region -> region.timestamps.isEmpty());
+  }
+
+  @Test
+  void leadersThatDoNotCountSeriesOnlyDelayAWriteThatIsFarUnderTheLimit() {
+    limit(Limit.NEW_SERIES_PER_HOUR, 100_000);
     writeAndRun(ofSeconds(1));
     assertThat(endings).isEmpty();
     rig.world.runFor(ofSeconds(1));

@@ -25,7 +25,7 @@ final class Account {
   private static final long WRITE_LIFE_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int METRICS_KEPT = 16;
 
-  /** The share of an hour's new series that need not wait for leaders to read older files. */
+  /** The share of an hour's new series that need not wait for a leader's word. */
   private static final double PENDING_SHARE = 0.1;
 
   /** A metric's growth, until it has had none for an hour. */
@@ -43,6 +43,7 @@ final class Account {
   private final RecentCount pointsLastMinute;
   private final RecentCount newSeriesLastHour;
   private final RecentCount pendingSeriesLastHour;
+  private final RecentCount doubtfulSeriesLastHour;
   private final RecentCount refusedLastHour;
   private final RecentCount refusedSeriesLastMinute;
   private final Map<String, Growing> growing = new LinkedHashMap<>();
@@ -67,6 +68,7 @@ final class Account {
     newSeriesLastHour = new RecentCount(HOUR, nowNanos);
     refusedSeriesLastMinute = new RecentCount(Duration.ofMinutes(1), nowNanos);
     pendingSeriesLastHour = new RecentCount(HOUR, nowNanos);
+    doubtfulSeriesLastHour = new RecentCount(HOUR, nowNanos);
     refusedLastHour = new RecentCount(HOUR, nowNanos);
     pointsStoredHere =
         metrics.counter(
@@ -160,6 +162,18 @@ final class Account {
     }
     pendingSeriesLastHour.add(count, nowNanos);
     return true;
+  }
+
+  /**
+   * Notes stored series that only unreadable files could have shown to be known. They take room
+   * from each other, and none from series that are surely new.
+   */
+  void addDoubtful(long count, long nowNanos) {
+    doubtfulSeriesLastHour.add(count, nowNanos);
+  }
+
+  long doubtfulSeries(long nowNanos) {
+    return doubtfulSeriesLastHour.sum(nowNanos);
   }
 
   /** Whether it has lately begun more series than its limit allows, or tried to through here. */

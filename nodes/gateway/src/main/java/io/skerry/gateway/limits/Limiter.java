@@ -28,6 +28,8 @@ public final class Limiter {
   /** A write that others keep from its room is counted again after this, or its age if more. */
   private static final Duration RECOUNT_MIN = Duration.ofMillis(20);
 
+  private static final Duration RECOUNT_MAX = Duration.ofMillis(400);
+
   private final Loop loop;
   private final GatewayNode gateway;
   private final Ledger ledger;
@@ -112,6 +114,8 @@ public final class Limiter {
     double room = write.account.newSeries.room(now);
     Growth growth = check.growth();
     Account account = write.account;
+    boolean doubtful = !check.isWhole() && !check.isSure();
+    long taken = account.reservedSeries(now) + (doubtful ? account.doubtfulSeries(now) : 0);
     // A fault must not stop a token that keeps to its limit, nor free one that does not.
     if (!check.isWhole() && account.newSeries.isSet() && account.isGrowingTooFast(now)) {
       countRefusal(account, Limit.NEW_SERIES_PER_HOUR);
@@ -123,9 +127,10 @@ public final class Limiter {
       countAgain(check, write, arrivedNanos);
     } else if (growth == null) {
       gateway.write(gateway.pack(check.rows()), arrivedNanos, write);
-    } else if (growth.newSeries() + account.reservedSeries(now) <= room) {
+    } else if (growth.newSeries() + taken <= room) {
       reserve(account, growth.newSeries());
-      write.claim = claims.open(check.shares(), unpaid -> charge(account, growth, unpaid));
+      write.claim =
+          claims.open(check.shares(), unpaid -> charge(account, growth, unpaid, doubtful));
       gateway.write(gateway.pack(check.rows()), arrivedNanos, write);
     } else if (check.isSure() && growth.newSeries() > Math.max(room, roomWhenAsked)) {
       writeKnownSeries(check, growth, write, arrivedNanos);
@@ -136,7 +141,8 @@ public final class Limiter {
 
   private void countAgain(SeriesChecks.Check check, Charged write, long arrivedNanos) {
     Duration age = Duration.ofNanos(loop.nowNanos() - arrivedNanos);
-    Duration delay = age.compareTo(RECOUNT_MIN) > 0 ? age : RECOUNT_MIN;
+    Duration delay =
+        Duration.ofNanos(Math.clamp(age.toNanos(), RECOUNT_MIN.toNanos(), RECOUNT_MAX.toNanos()));
     if (age.plus(delay)
             .plus(SeriesChecks.DEADLINE)
             .compareTo(gateway.settings().admissionDeadline())
@@ -156,9 +162,11 @@ public final class Limiter {
     ledger.tell(account, TELL_LIMITED_SERIES);
   }
 
-  private void charge(Account account, Growth reserved, long unpaid) {
+  private void charge(Account account, Growth reserved, long unpaid, boolean doubtful) {
     reserve(account, -reserved.newSeries());
-    if (unpaid > 0) {
+    if (doubtful) {
+      account.addDoubtful(unpaid, loop.nowNanos());
+    } else if (unpaid > 0) {
       grow(account, reserved.withCount(unpaid));
     }
   }

@@ -39,6 +39,7 @@ final class SeriesChecks {
   private static final class Question {
     final SeriesHashes.Writer hashes;
     int rows;
+    long fields;
 
     Question(int schemas) {
       hashes = new SeriesHashes.Writer(schemas);
@@ -82,7 +83,7 @@ final class SeriesChecks {
       return !unsure;
     }
 
-    /** The series that leaders can judge only once they have read older files. */
+    /** At most so many series wait for a leader, or for one to read its files. */
     long pendingSeries() {
       return pendingSeries;
     }
@@ -121,8 +122,10 @@ final class SeriesChecks {
         oldestNanos = Math.min(oldestNanos, rows.nanos(row));
         int region = routes.tree().regionOf(rows.partition(row));
         Address leader = routes.leader(region);
+        int schema = rows.schemaIndexes()[row];
         if (leader == null) {
           unchecked++;
+          pendingSeries += names[schema].length;
           continue;
         }
         Question question = unanswered.get(leader);
@@ -132,10 +135,10 @@ final class SeriesChecks {
         }
         Slice key = Growth.keyOf(rows, row);
         long keyHash = Partitioner.hash(key.array(), key.offset(), key.length());
-        int schema = rows.schemaIndexes()[row];
         question.hashes.add(
             row, region, routes.epoch(region), keyHash, schema, names[schema], spellings[schema]);
         question.rows++;
+        question.fields += names[schema].length;
       }
       Optional<Long> oldest = Optional.of(Math.floorDiv(oldestNanos, 1_000_000));
       unanswered.forEach(
@@ -171,7 +174,10 @@ final class SeriesChecks {
       deadline.cancel();
       open.remove(id);
       waitingBytes -= bytes;
-      unanswered.values().forEach(question -> unchecked += question.rows);
+      for (Question question : unanswered.values()) {
+        unchecked += question.rows;
+        pendingSeries += question.fields;
+      }
       uncheckedRows.add(unchecked);
       onDone.accept(this);
     }

@@ -25,6 +25,9 @@ final class KnownSeries {
 
   private static final Duration RETRY_UNREADABLE = Duration.ofSeconds(1);
 
+  /** The longest that writes wait for a region's first read. All of them do, so it is short. */
+  private static final Duration FIRST_PATIENCE = Duration.ofSeconds(5);
+
   /** The longest that a read further back may hold up writes, whose series may all be known. */
   private static final Duration REACH_PATIENCE = Duration.ofMinutes(1);
 
@@ -43,6 +46,7 @@ final class KnownSeries {
   final class Table {
     private final int region;
     private final long epoch;
+    private final long firstAskedNanos;
     private @Nullable HashFilter hashes;
     private boolean awaited = true;
     private Loop.Timer timer = loop.after(SeriesMessage.PATIENCE, this::stopWaiting);
@@ -56,8 +60,13 @@ final class KnownSeries {
 
     private long wantedSinceMillis = loop.wallMillis() - SeriesMessage.WINDOW.toMillis();
 
-    /** Until when writes wait for a read further back. Null while none is wanted. */
-    private @Nullable Long reachDueNanos;
+    /** Whether a read further back has failed or taken too long, and none has succeeded since. */
+    private boolean cannotReachBack;
+
+    private Loop.@Nullable Timer reachTimer;
+
+    /** Whether its first read has failed, and may be tried again. */
+    private boolean retryDue;
 
     // Moments, by the count in KnownSeries.now: when the last read to end was begun, when the last
     // to succeed was, when the last failure came, and the latest question that waits for a read.
@@ -67,7 +76,8 @@ final class KnownSeries {
     private long wantedAt;
     private boolean reading;
 
-    private Table(int region, long epoch) {
+    private Table(int region, long epoch, long firstAskedNanos) {
+      this.firstAskedNanos = firstAskedNanos;
       this.region = region;
       this.epoch = epoch;
     }
@@ -80,6 +90,11 @@ final class KnownSeries {
     /** Whether it is being read, and has not been for long. */
     boolean isAwaited() {
       return awaited;
+    }
+
+    /** Whether writes still wait for its first read. */
+    boolean isExpected() {
+      return loop.nowNanos() - firstAskedNanos < FIRST_PATIENCE.toNanos();
     }
 
     /** Whether it has every series that was stored before a moment. */
@@ -95,9 +110,6 @@ final class KnownSeries {
 
     /** Sees to a read that {@link #covers} a time, which the table does not yet. */
     void readBackTo(long oldestMillis) {
-      if (reachDueNanos == null) {
-        reachDueNanos = loop.nowNanos() + REACH_PATIENCE.toNanos();
-      }
       reachBack(oldestMillis);
       if (!reading) {
         read();
@@ -109,9 +121,8 @@ final class KnownSeries {
       return failedAt > moment || isDropped();
     }
 
-    /** Whether a read further back is wanted, and has neither failed slowly nor taken too long. */
-    boolean isReachingBack() {
-      return reachDueNanos != null && loop.nowNanos() - reachDueNanos < 0;
+    boolean cannotReachBack() {
+      return cannotReachBack;
     }
 
     /**
@@ -166,6 +177,9 @@ final class KnownSeries {
       scans.run(
           region,
           furtherBack,
+          () ->
+              reachTimer =
+                  furtherBack ? loop.after(REACH_PATIENCE, () -> cannotReachBack = true) : null,
           snapshot -> readBeyond(snapshot, earlier, since * 1_000_000),
           added -> onRead(added, begunAt, since));
     }
@@ -173,14 +187,15 @@ final class KnownSeries {
     private void onRead(Optional<Added> added, long begunAt, long since) {
       reading = false;
       triedAt = begunAt;
+      if (reachTimer != null) {
+        reachTimer.cancel();
+        cannotReachBack = added.isEmpty();
+      }
       if (isDropped()) {
         onChange.run();
         return;
       }
       if (added.isPresent()) {
-        if (since < sinceMillis && since == wantedSinceMillis) {
-          reachDueNanos = null;
-        }
         readAt = begunAt;
         sinceMillis = since;
         extent = added.get().extent;
@@ -191,16 +206,12 @@ final class KnownSeries {
           catchUp(wantedAt);
         }
       } else if (hashes == null) {
-        dropAfter(RETRY_UNREADABLE);
+        dropAfter(LIFETIME);
+        loop.after(RETRY_UNREADABLE, () -> retryDue = true);
       } else {
         // An old file that cannot be read must not stop the writes that do not need it.
         wantedSinceMillis = sinceMillis;
         failedAt = now();
-        if (reachDueNanos != null) {
-          // Questions outwait a quick failure. Slow ones would have a backlog refused for ever.
-          long waitedNanos = loop.nowNanos() - reachDueNanos + REACH_PATIENCE.toNanos();
-          reachDueNanos = waitedNanos < SeriesMessage.PATIENCE.toNanos() ? null : loop.nowNanos();
-        }
         catchUp(wantedAt);
       }
       stopWaiting();
@@ -263,16 +274,21 @@ final class KnownSeries {
 
   /**
    * Begins to read the table if there is none, or if the region has since had another leader. That
-   * read takes in no older files, since every row passes unchecked until it ends.
+   * read takes in no older files, since no row is judged until it ends.
    */
   Table of(int region, long epoch) {
     Table table = tables.get(region);
-    if (table != null && table.epoch >= epoch) {
+    Table next;
+    if (table == null || table.epoch < epoch) {
+      next = new Table(region, epoch, loop.nowNanos());
+    } else if (table.retryDue) {
+      next = new Table(region, table.epoch, table.firstAskedNanos);
+    } else {
       return table;
-    } else if (table != null) {
+    }
+    if (table != null) {
       table.drop();
     }
-    Table next = new Table(region, epoch);
     tables.put(region, next);
     next.read();
     return next;

@@ -37,9 +37,17 @@ final class RegionScans {
     return running + queued.size();
   }
 
-  /** Calls back later, with nothing if the region is not led here or cannot be read. */
+  /**
+   * Calls back later, with nothing if the region is not led here or cannot be read.
+   *
+   * @param onBegun runs when the job has got its place
+   */
   <T> void run(
-      int region, boolean slow, Function<SeriesSnapshot, T> job, Consumer<Optional<T>> onDone) {
+      int region,
+      boolean slow,
+      Runnable onBegun,
+      Function<SeriesSnapshot, T> job,
+      Consumer<Optional<T>> onDone) {
     Consumer<Optional<T>> finish =
         result -> {
           running--;
@@ -48,7 +56,10 @@ final class RegionScans {
           startNext();
         };
     Runnable start =
-        () -> regions.pin(new int[] {region}, false, all -> scan(all.getFirst(), job, finish));
+        () -> {
+          onBegun.run();
+          regions.pin(new int[] {region}, false, all -> scan(all.getFirst(), job, finish));
+        };
     queued.add(new Queued(slow, start));
     startNext();
   }

@@ -78,6 +78,7 @@ public final class SeriesCensus {
           probes.run(
               probe.region(),
               /* slow= */ false,
+              () -> {},
               snapshot -> FirstPoint.is(probe, snapshot),
               first ->
                   first.ifPresent(
@@ -128,15 +129,25 @@ public final class SeriesCensus {
       if (hashes == null) {
         question.awaited.add(table);
         unchecked++;
+        for (int field = 0; table.isExpected() && field < rows.fields(); field++) {
+          pending.add(rows.series(field));
+        }
       } else if (oldest.isPresent() && !table.covers(oldest.get()) && hasNewSeries(rows, hashes)) {
         unchecked++;
         if (!table.hasFailed(question.moment)) {
           table.readBackTo(oldest.get());
           question.reaching.add(table);
-          for (int field = 0; table.isReachingBack() && field < rows.fields(); field++) {
-            if (SpelledSeries.isNew(hashes, rows, field)) {
-              pending.add(rows.series(field));
-            }
+        }
+        for (int field = 0; field < rows.fields(); field++) {
+          boolean unknown = SpelledSeries.isNew(hashes, rows, field);
+          if (unknown && table.cannotReachBack()) {
+            unsure = true;
+            fresh.add(rows.series(field));
+            newFields.set(firstField + field);
+            exampleRow = rows.row();
+            exampleField = field;
+          } else if (unknown) {
+            pending.add(rows.series(field));
           }
         }
       } else if (mayHaveNewSeries(rows, hashes)) {

@@ -150,7 +150,8 @@ class SeriesCensusTest {
         new SeriesMessage.Count(
             1, rows(2, 8, 1), Optional.of(now - Duration.ofDays(30).toMillis())));
     var old = (SeriesMessage.Counted) answers.removeLast();
-    assertThat(List.of(old.newSeries(), old.uncheckedRows())).containsExactly(0, 8);
+    assertThat(List.of(old.newSeries(), old.uncheckedRows())).containsExactly(16, 8);
+    assertThat(old.unsure()).as("so a gateway neither charges nor drops them").isTrue();
 
     send(new SeriesMessage.Count(2, rows(3, 8, 1), Optional.of(now)));
     var live = (SeriesMessage.Counted) answers.removeLast();
@@ -172,6 +173,37 @@ class SeriesCensusTest {
     assertThat(answers)
         .extracting(answer -> ((SeriesMessage.Counted) answer).pendingSeries())
         .containsExactly(2, 0, 0);
+  }
+
+  @Test
+  void writesWaitForARegionsFirstReadButNotWithoutEnd() {
+    start(1 << 20);
+    readable = false;
+    for (int second = 0; second < 20; second++) {
+      send(new SeriesMessage.Count(second, rows(1, 1, 1), Optional.empty()));
+    }
+    List<Integer> pending =
+        answers.stream().map(answer -> ((SeriesMessage.Counted) answer).pendingSeries()).toList();
+    assertThat(pending.subList(0, 4)).containsOnly(2);
+    assertThat(pending.subList(6, 20)).containsOnly(0);
+
+    readable = true;
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(count(rows(1, 1, 1))).isEqualTo(2);
+  }
+
+  @Test
+  void theWaitForAPlaceIsNoPartOfAReadsMinute() {
+    start(1 << 20);
+    count(rows(1, 4, 1));
+    readTime = Duration.ofSeconds(40);
+    Optional<Long> oldest = Optional.of(storageLoop.wallMillis() - Duration.ofDays(3).toMillis());
+    var backlog = new SeriesMessage.Count(2, rows(2, 4, 1), oldest);
+    send(backlog);
+    world.runFor(Duration.ofSeconds(70));
+    send(backlog);
+    world.runFor(SeriesMessage.PATIENCE);
+    assertThat(((SeriesMessage.Counted) answers.getLast()).pendingSeries()).isEqualTo(2);
   }
 
   @Test

@@ -295,6 +295,32 @@ final class SeriesLimitTest {
     assertCharged(220);
   }
 
+  @Test
+  void aWriteDuringAFailoverKeepsToTheLimit() {
+    start(15);
+    limit(100);
+    assertThat(write(TOKEN, 0, 100)).isEqualTo("Stored");
+    world.hosts(Role.STORAGE).getFirst().kill();
+    assertThat(repeated(0, 5100)).isEqualTo("5000 left out");
+    assertCharged(100);
+  }
+
+  @Test
+  void whileOldFilesFailSeriesPassOnlyAsFarAsTheyWouldFitAndNoneIsLeftOut() {
+    storeABacklogAndMove();
+    world.store().setErrorChance(1);
+    assertThat(write(TOKEN, 2100, 2200)).isEqualTo("Stored");
+    assertThat(write(TOKEN, 2100, 2200)).as("they take room once").isEqualTo("Stored");
+    assertThat(write(TOKEN, 2200, 2300)).isEqualTo("Refused");
+    assertThat(write(TOKEN, 0, 100)).as("known, but nobody can tell").isEqualTo("Refused");
+    age = Duration.ZERO;
+    assertThat(write(TOKEN, 1000, 1120)).as("live series keep their room").isEqualTo("Stored");
+    world.store().setErrorChance(0);
+    age = Duration.ofDays(3);
+    assertThat(repeated(0, 100)).isEqualTo("Stored");
+    assertCharged(220);
+  }
+
   /** Uses 120 of 250, and leaves leaders that have read only the last two days. */
   private void storeABacklogAndMove() {
     storeABacklogAndMoveUnasked();
