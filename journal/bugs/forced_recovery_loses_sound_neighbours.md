@@ -26,12 +26,31 @@ Looking for an entry's header backwards from its end would meet a writer's look-
 
 **A test that passed by luck.** `TickTest.aLogThatAnswersLateIsStillSentBatches` failed, since the larger records filled its tiny log sooner, and a flush gives the log only a second to answer. It had failed with 22 of 30 other seeds before. It now has a log of the default size.
 
+## Two later fixes
+
+Both came from the scripts that the first fix left.
+
+| Script | Cause | Fix |
+| --- | --- | --- |
+| `bad_sector_takes_whole_request` | An append was found by the checksums before its entry, so damage to those took all its appends | The checksums follow the entry too. One stretch of damage that reaches both copies has covered every append |
+| `lost_claim_takes_earlier_writes` | Behind two gaps, nothing said which one held the claim, so the records between them might have been fenced | A leader judges each record against its whole log, uncommitted entries included, and logs zeros for one that will be refused. From level 5 the entry's tag says so, and a salvage trusts the rest |
+
+**Wrong guesses.** We had written that one sector could hold all copies of the checksums and only part of the entry, which it cannot if they lie on both sides.
+We had also written that the claim's two cases leave the same bytes. They did only because a leader went by its committed state when it blanked records.
+
+**Tests.** `DamagedByteTest` puts runs of zeros, and a second bad byte, at every offset of a journal. All four cases failed before.
+
+**Cost.** An entry of several appends takes about 40 more bytes, and 5 more for each append. A leader keeps a second copy of its topic's state. Neither was timed.
+
+**Two more tests that passed by luck.** The larger records failed two cases of `TrimTest`. Over 19 neighbouring sizes of entry, they had failed with 5 and 7 before the change, and with 3 and 18 after it.
+The first now has entries of 86 bytes for 100, so a round takes about as much of the journal as it did. The second had entries of 10 bytes, which the checksums now match, and has ones of 100 with four times the budget.
+So with very small entries, two topics may begin their first flushes together more often. We did not trace why.
+
 ## What is left
 
 | Script | Why |
 | --- | --- |
 | [`lost_entry_takes_its_series`](lost_entry_takes_its_series.md) | See its record |
-| `bad_sector_takes_whole_request` | An append is found by the checksums before it, so damage that covers those and some append takes all of that entry. A second copy behind the entry would spare large ones, and was not built. However many copies there are, the same sector can hold them all while it covers only part of a small entry |
-| `lost_claim_takes_earlier_writes` | With two gaps, the claim may have been in the second, and the records between count. Or it was in the first, they were fenced, and the new owner's records of those sequences were in the second. Both leave the same bytes. Fenced records would give later rows' numbers to other series, so they are dropped |
+| `two_bad_sectors_take_whole_request` | Two separate stretches of damage take both copies of an entry's checksums, on every survivor. The appends between them are there, but nothing shows which are sound. A checksum inside each append would, and was not built: it changes the appends' format for every client and reader |
 
 From reading: a salvage still commits an uncommitted entry of its log, if all the entries that replaced it are lost. Two damaged lengths in one chunk take the entries between them.

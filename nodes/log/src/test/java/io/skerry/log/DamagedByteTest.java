@@ -11,12 +11,15 @@ import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +70,58 @@ class DamagedByteTest {
             .as("%s at %d", file.getKey(), at)
             .allMatch(entry -> holds(entry, file.getValue(), at));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {16, 64, 512})
+  void aRunOfZerosCostsOnlyTheEntriesThatItTouches(int length) throws IOException {
+    damageTheJournal(
+        (journal, offset) ->
+            Arrays.fill(journal, offset, Math.min(journal.length, offset + length), (byte) 0));
+  }
+
+  /** Among those bytes are the later claims. */
+  @Test
+  void aSecondDamagedByteCostsOnlyItsEntryToo() throws IOException {
+    Slice first = History.entry(0, 1, 1, PADDING);
+    damageTheJournal(
+        (journal, offset) -> {
+          int inFirst =
+              IntStream.range(0, journal.length)
+                  .filter(at -> holds(first, journal, at))
+                  .findFirst()
+                  .orElseThrow();
+          journal[inFirst] ^= 1;
+          journal[offset] ^= 2;
+        });
+  }
+
+  /** At each offset in turn, of a journal in which both regions change their owner. */
+  private void damageTheJournal(ObjIntConsumer<byte[]> damage) throws IOException {
+    cluster.awaitReady();
+    write(3);
+    write(2);
+    cluster.world.runFor(LogCluster.MOMENT);
+    SimHost host = cluster.host(cluster.leader(0));
+    cluster.ids().forEach(id -> cluster.host(id).losePower());
+    Map<String, byte[]> files = new HashMap<>(host.disk().image().files());
+    String name =
+        files.keySet().stream().filter(it -> it.startsWith("journal-")).findAny().orElseThrow();
+    byte[] sound = files.get(name);
+    Disk disk = host.start(NodeContext::disk);
+
+    for (int offset = 0; offset < sound.length; offset++) {
+      byte[] damaged = sound.clone();
+      damage.accept(damaged, offset);
+      int[] changed =
+          IntStream.range(0, sound.length).filter(at -> sound[at] != damaged[at]).toArray();
+      files.put(name, damaged);
+      host.disk().restore(new SimDisk.Image(files));
+
+      assertThat(lostOn(disk))
+          .as("at %d", offset)
+          .allMatch(entry -> Arrays.stream(changed).anyMatch(at -> holds(entry, sound, at)));
     }
   }
 

@@ -165,7 +165,8 @@ class LargeEntriesTest {
               if (message instanceof PeerMessage.Envelope envelope
                   && envelope.body() instanceof PeerMessage.AppendEntries append) {
                 for (Entry entry : append.entries()) {
-                  if (entry.command() instanceof Command.Records(Slice records)) {
+                  if (entry.command() instanceof Command.Appends appends) {
+                    Slice records = appends.records();
                     arrays.add(new WeakReference<>(records.array()));
                   }
                 }

@@ -68,13 +68,13 @@ class TrimTest {
 
   @Test
   void topicsDoNotBeginTheirFirstFlushesTogether() {
-    var topics = new LogCluster(1, 200, 4, LogSettings.tiny().withTopicBudgetBytes(512 << 10));
+    var topics = new LogCluster(1, 200, 4, LogSettings.tiny().withTopicBudgetBytes(2 << 20));
     topics.awaitReady();
     Client writer = new Client(topics, new History(topics.world), "s1");
     List<Client.Lease> leases = IntStream.range(0, 200).mapToObj(writer::claim).toList();
     Map<Integer, Integer> firstRounds = new HashMap<>();
     for (int round = 0; round < 200 && firstRounds.size() < 4; round++) {
-      writer.run(() -> leases.forEach(lease -> lease.append(10)));
+      writer.run(() -> leases.forEach(lease -> lease.append(100)));
       topics.world.runFor(Duration.ofMillis(200));
       for (Client.Lease lease : leases) {
         if (lease.flushRequests > 0) {
@@ -89,14 +89,14 @@ class TrimTest {
     int rounds = 400;
     long flushes = 0;
     for (int round = 0; round < rounds; round++) {
-      client.run(() -> leases.forEach(lease -> lease.append(100)));
+      client.run(() -> leases.forEach(lease -> lease.append(86)));
       world.runFor(Duration.ofMillis(200));
       long before = flushes;
       flushes = leases.stream().mapToLong(lease -> lease.checkpoint.version()).sum();
       assertThat(flushes - before).as("flushes in round %d", round).isLessThanOrEqualTo(1);
       assertThat(cluster.leaderStatus(0).pinnedBy()).isEmpty();
     }
-    long budgetsFilled = rounds * 4L * 100 / BUDGET;
+    long budgetsFilled = rounds * 4L * 86 / BUDGET;
     assertThat(flushes / 4).isBetween(budgetsFilled, 3 * budgetsFilled);
     long requests = leases.stream().mapToLong(lease -> lease.flushRequests).sum();
     assertThat(requests).as("one from each replica at most").isLessThanOrEqualTo(3 * flushes);

@@ -135,11 +135,11 @@ public final class Leader implements Phase {
 
   /** Logs a command and returns its index. */
   public long propose(Command command) {
-    Command logged =
-        command instanceof Command.Records(Slice records)
-            ? new Command.Records(log.state().withoutOutdated(records))
-            : command;
-    log.append(new Entry(log.term(), logged));
+    if (command instanceof Command.Records(Slice records)) {
+      log.appendRecords(records, replica.host().context().formats());
+    } else {
+      log.append(new Entry(log.term(), command));
+    }
     return log.lastIndex();
   }
 

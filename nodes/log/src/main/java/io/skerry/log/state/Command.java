@@ -2,6 +2,7 @@ package io.skerry.log.state;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Tag;
+import io.skerry.base.format.Since;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
@@ -15,9 +16,22 @@ public sealed interface Command {
   @Tag(1)
   record Noop() implements Command {}
 
-  /** One client frame of {@link AppendRecords}. */
+  /** A command with {@link AppendRecords}. */
+  interface Appends {
+    Slice records();
+  }
+
+  /** Appends, any of which may be refused. */
   @Tag(2)
-  record Records(Slice records) implements Command {}
+  record Records(Slice records) implements Command, Appends {}
+
+  /**
+   * Appends with zeros for the entry of each that will be refused. So the others are known to count
+   * without the log before them.
+   */
+  @Tag(6)
+  @Since(5)
+  record JudgedRecords(Slice records) implements Command, Appends {}
 
   /** See {@link LogMessage.Claim}. */
   @Tag(3)

@@ -1,13 +1,12 @@
 package io.skerry.log.state;
 
-import io.skerry.base.bytes.Slice;
-
 /** A command, and the term of the leader that logged it. */
 public record Entry(long term, Command command) {
   private static final int OVERHEAD_BYTES = 128;
 
   /** About how much memory the entry takes. */
   public int weight() {
-    return OVERHEAD_BYTES + (command instanceof Command.Records(Slice bytes) ? bytes.length() : 0);
+    return OVERHEAD_BYTES
+        + (command instanceof Command.Appends appends ? appends.records().length() : 0);
   }
 }

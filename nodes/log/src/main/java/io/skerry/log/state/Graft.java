@@ -25,7 +25,12 @@ public final class Graft {
   /** Consecutive entries of a region, each as a varint length and its bytes. */
   public record Run(int region, long from, ByteWriter entries) {}
 
-  private record Appended(long epoch, Slice entry) {}
+  /**
+   * A record, and where in the log it is.
+   *
+   * @param judged whether it is known to count, if that position is committed
+   */
+  private record Appended(long epoch, Slice entry, Position position, boolean judged) {}
 
   private static final class Region {
     final RegionState before;
@@ -33,7 +38,7 @@ public final class Graft {
     long epoch;
     Owner owner;
 
-    /** The first sequence that a lost claim may have fenced. */
+    /** The first sequence that a lost claim may have fenced, unless its record is judged. */
     long doubtfulFrom;
 
     /**
@@ -52,7 +57,7 @@ public final class Graft {
     /** If the claim of this epoch is lost, the earlier owner's records may have been fenced. */
     void reach(long later) {
       if (later > epoch) {
-        entries.tailMap(doubtfulFrom).clear();
+        entries.tailMap(doubtfulFrom).values().removeIf(it -> !it.judged);
         firstMissed = !entries.isEmpty();
         epoch = later;
         owner = Owner.NONE;
@@ -96,8 +101,8 @@ public final class Graft {
           regions.values().forEach(region -> region.firstMissed |= region.awaitsFirst);
         }
         last = piece.index();
-        if (piece.entry().command() instanceof Command.Records(Slice records)) {
-          append(records, behindGap);
+        if (piece.entry().command() instanceof Command.Appends appends) {
+          append(appends, piece.position(), behindGap);
         } else if (piece.entry().command() instanceof Command.Claim claim) {
           claim(claim);
         }
@@ -112,22 +117,24 @@ public final class Graft {
     return base.position().index();
   }
 
-  private void append(Slice records, boolean behindGap) {
+  private void append(Command.Appends appends, Position position, boolean behindGap) {
+    boolean judged = appends instanceof Command.JudgedRecords;
     AppendRecords record = new AppendRecords();
-    for (record.reset(records); record.next(); ) {
+    for (record.reset(appends.records()); record.next(); ) {
       Region region = regions.get(record.region());
       if (region != null && record.epoch() >= region.epoch && !isBlanked(record.entry())) {
         region.reach(record.epoch());
         region.awaitsFirst = false;
         if (record.sequence() >= region.before.nextSequence()) {
-          region.entries.put(record.sequence(), new Appended(record.epoch(), record.entry()));
+          region.entries.put(
+              record.sequence(), new Appended(record.epoch(), record.entry(), position, judged));
           region.doubtfulFrom = behindGap ? region.doubtfulFrom : region.entries.lastKey() + 1;
         }
       }
     }
   }
 
-  /** See {@link TopicState#withoutOutdated}. */
+  /** See {@link TopicState#applyAndBlank}. */
   private static boolean isBlanked(Slice entry) {
     return IntStream.range(entry.offset(), entry.end()).allMatch(at -> entry.array()[at] == 0);
   }
@@ -147,6 +154,7 @@ public final class Graft {
    * sends the same bytes for a sequence each time, so any copy of the present one's will do.
    */
   public void keepThoseStoredBy(TopicState state) {
+    Snapshot committed = state.snapshot();
     regions.forEach(
         (id, region) -> {
           RegionState now = state.region(id);
@@ -156,7 +164,14 @@ public final class Graft {
                   && !region.firstMissed;
           region.entries.headMap(now.checkpoint().sequence(), true).clear();
           region.entries.tailMap(now.nextSequence()).clear();
-          region.entries.values().removeIf(it -> it.epoch != now.epoch() && !earlierCount);
+          region
+              .entries
+              .values()
+              .removeIf(
+                  it ->
+                      it.epoch != now.epoch()
+                          && !earlierCount
+                          && !(it.judged && committed.commits(it.position)));
         });
   }
 

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state machine. Every replica judges the same committed entries in the same order,
@@ -37,20 +38,16 @@ public final class TopicState {
 
   /** What judging an entry does to the stored records. */
   public interface Effects {
-    Effects NONE =
-        new Effects() {
-          @Override
-          public void onStored(int place, AppendRecords record) {}
-
-          @Override
-          public void onFlushed(int place, long sequence) {}
-        };
+    Effects NONE = new Effects() {};
 
     /** The record under the cursor is its region's next. */
-    void onStored(int place, AppendRecords record);
+    default void onStored(int place, AppendRecords record) {}
+
+    /** It is refused, or repeats one that is in files. */
+    default void onDiscarded(AppendRecords record) {}
 
     /** The region's entries up to this sequence are in files. */
-    void onFlushed(int place, long sequence);
+    default void onFlushed(int place, long sequence) {}
   }
 
   /**
@@ -141,30 +138,30 @@ public final class TopicState {
   }
 
   /**
-   * The records with zeros for the entries of an ended epoch and for those that are in files. No
-   * replica will store these, but each journals them, and their points may have been erased since.
+   * Applies the next entry, and returns its records with zeros for the entries that are refused or
+   * in files. Each replica journals these, and their points may have been erased since.
    */
-  public Slice withoutOutdated(Slice records) {
-    byte[] copy = null;
-    AppendRecords cursor = new AppendRecords();
-    for (cursor.reset(records); cursor.next(); ) {
-      int place = regions.placeOf(cursor.region());
-      if (place >= 0
-          && (cursor.epoch() < epochs[place]
-              || cursor.sequence() <= checkpoints[place].sequence())) {
-        copy =
-            copy == null
-                ? Arrays.copyOfRange(
-                    records.array(), records.offset(), records.offset() + records.length())
-                : copy;
-        Arrays.fill(
-            copy,
-            cursor.entryOffset() - records.offset(),
-            cursor.end() - records.offset(),
-            (byte) 0);
-      }
+  public Slice applyAndBlank(long term, Slice records) {
+    Blanker blanker = new Blanker(records);
+    var _ = apply(new Entry(term, new Command.Records(records)), blanker);
+    return blanker.copy == null ? records : Slice.of(blanker.copy);
+  }
+
+  private static final class Blanker implements Effects {
+    private final Slice records;
+    private byte @Nullable [] copy;
+
+    Blanker(Slice records) {
+      this.records = records;
     }
-    return copy == null ? records : Slice.of(copy);
+
+    @Override
+    public void onDiscarded(AppendRecords record) {
+      byte[] bytes = copy == null ? records.toArray() : copy;
+      int base = records.offset();
+      Arrays.fill(bytes, record.entryOffset() - base, record.end() - base, (byte) 0);
+      copy = bytes;
+    }
   }
 
   /** Whether every record repeats one that its region's present epoch has committed. */
@@ -190,6 +187,7 @@ public final class TopicState {
     applied = new Position(entry.term(), applied.index() + 1);
     return switch (entry.command()) {
       case Command.Records(Slice records) -> append(records, effects);
+      case Command.JudgedRecords(Slice records) -> append(records, effects);
       case Command.Claim claim -> claim(claim);
       case Command.Publish publish -> publish(publish, effects);
       case Command.Configure(Membership next) -> {
@@ -213,12 +211,15 @@ public final class TopicState {
         refused = refused == null ? new TreeSet<>() : refused;
         refused.add(cursor.region());
         fenced += cursor.epoch() < epoch ? 1 : 0;
+        effects.onDiscarded(cursor);
       } else if (cursor.sequence() == nextSequences[place]) {
         nextSequences[place]++;
         if (!cursor.routine()) {
           routineAfter[place] = Math.max(routineAfter[place], cursor.sequence());
         }
         effects.onStored(place, cursor);
+      } else if (cursor.sequence() <= checkpoints[place].sequence()) {
+        effects.onDiscarded(cursor);
       }
     }
     return refused == null ? Verdict.CLEAN : new Verdict(refused, fenced);

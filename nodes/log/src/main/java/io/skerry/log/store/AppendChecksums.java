@@ -17,9 +17,10 @@ final class AppendChecksums {
 
   /** Null unless the entry has several appends. */
   static JournalRecord.@Nullable Checksums of(JournalRecord.Logged logged) {
-    if (!(logged.entry().command() instanceof Command.Records(Slice records))) {
+    if (!(logged.entry().command() instanceof Command.Appends appends)) {
       return null;
     }
+    Slice records = appends.records();
     AppendRecords cursor = new AppendRecords();
     cursor.reset(records);
     if (!cursor.next() || cursor.end() == records.end()) {
@@ -33,30 +34,51 @@ final class AppendChecksums {
       start = cursor.end();
     } while (cursor.next());
     return new JournalRecord.Checksums(
-        logged.topic(), logged.index(), logged.committed(), logged.entry().term(), out.slice());
+        logged.topic(),
+        logged.index(),
+        logged.committed(),
+        logged.entry().term(),
+        appends instanceof Command.JudgedRecords,
+        false,
+        out.slice());
   }
 
-  /** The entry whose record begins at an offset, without its damaged appends. */
-  static Entry salvage(JournalRecord.Checksums checksums, byte[] segment, int offset) {
+  /** The entry beside the checksums that lie between two offsets, without its damaged appends. */
+  static Entry salvage(JournalRecord.Checksums checksums, byte[] segment, int from, int to) {
     ByteWriter sound = new ByteWriter();
-    long at = (long) offset + bytesBeforeAppends(checksums);
+    int bytes = bytesOfAppends(checksums);
+    long at =
+        checksums.behind()
+            ? from - bytes
+            : (long) to + BatchHeader.BYTES + bytesBeforeAppends(checksums, bytes);
     for (ByteReader in = new ByteReader(checksums.appends()); in.hasRemaining(); ) {
       int length = in.readVarInt();
       int checksum = Bytes.getInt(in.array(), in.skip(Integer.BYTES));
-      if (at + length <= segment.length && Bytes.crc32c(segment, (int) at, length) == checksum) {
+      if (at >= 0
+          && at + length <= segment.length
+          && Bytes.crc32c(segment, (int) at, length) == checksum) {
         sound.write(segment, (int) at, length);
       }
       at += length;
     }
-    return new Entry(checksums.term(), new Command.Records(sound.slice()));
+    return entryOf(checksums, sound.slice());
   }
 
-  private static int bytesBeforeAppends(JournalRecord.Checksums of) {
+  private static Entry entryOf(JournalRecord.Checksums of, Slice records) {
+    return new Entry(
+        of.term(), of.judged() ? new Command.JudgedRecords(records) : new Command.Records(records));
+  }
+
+  private static int bytesOfAppends(JournalRecord.Checksums of) {
     int length = 0;
     for (ByteReader in = new ByteReader(of.appends()); in.hasRemaining(); in.skip(Integer.BYTES)) {
       length += in.readVarInt();
     }
-    Entry blank = new Entry(of.term(), new Command.Records(Slice.of(new byte[length])));
+    return length;
+  }
+
+  private static int bytesBeforeAppends(JournalRecord.Checksums of, int length) {
+    Entry blank = entryOf(of, Slice.of(new byte[length]));
     ByteWriter out = new ByteWriter();
     JournalRecord.CODEC.write(
         new JournalRecord.Logged(of.topic(), of.index(), of.committed(), blank), out);

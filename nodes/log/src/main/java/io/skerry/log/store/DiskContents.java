@@ -358,6 +358,11 @@ public final class DiskContents implements TopicLog.Recorder {
   }
 
   @Override
+  public int recordEnd() {
+    throw new IllegalStateException("nothing is recorded during a load");
+  }
+
+  @Override
   public long durableBatch() {
     return 0;
   }

@@ -1,6 +1,5 @@
 package io.skerry.log.store;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.log.state.Command;
 import io.skerry.logclient.AppendRecords;
@@ -55,9 +54,9 @@ public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes
    * region whose leader is dead flushes only once its new place is recorded.
    */
   public static boolean mayUseReserve(Command command, ClusterSpec cluster) {
-    if (command instanceof Command.Records(Slice records)) {
+    if (command instanceof Command.Appends appends) {
       AppendRecords cursor = new AppendRecords();
-      for (cursor.reset(records); cursor.next(); ) {
+      for (cursor.reset(appends.records()); cursor.next(); ) {
         if (cursor.region() != cluster.controlRegion()) {
           return false;
         }

@@ -36,7 +36,7 @@ record Image(long nextBatch, List<Topic> topics) {
     private static final Command LEFT_OUT = new Command.Records(Slice.EMPTY);
 
     private Located withoutAppends() {
-      return entry.command() instanceof Command.Records
+      return entry.command() instanceof Command.Appends
           ? new Located(segment, end, new Entry(entry.term(), LEFT_OUT))
           : this;
     }

@@ -58,6 +58,7 @@ final class Journal {
   /** Where in the last chunk the batch that is being filled begins; -1 if there is none. */
   private int openAt = -1;
 
+  private int recordEnd;
   private long nextBatch;
   private long durableBatch;
   private long imageRequired;
@@ -118,14 +119,18 @@ final class Journal {
     return waitingTicks == TICKS_UNTIL_STALLED;
   }
 
-  /** Adds a record, which ends at what is now the segment's size. */
+  /** The offset in the segment just past the last record that was appended. */
+  int recordEnd() {
+    return recordEnd;
+  }
+
   void append(JournalRecord record) {
     boolean apart = formats.allows(JournalRecord.Checksums.class);
     JournalRecord.Checksums checksums = null;
     int weight = 0;
     if (record instanceof JournalRecord.Logged logged) {
       checksums = apart ? AppendChecksums.of(logged) : null;
-      weight = logged.entry().weight() + (checksums == null ? 0 : checksums.appends().length());
+      weight = logged.entry().weight() + (checksums == null ? 0 : 2 * checksums.weight());
     }
     if (openAt >= 0 && chunks.getLast().bytes.size() + weight > MAX_CHUNK_BYTES) {
       closeBatch();
@@ -141,6 +146,10 @@ final class Journal {
       encode(checksums, chunk.bytes, before);
     }
     encode(record, chunk.bytes, apart ? chunk.bytes.size() : openAt);
+    recordEnd = Math.toIntExact(segment.size + chunk.bytes.size() - before);
+    if (checksums != null) {
+      encode(checksums.copyBehind(), chunk.bytes, chunk.bytes.size());
+    }
     int added = chunk.bytes.size() - before;
     segment.size += added;
     segment.unsyncedBytes += added;

@@ -5,6 +5,7 @@ import io.skerry.base.codec.Codec;
 import io.skerry.base.codec.Tag;
 import io.skerry.base.codec.positional.PositionalCodec;
 import io.skerry.base.format.Since;
+import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Snapshot;
 
@@ -40,12 +41,32 @@ sealed interface JournalRecord {
   record Committed(int topic, long index) implements JournalRecord {}
 
   /**
-   * Comes just before a {@link Logged} with several appends, and is read only if that is damaged.
+   * Comes on both sides of a {@link Logged} with several appends, and is read only if that is
+   * damaged. A stretch of damage that reaches both copies leaves no append to find.
    *
+   * @param judged whether the entry has {@link Command.JudgedRecords}
    * @param appends each one's varint length and checksum
    */
   @Tag(5)
   @Since(5)
-  record Checksums(int topic, long index, long committed, long term, Slice appends)
-      implements JournalRecord {}
+  record Checksums(
+      int topic,
+      long index,
+      long committed,
+      long term,
+      boolean judged,
+      boolean behind,
+      Slice appends)
+      implements JournalRecord {
+    private static final int MAX_FIELD_BYTES = 48;
+
+    Checksums copyBehind() {
+      return new Checksums(topic, index, committed, term, judged, true, appends);
+    }
+
+    /** At least what it takes in the journal. */
+    int weight() {
+      return BatchHeader.BYTES + MAX_FIELD_BYTES + appends.length();
+    }
+  }
 }

@@ -401,6 +401,11 @@ public final class LogStore {
     }
 
     @Override
+    public int recordEnd() {
+      return journal.recordEnd();
+    }
+
+    @Override
     public long durableBatch() {
       return journal.durableBatch();
     }

@@ -48,33 +48,39 @@ public final class Remnants {
   private long scanFrom(byte[] bytes, int from, long generation, long firstBatch, long maxLost) {
     long next = firstBatch;
     int at = from;
-    JournalRecord.Checksums announced = null;
+    int soundUntil = from;
     while (at < bytes.length) {
       BatchHeader header = BatchHeader.at(bytes, at, generation);
       if (header == null
           || header.number() < next
           || header.number() > next + maxLost
           || !header.recordsIntact(bytes, at)) {
-        if (announced != null) {
-          Entry rest = AppendChecksums.salvage(announced, bytes, at + BatchHeader.BYTES);
-          put(announced.topic(), announced.index(), rest);
-          announced = null;
-        }
         at++;
         continue;
       }
       ByteReader in = header.records(bytes, at);
       while (in.hasRemaining()) {
         JournalRecord record = JournalRecord.CODEC.read(in);
-        announced = record instanceof JournalRecord.Checksums checksums ? checksums : null;
         if (record instanceof JournalRecord.Logged logged) {
           put(logged.topic(), logged.index(), logged.entry());
+        } else if (record instanceof JournalRecord.Checksums checksums
+            && (checksums.behind()
+                ? at > soundUntil
+                : !isSound(bytes, in.position(), generation))) {
+          Entry rest = AppendChecksums.salvage(checksums, bytes, at, in.position());
+          put(checksums.topic(), checksums.index(), rest);
         }
       }
       at = in.position();
+      soundUntil = at;
       next = header.nextNumber();
     }
     return next;
+  }
+
+  private static boolean isSound(byte[] bytes, int at, long generation) {
+    BatchHeader header = BatchHeader.at(bytes, at, generation);
+    return header != null && header.recordsIntact(bytes, at);
   }
 
   /** An earlier entry of a later term was replaced too, by one that is lost. */

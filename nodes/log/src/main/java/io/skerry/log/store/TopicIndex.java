@@ -1,7 +1,6 @@
 package io.skerry.log.store;
 
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Slice;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Snapshot;
 import io.skerry.log.state.TopicRegions;
@@ -71,12 +70,12 @@ final class TopicIndex implements TopicState.Effects {
 
   /** Says where the records that are applied next lie. */
   void locate(Tail.Item item) {
-    if (item.entry().command() instanceof Command.Records(Slice records)) {
+    if (item.entry().command() instanceof Command.Appends appends) {
       if (item.segment() != segment) {
         sortOut();
         segment = item.segment();
       }
-      arrayToSegment = item.end() - records.end();
+      arrayToSegment = item.end() - appends.records().end();
     }
   }
 

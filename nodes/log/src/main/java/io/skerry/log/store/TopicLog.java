@@ -1,7 +1,9 @@
 package io.skerry.log.store;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Membership;
@@ -30,6 +32,9 @@ public final class TopicLog {
     long record(JournalRecord record, boolean proposal);
 
     StoredFile segment();
+
+    /** The offset in the segment just past the last record that was added. */
+    int recordEnd();
 
     long durableBatch();
   }
@@ -95,22 +100,27 @@ public final class TopicLog {
     return state;
   }
 
-  /** The state once the whole log is committed, as a leader's will be. Not to be changed. */
+  /**
+   * The state once the whole log is committed, as a leader's will be. Not to be changed or kept.
+   */
   public TopicState projected() {
     TopicState whole = projected;
-    if (whole == null || !whole.applied().equals(last())) {
-      whole = projectedTo(lastIndex());
+    if (whole == null || !contains(whole.applied())) {
+      whole = projectedTo(committed());
       projected = whole;
     }
-    return whole;
+    return advance(whole, lastIndex());
   }
 
   TopicState projectedTo(long last) {
-    TopicState then = new TopicState(regions, state.snapshot());
-    for (long at = committed() + 1; at <= last; at++) {
-      then.apply(tail.at(at).entry(), TopicState.Effects.NONE);
+    return advance(new TopicState(regions, state.snapshot()), last);
+  }
+
+  private TopicState advance(TopicState copy, long last) {
+    for (long at = copy.applied().index() + 1; at <= last; at++) {
+      copy.apply(tail.at(at).entry(), TopicState.Effects.NONE);
     }
-    return then;
+    return copy;
   }
 
   /** The latest membership in the log, committed or not. */
@@ -208,6 +218,14 @@ public final class TopicLog {
     write(lastIndex() + 1, entry, true);
   }
 
+  /** Adds appends at the end. If they commit, so does all before them, which decides their fate. */
+  public void appendRecords(Slice records, FormatLevel formats) {
+    Slice judged = projected().applyAndBlank(term, records);
+    boolean saysSo = formats.allows(Command.JudgedRecords.class);
+    append(
+        new Entry(term, saysSo ? new Command.JudgedRecords(judged) : new Command.Records(judged)));
+  }
+
   /** Takes another log's entries after an index at which the two agree, dropping any conflict. */
   public void accept(long after, List<Entry> entries) {
     long at = after;
@@ -233,7 +251,7 @@ public final class TopicLog {
   private void write(long at, Entry entry, boolean proposal) {
     commitUnrecorded = false;
     long batch = recorder.record(new JournalRecord.Logged(topic, at, committed(), entry), proposal);
-    put(at, entry, recorder.segment(), Math.toIntExact(recorder.segment().size), batch);
+    put(at, entry, recorder.segment(), recorder.recordEnd(), batch);
   }
 
   void put(long at, Entry entry, StoredFile segment, int end, long batch) {
@@ -262,6 +280,7 @@ public final class TopicLog {
 
   private void removeFrom(long at) {
     tail.removeFrom(at);
+    projected = null;
     durableIndex = Math.min(durableIndex, at - 1);
     membership = state.membership();
     entriesAfter(committed(), Long.MAX_VALUE).forEach(this::noteMembership);
@@ -328,6 +347,7 @@ public final class TopicLog {
     durableIndex = Math.min(durableIndex, committed());
     index.raiseFloors(snapshot);
     state = new TopicState(regions, snapshot);
+    projected = null;
     tail = new Tail(snapshot.position(), batch);
     membership = snapshot.membership();
   }

@@ -1,7 +1,7 @@
 """A forced recovery from a damaged disk loses only the damaged entries.
 
-One request writes to 8 regions. On the last log disk, a run of zeros covers the start of its first entry, and the checksums of all, which lie before it.
---control has the zeros in the middle.
+One request writes to 8 regions. On the last log disk, two runs of zeros cover both ends of its entries, and the checksums that lie at each end.
+--control has only the first run.
 """
 import glob, os, shutil, time
 from lib import CONTROL, Cluster, ms, q, until, verdict
@@ -15,8 +15,11 @@ time.sleep(1)
 c.down()
 [journal] = glob.glob(c.dir + '/l1/data/journal-*')
 with open(journal, 'r+b') as file:
-    file.seek(file.read().index(b'VALUE-') + (3000 if CONTROL else -100))
-    file.write(bytes(512))
+    content = file.read()
+    last = content.rindex(b'VALUE-')
+    for at in [content.index(b'VALUE-') - 100] + ([] if CONTROL else [content.index(b'SKJ', last) - 500]):
+        file.seek(at)
+        file.write(bytes(512))
 for id in ('l2', 'l3', 's1'):
     shutil.rmtree(f'{c.dir}/{id}')
 assert c.run('force-recovery', '--store', c.store, '--topic', '0', '--survivors', 'l1', '--accept-data-loss')[0] == 0
