@@ -13,4 +13,4 @@ No series can gain a rollup meanwhile without being listed, since rolled-up time
 
 **A first mistake.** `customer!="jane"` was still refused. It also selects series without the label, and a list with the empty value ruled nothing out.
 
-**Cost.** One listing for each such label. A query by such a pattern still warns that points may be rolled up.
+**Cost.** One listing for each such label. A query by such a pattern still warns that points may be rolled up. By reading, that warning errs only on the safe side: a masked rule counts as possible for every pattern and as sure for none, and no value changes. Ending it would take that listing before each such query.

@@ -596,6 +596,22 @@ final class PairReadsTest {
     assertThat(shown().values()).hasSize(9).containsOnly(1.0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void aDeleteUncoversNoStaleMarkerAndTakesNoneThatShowed(String failing) throws IOException {
+    withClaims = false;
+    for (int scrape = 0; scrape < 20; scrape++) {
+      write(failing, 15 * scrape, scrape == 8 || scrape == 10 ? STALE : 1);
+      write("b", 15 * scrape + 5, scrape == 8 ? STALE : 1);
+    }
+    flush();
+    NavigableMap<Long, Double> expected = shown();
+    expected.subMap(153 * SECOND, 220 * SECOND).clear();
+    dropTwins(deletionOf(153 * SECOND, 220 * SECOND));
+    delete(153 * SECOND, 220 * SECOND);
+    assertThat(shown()).isEqualTo(expected).containsKey(120 * SECOND);
+  }
+
   private void dropTwins(Deletion deletion) throws IOException {
     var erasures = new Erasures(Cutoffs.NONE, tombstones);
     apply(

@@ -6,6 +6,8 @@ import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Makes one series of an HA pair's copies, by their timestamps.
@@ -86,7 +88,11 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     Points copy = all.get(earlier.size());
     List<Skew> skews =
         use.isOfCounters()
-            ? earlier.stream().map(other -> new Skew(this, copy, other)).toList()
+            ? Stream.concat(
+                    earlier.stream(),
+                    all.stream().skip(earlier.getFirst().size() == 0 ? all.size() : earlier.size()))
+                .map(other -> new Skew(this, copy, other))
+                .toList()
             : List.of();
     Points fills = new Points();
     int[] next = new int[earlier.size()];
@@ -112,7 +118,10 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
           int peak =
               rank == 0 ? -1 : peakFor(skews.get(rank), copy, at, other, next[rank], interval);
           value = peak < 0 ? value : peak;
-          shows = peak >= 0 || !skews.get(rank).fakesReset(at, next[rank]);
+          shows =
+              peak >= 0
+                  || !skews.get(rank).fakesReset(at, next[rank])
+                  || (rank == 0 && isBesideCorrection(skews, copy, at, earlier, next[0]));
         }
       }
       if (shows) {
@@ -121,6 +130,21 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
       }
     }
     return fills;
+  }
+
+  /**
+   * Whether a sample is out of order only with the correction of a replica whose clock agrees with
+   * its own. That fall is the correction's.
+   */
+  private static boolean isBesideCorrection(
+      List<Skew> skews, Points copy, int at, List<Points> earlier, int next) {
+    Points unmarked = earlier.getFirst();
+    int edge = skews.getFirst().isOutOfOrder(at, next - 1, 1) ? next - 1 : next;
+    return IntStream.range(1, skews.size())
+        .anyMatch(
+            rank ->
+                rank != earlier.size()
+                    && skews.get(rank).isRuledOutAt(unmarked.timestamps()[edge], at));
   }
 
   /** Judges a sample that lies between the other copy's {@code next - 1} and {@code next}. */

@@ -157,7 +157,7 @@ final class Skew {
             || neverFallsUntil(shown, edge, -direction, nanos, hadValue));
   }
 
-  private boolean isOutOfOrder(int at, int edge, int direction) {
+  boolean isOutOfOrder(int at, int edge, int direction) {
     int place = placeOf(edge, at);
     return place < 0 ? fallsAcross(at, edge, direction) : (at <= place) == (direction > 0);
   }
@@ -167,15 +167,19 @@ final class Skew {
    * which both replicas' values are those of one counter. It is sought only beside a reset.
    */
   private int placeOf(int edge, int at) {
-    if (edges[edge & 1].index != edge) {
-      edges[edge & 1] = new Edge(edge);
-    }
-    Edge known = edges[edge & 1];
+    Edge known = edgeAt(edge);
     if (known.askedBy != at) {
       known.askedBy = at;
       known.place = seekPlace(edge, at);
     }
     return known.place;
+  }
+
+  private Edge edgeAt(int index) {
+    if (edges[index & 1].index != index) {
+      edges[index & 1] = new Edge(index);
+    }
+    return edges[index & 1];
   }
 
   private int seekPlace(int edge, int at) {
@@ -226,6 +230,15 @@ final class Skew {
     return -1;
   }
 
+  /** Whether a shown point has this time, and all around it fit the copy with no skew. */
+  boolean isRuledOutAt(long nanos, int at) {
+    int edge = Timelines.find(shown, nanos);
+    return edge >= 0
+        && isNumberInReach(
+            shown, nanos < copy.timestamps()[at] ? edge - 1 : edge + 1, copy.timestamps()[at])
+        && agree(edge, new Guess(nanos, nanos, 0), 0, at);
+  }
+
   private boolean agreeWithoutSkew(int edge, int at) {
     long edgeNanos = shown.timestamps()[edge];
     return agree(edge, new Guess(edgeNanos, edgeNanos, 0), STRAYS, at);
@@ -234,7 +247,7 @@ final class Skew {
   /** Whether the copy passes the values around a shown point when a guess says that it should. */
   private boolean agree(int edge, Guess guess, int straysMax, int at) {
     int strays = 0;
-    for (Stray stray : edges[edge & 1].strays.computeIfAbsent(guess, _ -> straysOf(edge, guess))) {
+    for (Stray stray : edgeAt(edge).strays.computeIfAbsent(guess, _ -> straysOf(edge, guess))) {
       if (isNumberInReach(shown, stray.index, copy.timestamps()[at])
           && isStepInReach(stray.firstStep - 1, at)
           && isStepInReach(stray.lastStep + 1, at)
@@ -261,6 +274,7 @@ final class Skew {
       while (step <= last
           && isNumber(shown, each)
           && isWatched(step)
+          && !Double.isNaN(shown.number(each) + copy.number(step) + copy.number(step + 1))
           && !passes(step, shown.number(each))) {
         step++;
       }

@@ -21,7 +21,8 @@ import java.util.stream.LongStream;
 
 /**
  * The <i>twin</i> of a deleted sample is another replica's sample of that scrape, which lies just
- * outside the delete's range. A replica hid it, and it would show once the range is gone.
+ * outside the delete's range. A replica hid it, and it would show once the range is gone. A stale
+ * marker that only the deleted samples kept from ending the series is one too.
  */
 final class Twins {
   private final Deletion deletion;
@@ -81,6 +82,26 @@ final class Twins {
         }
       }
     }
+    if (atStart) {
+      findMarkers(cursor, before, after, sink);
+    }
+  }
+
+  private void findMarkers(
+      MergingCursor cursor,
+      NavigableMap<Slice, List<Stretch>> before,
+      NavigableMap<Slice, List<Stretch>> after,
+      ObjLongConsumer<Slice> sink) {
+    for (var copy : after.tailMap(Slice.EMPTY, false).entrySet()) {
+      for (long nanos : timesAtEdge(copy.getValue(), true)) {
+        if (nanos < edgeNanos
+            && !ReplicaMarks.isClaim(copy.getKey())
+            && shows(cursor, after, nanos)
+            && !shows(cursor, before, nanos)) {
+          sink.accept(copy.getKey(), nanos);
+        }
+      }
+    }
   }
 
   /**
@@ -109,13 +130,20 @@ final class Twins {
 
   /** A void counts, since its replica took that scrape. */
   private long[] scrapesAtEdge(List<Stretch> copy) {
+    return timesAtEdge(copy, false);
+  }
+
+  private long[] timesAtEdge(List<Stretch> copy, boolean ofMarkers) {
     var choice = new ReplicaChoice(reachNanos, Selection.Use.POINTS);
     List<Stretch> near = new Margins(ScanGuard.NONE).narrow(copy, choice, edgeNanos, edgeNanos);
     Column points = new Column(false);
     new Windows(near, Integer.MAX_VALUE, ScanGuard.NONE).next(points);
     return IntStream.range(0, points.size())
         .filter(
-            at -> points.tags()[at] != Values.DOUBLE || points.numbers()[at] != Points.STALE_BITS)
+            at ->
+                ofMarkers
+                    == (points.tags()[at] == Values.DOUBLE
+                        && points.numbers()[at] == Points.STALE_BITS))
         .mapToLong(at -> points.times()[at])
         .toArray();
   }

@@ -115,6 +115,42 @@ class ReplicaChoiceTest {
     assertThat(joined.number(40)).isEqualTo(58);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-40, 40})
+  void aCorrectionThatIsOutOfOrderHidesNoSampleOfACounter(int error) {
+    for (int corrected : List.of(270, 285, 305, 350, 395, 405, 420)) {
+      Points unmarked = points(IntStream.of(corrected), at -> 1000 + at + error);
+      Points a =
+          counterWithVoid(every(15, 0, 900).filter(at -> at < 300 || at > 400), 0, corrected);
+      Points b = counterWithVoid(every(15, 5, 900), 0, corrected);
+      assertThat(seconds(join(Use.COUNTERS, unmarked, a, b)))
+          .isEqualTo(seconds(join(Use.POINTS, unmarked, a, b)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-90, -40, 40, 90})
+  void aCorrectionAtTheEdgeOfAGapFakesNoResetUnderSkew(int skew) {
+    for (int corrected : List.of(285, 405)) {
+      Points joined =
+          join(
+              Use.COUNTERS,
+              points(IntStream.of(corrected), at -> 1000 + at),
+              counterWithVoid(every(15, 0, 900).filter(at -> at < 300 || at > 400), 0, corrected),
+              counterWithVoid(every(15, 5, 900), skew, corrected));
+      assertThat(IntStream.range(0, joined.size()).mapToDouble(joined::number)).isSorted();
+    }
+  }
+
+  private static Points counterWithVoid(IntStream seconds, int skew, int corrected) {
+    Points points = points(seconds, at -> 1000 + at - skew);
+    int at = Timelines.find(points, corrected * SECOND);
+    if (at >= 0) {
+      points.values()[at] = Overwritten.VOID_BITS;
+    }
+    return points;
+  }
+
   @Test
   void aRestartWhileTheFirstReplicaIsStillDownHidesNoSample() {
     IntUnaryOperator counter = at -> at < 640 ? 1000 + at : at - 640;
