@@ -63,6 +63,11 @@ public interface ScanGuard {
     return true;
   }
 
+  /** Whether the reader asks for each series' {@link SeriesCursor#spelling}. */
+  default boolean wantsSpellings() {
+    return false;
+  }
+
   /** About how much heap the keys and pieces that a scan works on at once should take. */
   default int batchBytes() {
     return 2 << 20;

@@ -66,6 +66,11 @@ public final class ScanScope implements ScanGuard, AutoCloseable {
   }
 
   @Override
+  public boolean wantsSpellings() {
+    return guard.wantsSpellings();
+  }
+
+  @Override
   public int batchBytes() {
     return guard.batchBytes();
   }

@@ -30,6 +30,14 @@ public interface SeriesCursor extends AutoCloseable {
   /** The current series' identity. Valid until the next call of {@link #next}. */
   SeriesKey key();
 
+  /**
+   * The current series' {@link io.skerry.base.Spelling}, as the files and buffers that were read
+   * record it. Only for a reader of all points that {@linkplain ScanGuard#wantsSpellings wants it}.
+   */
+  default int spelling() {
+    return key().spelling();
+  }
+
   /** The current series' group. A store may know it from an earlier series, and read no key. */
   default int group(Grouper grouper) {
     return grouper.groupOf(key());

@@ -31,13 +31,21 @@ final class JsonSchemas {
     if (schema == null) {
       expect(!metric.isEmpty(), "the series has no metric name");
       checkLength(metric);
-      schema = spelling.isEmpty() ? literal(metric) : spelled(metric, spelling);
+      schema = fits(metric, spelling) ? spelled(metric, spelling) : literal(metric);
       if (known.size() == KEPT) {
         known.clear();
       }
       known.put(name, schema);
     }
     return schema;
+  }
+
+  /** One that does not is left over from an export whose metric has been given another name. */
+  private static boolean fits(String metric, String spelling) {
+    String sent = NameKeptApart.asSent(metric);
+    return !spelling.isEmpty()
+        && NameKeptApart.isMeasurementOf(sent, spelling)
+        && (metric.equals(sent) || metric.equals(NameKeptApart.of(sent, spelling)));
   }
 
   private Schema literal(String metric) {
@@ -48,12 +56,7 @@ final class JsonSchemas {
 
   private Schema spelled(String metric, String spelling) throws Flaw {
     String sent = NameKeptApart.asSent(metric);
-    String keptApart = NameKeptApart.of(sent, spelling);
-    checkLength(keptApart);
-    expect(
-        NameKeptApart.isMeasurementOf(sent, spelling)
-            && (metric.equals(sent) || metric.equals(keptApart)),
-        "spelling does not fit the metric name");
+    checkLength(NameKeptApart.of(sent, spelling));
     if (!spellsBySeries) {
       return Schema.ofLineAtLevel4(spelling, List.of(sent.substring(spelling.length() + 1)));
     }

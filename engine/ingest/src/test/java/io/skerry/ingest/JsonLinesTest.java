@@ -179,8 +179,9 @@ class JsonLinesTest {
             name.endsWith("::a")
                 ? Schema.ofRenamed("a_b_c", "a")
                 : Schema.ofLine("a", List.of("b_c")));
-    assertThat(parse(line.formatted(name, "b"), RequestLabels.NONE).causes())
-        .containsExactly("line 1: spelling does not fit the metric name");
+    assertThat(parse(line.formatted(name, "b"), RequestLabels.NONE).rows().schemas())
+        .as("an export whose metric was given another name")
+        .containsExactly(name.endsWith("::a") ? Schema.ofKeptApart(name) : Schema.of(name));
     parser.setFormatLevel(4);
     assertThat(parse(line.formatted(name, "a"), RequestLabels.NONE).rows().schemas())
         .containsExactly(Schema.ofLineAtLevel4("a", List.of("b_c")));

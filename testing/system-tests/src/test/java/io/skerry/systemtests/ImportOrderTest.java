@@ -66,6 +66,29 @@ class ImportOrderTest {
   }
 
   @Test
+  void anImportedSeriesKeepsItsSpelling(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1")) {
+      String url = "--url=" + cluster.url();
+      Path file = dir.resolve("lines.jsonl");
+      cluster.write("a_b,k=flushed c=1 1000000\na,k=corrected b_c=1 1000000");
+      cluster.client().open("POST", "/admin/flush").close();
+      cluster.write("a_b,k=buffered c=1 1000000");
+      Programs.run(Programs.skerry(), "export", url, "a_b_c", "-o", file.toString());
+      Programs.run(Programs.skerry(), "import", url, "--extra-label=copy=yes", file.toString());
+      for (String key : List.of("flushed", "corrected", "buffered")) {
+        cluster.write("a,copy=yes,k=" + key + " b_c=2 1000000");
+      }
+      Path back = dir.resolve("back.jsonl");
+      Programs.run(Programs.skerry(), "export", url, "{copy='yes'}", "-o", back.toString());
+      assertThat(Files.readAllLines(back))
+          .hasSize(5)
+          .filteredOn(line -> line.contains("a_b_c::a"))
+          .hasSize(2)
+          .noneMatch(line -> line.contains("corrected"));
+    }
+  }
+
+  @Test
   void whicheverWayItsLabelsAreSpelled(@TempDir Path dir) throws Exception {
     List<String> lines = new ArrayList<>();
     for (int value = 0; value < 2; value++) {

@@ -196,6 +196,8 @@ class SavedClusterTest {
 
   /** Until 0.7.0 a line did not say that all its labels are ordinary ones. */
   private static JsonNode asSaved(JsonNode line) {
+    // No earlier release stated it.
+    ((ObjectNode) line).remove("spelling");
     return line.path("replica_label").asString("").isEmpty()
         ? ((ObjectNode) line).without("replica_label")
         : line;

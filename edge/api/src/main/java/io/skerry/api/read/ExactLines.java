@@ -63,9 +63,7 @@ public final class ExactLines {
     lines.begin(
         new SeriesKey().set(stored.metric(), labels, 0, labels.length),
         goesWithoutSaying ? null : name);
-    if (!spelling.isEmpty()) {
-      out.raw(",\"spelling\":").string(spelling);
-    }
+    lines.stateSpelling(spelling);
     lines.endWith(points);
   }
 

@@ -3,6 +3,7 @@ package io.skerry.api.read;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.JsonValues;
@@ -76,6 +77,14 @@ final class ExportLines implements SeriesStreamReader.Listener {
             && LabelKeys.find(key.bytes(), key.offset(), key.length(), explained)
                 != LabelKeys.ABSENT;
     begin(key, hasLabel ? explanation : exact && explained.length > 0 ? "" : null);
+    stateSpelling(Spelling.measurement(key.spelling(), key.metric()));
+  }
+
+  /** Says which measurement the series of a line that has just begun has, unless that is empty. */
+  void stateSpelling(String measurement) {
+    if (!measurement.isEmpty()) {
+      out.raw(",\"spelling\":").string(measurement);
+    }
   }
 
   /** Begins a line that says which label is its replica, unless that is null. */

@@ -2,6 +2,7 @@ package io.skerry.lsm.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
@@ -89,6 +90,7 @@ public final class MergingCursor implements SeriesCursor {
   private String metric = "";
   private long batch;
   private int nextSeries;
+  private int current;
 
   /** The current series, until its key is asked for. A sum of all series never asks. */
   private int unspelled = NO_SERIES;
@@ -110,6 +112,10 @@ public final class MergingCursor implements SeriesCursor {
   /** If there are copies, the number of each piece's mark. */
   private final IntList pieceMarks = new IntList();
 
+  /** That of each piece, if the reader wants them and the metric can have several. */
+  private final IntList pieceSpellings = new IntList();
+
+  private final Reservation spellingMemory;
   private final Reservation markMemory;
   private final ReplicaChoice choice;
   private final Margins margins;
@@ -221,6 +227,7 @@ public final class MergingCursor implements SeriesCursor {
     asked = selection;
     apart = CopiesApart.of(selection);
     markMemory = new Reservation(guard);
+    spellingMemory = new Reservation(guard);
     column = new Column(guard.wantsText());
     choice = new ReplicaChoice(reachNanos, selection.use());
     margins = new Margins(guard);
@@ -254,6 +261,7 @@ public final class MergingCursor implements SeriesCursor {
       }
       while (nextSeries < listed.size()) {
         int series = listed.get(nextSeries);
+        current = series;
         if (wanted != null) {
           batches.key(series, metric, key);
           if (!wanted.test(key)) {
@@ -327,6 +335,7 @@ public final class MergingCursor implements SeriesCursor {
     if (listsPieces) {
       pieces.clear(batches.size(), batches.sourceKeyCount());
       pieceMarks.clear();
+      pieceSpellings.clear();
     }
     listed = listsPieces ? pieces.series() : latest.series();
     for (int source = 0; source < scans.size(); source++) {
@@ -353,12 +362,17 @@ public final class MergingCursor implements SeriesCursor {
   private void listPieces(int source) {
     guard.check();
     SourceScan scan = scans.get(source);
+    boolean spells = guard.wantsSpellings() && Spelling.mayDiffer(metric);
     SourceScan.PieceSink sink =
         (key, handle, maxNanos) -> {
           pieces.add(batches.number(source, key), source, handle, maxNanos);
           if (hasCopies) {
             markMemory.growTo(IntList.heapBytesToHold(pieceMarks.size() + 1L));
             pieceMarks.add(batches.markNumber(source, key));
+          }
+          if (spells) {
+            spellingMemory.growTo(IntList.heapBytesToHold(pieceSpellings.size() + 1L));
+            pieceSpellings.add(scan.spelling(key));
           }
         };
     if (need == Selection.Need.ALL_POINTS
@@ -677,6 +691,19 @@ public final class MergingCursor implements SeriesCursor {
   private String string(long span) {
     return new String(
         column.text().array(), Column.textOffset(span), Column.textLength(span), UTF_8);
+  }
+
+  @Override
+  public int spelling() {
+    int spelling = Spelling.NO_LINE;
+    if (pieceSpellings.size() > 0) {
+      for (int piece = pieces.newest(current);
+          piece != Pieces.NONE;
+          piece = pieces.earlier(piece)) {
+        spelling = Spelling.join(pieceSpellings.get(piece - 1), spelling);
+      }
+    }
+    return spelling;
   }
 
   @Override

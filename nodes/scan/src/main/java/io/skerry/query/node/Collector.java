@@ -35,7 +35,8 @@ interface Collector {
       case ReadTask.StreamPoints points ->
           new Streaming(
               job.decoded().selections(),
-              new SeriesStreamWriter(out, job.settings.pageBytes(), points.timestampsFirst()));
+              new SeriesStreamWriter(
+                  out, job.settings.pageBytes(), points.timestampsFirst(), points.withSpellings()));
       case ReadTask.ListLabels list ->
           new Listing(list.label(), LabelTexts.of(list.limit(), job.budget, out));
       case ReadTask.ListSpelledOtherwise list ->

@@ -8,6 +8,7 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
 import io.skerry.query.protocol.ReadMessage.Progress;
+import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Holdings;
 import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
@@ -301,6 +302,11 @@ final class ScanWorker implements ScanGuard {
   @Override
   public boolean wantsText() {
     return job.streamsPoints();
+  }
+
+  @Override
+  public boolean wantsSpellings() {
+    return job.decoded().task() instanceof ReadTask.StreamPoints points && points.withSpellings();
   }
 
   @Override

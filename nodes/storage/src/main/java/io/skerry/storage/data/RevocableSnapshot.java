@@ -137,6 +137,11 @@ final class RevocableSnapshot implements SeriesSnapshot {
     }
 
     @Override
+    public int spelling() {
+      return spellings.of(key().metric(), valid(cursor).spelling());
+    }
+
+    @Override
     public int group(Grouper grouper) {
       return valid(cursor).group(grouper);
     }

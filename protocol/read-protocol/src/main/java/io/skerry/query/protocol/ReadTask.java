@@ -101,10 +101,19 @@ public sealed interface ReadTask {
    *
    * @param timestampsFirst whether each part's timestamps come just before its values
    * @param forRemoval see {@link Selection.Use#REMOVAL}
+   * @param withSpellings whether a series of lines comes with its {@link io.skerry.base.Spelling}
    */
   @Tag(4)
-  record StreamPoints(List<Filter> filters, boolean timestampsFirst, boolean forRemoval)
+  record StreamPoints(
+      List<Filter> filters,
+      boolean timestampsFirst,
+      boolean forRemoval,
+      @Since(5) boolean withSpellings)
       implements ReadTask {
+    public StreamPoints(List<Filter> filters, boolean timestampsFirst, boolean forRemoval) {
+      this(filters, timestampsFirst, forRemoval, false);
+    }
+
     public StreamPoints(List<Filter> filters, boolean timestampsFirst) {
       this(filters, timestampsFirst, false);
     }

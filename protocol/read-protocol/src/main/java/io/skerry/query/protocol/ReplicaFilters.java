@@ -50,8 +50,12 @@ public record ReplicaFilters(String label) {
       case ReadTask.ListSpelledOtherwise(var filters, String measurement, int limit) ->
           new ReadTask.ListSpelledOtherwise(together(filters), measurement, limit);
       case ReadTask.CountSeries(var filters) -> new ReadTask.CountSeries(together(filters));
-      case ReadTask.StreamPoints(var filters, boolean timestampsFirst, boolean forRemoval) ->
-          new ReadTask.StreamPoints(together(filters), timestampsFirst, forRemoval);
+      case ReadTask.StreamPoints points ->
+          new ReadTask.StreamPoints(
+              together(points.filters()),
+              points.timestampsFirst(),
+              points.forRemoval(),
+              points.withSpellings());
     };
   }
 

@@ -8,7 +8,8 @@ import io.skerry.base.bytes.Slice;
  * formats with a row for each point it is sent part by part instead, with the timestamps first.
  *
  * <pre>
- * series     = [METRIC name] BEGIN key (values+ timestamps+ | (timestamps values+)+) END
+ * series     = [METRIC name] [SPELLING number] BEGIN key
+ *              (values+ timestamps+ | (timestamps values+)+) END
  * values     = NUMBERS kind:u8 count bits:i64* | TEXT string
  * timestamps = MILLI_STEPS count first:i64 step:i32* | TIMESTAMPS count differenceOfDifferences*
  *            | SAME_TIMESTAMPS
@@ -28,6 +29,7 @@ public final class SeriesStream {
   static final int END = 7;
   static final int MORE = 8;
   static final int MILLI_STEPS = 9;
+  static final int SPELLING = 10;
 
   static final long NANOS_PER_MILLI = 1_000_000;
 

@@ -1,5 +1,6 @@
 package io.skerry.query.protocol;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
@@ -29,6 +30,7 @@ public final class SeriesStreamReader {
   private long[] nanos = new long[0];
   private int nanosCount;
   private String metric = "";
+  private int nextSpelling = Spelling.UNRECORDED;
 
   public SeriesStreamReader(Listener listener) {
     this.listener = listener;
@@ -39,9 +41,11 @@ public final class SeriesStreamReader {
     int entry = in.readByte();
     switch (entry) {
       case SeriesStream.METRIC -> metric = in.readString();
+      case SeriesStream.SPELLING -> nextSpelling = in.readVarInt();
       case SeriesStream.BEGIN -> {
         int length = in.readCount();
-        listener.begin(key.set(metric, in.array(), in.skip(length), length));
+        listener.begin(key.set(metric, in.array(), in.skip(length), length).spelled(nextSpelling));
+        nextSpelling = Spelling.UNRECORDED;
       }
       case SeriesStream.NUMBERS -> readNumbers(in);
       case SeriesStream.TEXT -> listener.text(in.readSized());

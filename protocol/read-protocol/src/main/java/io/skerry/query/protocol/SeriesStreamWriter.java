@@ -1,5 +1,6 @@
 package io.skerry.query.protocol;
 
+import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.series.Points;
@@ -22,6 +23,7 @@ public final class SeriesStreamWriter {
   private final ByteWriter out;
   private final int textBytesMax;
   private final boolean timestampsFirst;
+  private final boolean withSpellings;
   private Phase phase = Phase.BETWEEN_SERIES;
 
   /** The first value of the cursor's part that is not written yet. */
@@ -32,7 +34,9 @@ public final class SeriesStreamWriter {
   private int lastCount;
 
   /** A step writes one part's numbers or timestamps, and strings up to about this many bytes. */
-  public SeriesStreamWriter(ByteWriter out, int textBytesMax, boolean timestampsFirst) {
+  public SeriesStreamWriter(
+      ByteWriter out, int textBytesMax, boolean timestampsFirst, boolean withSpellings) {
+    this.withSpellings = withSpellings;
     this.timestampsFirst = timestampsFirst;
     this.out = out;
     this.textBytesMax = textBytesMax;
@@ -45,7 +49,7 @@ public final class SeriesStreamWriter {
 
   public void step(SeriesCursor series) {
     if (phase == Phase.BETWEEN_SERIES) {
-      begin(series.key());
+      begin(series.key(), withSpellings ? series.spelling() : Spelling.NO_LINE);
       phase = Phase.VALUES;
     }
     if (timestampsFirst) {
@@ -84,11 +88,15 @@ public final class SeriesStreamWriter {
     lastCount = 0;
   }
 
-  private void begin(SeriesKey key) {
+  private void begin(SeriesKey key, int spelling) {
     if (!key.metric().equals(metric)) {
       metric = key.metric();
       out.writeByte(SeriesStream.METRIC);
       out.writeString(metric);
+    }
+    if (Spelling.isOfLines(spelling)) {
+      out.writeByte(SeriesStream.SPELLING);
+      out.writeVarInt(spelling);
     }
     out.writeByte(SeriesStream.BEGIN);
     out.writeVarInt(key.length());
