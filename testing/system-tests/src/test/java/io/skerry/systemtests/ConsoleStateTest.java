@@ -64,6 +64,7 @@ class ConsoleStateTest {
     routes.add(admin("topics", http -> answer(http, List.of())));
     routes.add(admin("moves", http -> answer(http, List.of())));
     routes.add(admin("locate", searches::add));
+    routes.add(Route.post("/admin/nodes/s1/undrain", Access.ADMIN, http -> answer(http, Map.of())));
     routes.add(
         Route.post(
             "/admin/nodes/s1/drain",
@@ -150,6 +151,14 @@ class ConsoleStateTest {
     nodeState = "up";
     browser.awaitText("#storage", "s1up");
     assertThat(browser.text("#action-note")).isEmpty();
+  }
+
+  @Test
+  void doesNotSayThatAnUndrainedNodeRuns() throws Exception {
+    nodeState = "drained";
+    browser.awaitText("#storage", "s1drained");
+    browser.click("[data-action=undrain]");
+    browser.awaitText("#action-note", "may take work whenever it is up");
   }
 
   @Test

@@ -72,7 +72,7 @@ export async function drain(id) {
 }
 
 export const undrain = (id) =>
-  change(`nodes/${encodeURIComponent(id)}/undrain`, `Undraining ${id}`, () => `${id} takes work again.`,
+  change(`nodes/${encodeURIComponent(id)}/undrain`, `Undraining ${id}`, () => `${id} is undrained, and may take work whenever it is up.`,
     inState(id, (state) => !state.startsWith("drain")));
 
 /** The answer to the last search, while it is shown. */
