@@ -46,7 +46,9 @@ class OtherTopicsTest {
     cluster.world.runFor(Duration.ofSeconds(30));
 
     assertThat(answers).isEmpty();
-    assertThat(cluster.leaderStatus(IDLE).waiting()).contains("--topic 1 --survivors");
+    assertThat(cluster.leaderStatus(IDLE).waiting())
+        .contains("waits for topic 1", "l4", "l5", "l6")
+        .doesNotContain("force-recovery");
 
     startOn(latest);
     cluster.await("the claim", () -> answers.contains(true));
@@ -59,7 +61,9 @@ class OtherTopicsTest {
 
     cluster.world.runFor(Duration.ofSeconds(30));
 
-    assertThat(cluster.leaderStatus(IDLE).waiting()).contains("--topic 1 --survivors");
+    assertThat(cluster.leaderStatus(IDLE).waiting())
+        .contains("waits for topic 1", "l4", "l5", "l6")
+        .doesNotContain("force-recovery");
   }
 
   @Test

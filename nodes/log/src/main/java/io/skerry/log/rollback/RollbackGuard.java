@@ -4,7 +4,6 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Network;
-import io.skerry.log.members.Directory;
 import io.skerry.log.members.StoredMembership;
 import io.skerry.log.raft.Guard;
 import io.skerry.log.raft.Leader;
@@ -14,7 +13,6 @@ import io.skerry.log.raft.Replica;
 import io.skerry.log.rollback.Neighbours.Standing;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.HighWaterMark;
-import io.skerry.log.state.Membership;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.TopicState;
 import io.skerry.log.state.WitnessedCommits;
@@ -227,26 +225,36 @@ public final class RollbackGuard implements Guard {
     if (ticksContradicted % TICKS_BETWEEN_READS_WHILE_BLOCKED == TICKS_UNTIL_COMPLAINT) {
       // Only the members in the store tell of a forced recovery.
       replica.host().directory().refresh();
-      complaint =
-          neighbour.orElseGet(() -> BEHIND_CLIENTS + ", such as " + proof.example() + wayOut());
+      complaint = neighbour.orElseGet(() -> complaintOf(proof));
       LOG.error("topic {} serves nothing: {}", replica.log().topic(), complaint);
     }
   }
 
+  private String complaintOf(Proof proof) {
+    String snapshot =
+        ". If the whole cluster was put back to a snapshot on purpose, stop it, empty the"
+            + " gateways' directories and start it again. If not, do as follows";
+    return BEHIND_CLIENTS
+        + ", such as "
+        + proof.example()
+        + (proof.isOnlyOnGateways() ? snapshot : "")
+        + wayOut();
+  }
+
+  /** Only that topic's own nodes can tell a rollback from one old disk beside a late node. */
+  private String complaintOfTopic(int topic) {
+    List<String> nodes = replica.host().directory().membership(topic).voters();
+    return ("it waits for topic %d, whose disks seem old, since its own may be as old. Start each"
+                + " of that topic's nodes: %s. If this lasts once they all run, their logs say what"
+                + " to do")
+        .formatted(topic, String.join(", ", nodes));
+  }
+
   private Optional<String> complaintOfAnother() {
-    Directory directory = replica.host().directory();
     return neighbours
         .with(Standing.BEHIND)
         .map(other -> OLD_DISKS + other.log().topic() + wayOut(other))
-        .or(
-            () ->
-                others
-                    .rolledBack()
-                    .map(
-                        topic ->
-                            "its disks may be as old as those that are too old for topic "
-                                + topic
-                                + wayOut(topic, directory.membership(topic))));
+        .or(() -> others.rolledBack().map(this::complaintOfTopic));
   }
 
   @Override
@@ -409,15 +417,12 @@ public final class RollbackGuard implements Guard {
   }
 
   private static String wayOut(Replica replica) {
-    return wayOut(replica.log().topic(), replica.membership());
-  }
-
-  private static String wayOut(int topic, Membership membership) {
     return (". %s If it last served from other directories, skerry unflushed exports their writes."
             + " To keep all that was flushed and give up the rest, stop the storage nodes,"
             + " controllers and gateways and run: skerry force-recovery --store STORE --topic %d"
             + " --survivors %s --accept-data-loss")
-        .formatted(PUT_BACK, topic, String.join(",", membership.members()));
+        .formatted(
+            PUT_BACK, replica.log().topic(), String.join(",", replica.membership().members()));
   }
 
   private void read() {

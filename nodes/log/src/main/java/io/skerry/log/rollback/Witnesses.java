@@ -52,6 +52,9 @@ final class Witnesses {
   /** The same for the entries that committed writes, by term. */
   private final Map<Long, Position> commits = new TreeMap<>();
 
+  /** And for those that gateways found on their disks. */
+  private final Map<Long, Position> onGateways = new TreeMap<>();
+
   /** Whether the topic was yet to be born at the start, so that no gateway can know of it. */
   private boolean newborn;
 
@@ -68,6 +71,7 @@ final class Witnesses {
     heard.clear();
     sightings.clear();
     commits.clear();
+    onGateways.clear();
     newborn = replica.stored() == null;
   }
 
@@ -104,11 +108,16 @@ final class Witnesses {
     heard.add(client);
     unheard.remove(client);
     testimony.sightings().forEach(each -> sightings.merge(each.region(), each, Sighting::furthest));
-    testimony.points().forEach(point -> onCommitSeen(new Position(point.term(), point.index())));
+    Map<Long, Position> byTerm = testimony.onDisk() ? onGateways : commits;
+    testimony.points().forEach(point -> add(byTerm, new Position(point.term(), point.index())));
   }
 
   void onCommitSeen(Position commit) {
-    commits.merge(commit.term(), commit, BinaryOperator.maxBy(Comparator.naturalOrder()));
+    add(commits, commit);
+  }
+
+  private static void add(Map<Long, Position> byTerm, Position commit) {
+    byTerm.merge(commit.term(), commit, BinaryOperator.maxBy(Comparator.naturalOrder()));
   }
 
   /**
@@ -132,8 +141,13 @@ final class Witnesses {
         .values()
         .removeIf(
             seen -> seen.epoch() <= baselineEpoch || !seen.isAheadOf(state.region(seen.region())));
-    commits.values().removeIf(seen -> seen.term() < forcedTerm || state.lineage().holds(seen));
-    return new Proof(List.copyOf(sightings.values()), List.copyOf(commits.values()));
+    for (Map<Long, Position> byTerm : List.of(commits, onGateways)) {
+      byTerm.values().removeIf(seen -> seen.term() < forcedTerm || state.lineage().holds(seen));
+    }
+    return new Proof(
+        List.copyOf(sightings.values()),
+        List.copyOf(commits.values()),
+        List.copyOf(onGateways.values()));
   }
 
   private void summonEveryone() {
