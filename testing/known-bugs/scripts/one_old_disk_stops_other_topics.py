@@ -1,4 +1,4 @@
-"""One old log disk and one late log node in a topic stop every other topic, and the error advises a forced recovery.
+"""One old log disk and one late log node in a topic stop every other topic.
 
 Promised (L1, P8): one old disk is tolerated, and no one machine stops the others.
 One follower of topic 1 dies a moment before the whole cluster, the other returns on an old disk, and the leader is late. Nothing was rolled back.

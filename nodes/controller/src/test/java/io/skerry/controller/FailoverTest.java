@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest {
   private static final ControllerSettings STILL = ControllerSettings.defaults().withBalance(false);
@@ -377,8 +379,9 @@ class FailoverTest {
         .containsExactly(new GatewayIdentity(0, 1), new GatewayIdentity(0, 2));
   }
 
-  @Test
-  void regionsGoBackToNodesThatReturnLateFromARestartOfEverything() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void regionsGoBackToNodesThatReturnLateFromARestartOfEverything(boolean newController) {
     var cluster = ModelCluster.running(7, 12, 3, STILL);
     List<Integer> second = cluster.ledBy("s2");
     List<SimHost> hosts = cluster.world.hosts();
@@ -389,6 +392,10 @@ class FailoverTest {
     hosts.forEach(cluster::start);
     cluster.awaitServed(20_000);
     assertThat(cluster.counts()).containsExactly(12, 0, 0);
+    if (newController) {
+      cluster.world.hosts(Role.CONTROLLER).forEach(SimHost::kill);
+      cluster.world.hosts(Role.CONTROLLER).forEach(cluster::start);
+    }
 
     late.forEach(cluster::start);
 

@@ -8,6 +8,7 @@ import io.skerry.control.wire.Delta;
 import io.skerry.control.wire.Fact;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.control.wire.RegionReport;
+import io.skerry.controller.state.Change;
 import io.skerry.controller.state.Change.Placement;
 import io.skerry.controller.state.ControlState;
 import io.skerry.controller.state.StateWriter;
@@ -54,6 +55,14 @@ public final class RegionMap {
       if (!region.retired) {
         plan(region, placement);
         commit(region, placement);
+      }
+    }
+    for (Change.Home home : state.homes()) {
+      Region region = get(home.region());
+      Member node = roster.find(home.node());
+      if (node != null && !region.retired) {
+        region.home = node;
+        node.away.add(region.id);
       }
     }
   }
@@ -112,9 +121,7 @@ public final class RegionMap {
     if (region.caretaker != null) {
       dispatcher.order(region.caretaker, new RegionOrder.Drop(region.id));
     }
-    if (region.home != null) {
-      region.home.away.remove(region.id);
-    }
+    forgetHome(region);
     region.retired = true;
     region.holder = null;
     region.held = false;
@@ -142,6 +149,23 @@ public final class RegionMap {
 
   public void place(Region region, Placement placement) {
     place(region, placement, () -> {});
+  }
+
+  /** The region goes back to this node once that is up again, unless it has a home already. */
+  public void keepHome(Region region, Member node) {
+    if (region.home == null) {
+      region.home = node;
+      node.away.add(region.id);
+      writer.writeIfAllowed(new Change.Home(region.id, node.id()));
+    }
+  }
+
+  public void forgetHome(Region region) {
+    if (region.home != null) {
+      region.home.away.remove(region.id);
+      region.home = null;
+      writer.writeIfAllowed(new Change.Home(region.id, ""));
+    }
   }
 
   public void touch(Region region) {

@@ -80,8 +80,7 @@ public final class Drainer {
       if (node.movesIn >= MAX_MOVES_IN || node.avoidUntil > ticks.now()) {
         return;
       } else if (region.placement.leader().equals(node.id()) && !region.moving()) {
-        node.away.remove(id);
-        region.home = null;
+        regions.forgetHome(region);
       } else if (movable(region)) {
         moves.start(region, node, Reason.RETURN, 0);
       }

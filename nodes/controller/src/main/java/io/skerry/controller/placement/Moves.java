@@ -223,9 +223,9 @@ public final class Moves {
   private void track(Region region, Member target, Reason reason) {
     Member from = roster.get(region.placement.leader());
     if (reason == Reason.DRAIN && !from.record.drained()) {
-      keepHome(region, from);
-    } else if (region.home != null && (reason == Reason.OPERATOR || reason == Reason.BALANCE)) {
-      forgetHome(region);
+      regions.keepHome(region, from);
+    } else if (reason == Reason.OPERATOR || reason == Reason.BALANCE) {
+      regions.forgetHome(region);
     }
     String label = reason == Reason.SICK && !from.health.relieved() ? SLOW : reason.label();
     Loop loop = around.loop();
@@ -241,19 +241,6 @@ public final class Moves {
             loop.wallMillis(),
             loop.nowNanos(),
             new ArrayList<>()));
-  }
-
-  /** The region goes back to this node once that is up again, unless it has a home already. */
-  static void keepHome(Region region, Member node) {
-    if (region.home == null) {
-      region.home = node;
-      node.away.add(region.id);
-    }
-  }
-
-  private static void forgetHome(Region region) {
-    Objects.requireNonNull(region.home).away.remove(region.id);
-    region.home = null;
   }
 
   /** Ends a move, and answers once the outcome is durable, when the next move can begin. */
@@ -297,7 +284,7 @@ public final class Moves {
         pauses.recordNanos(pauseMicros * 1000);
       }
       if (move.to.equals(region.home)) {
-        forgetHome(region);
+        regions.forgetHome(region);
       }
       reply = new AdminReply.Moved(region.epoch, pauseMicros, move.to.id());
     } else {

@@ -109,7 +109,7 @@ public final class RegionKeeper {
       gathering = false;
       for (Member node : roster.withRole(Role.STORAGE)) {
         if (!node.up()) {
-          node.leads.forEach(id -> Moves.keepHome(regions.get(id), node));
+          node.leads.forEach(id -> regions.keepHome(regions.get(id), node));
         }
       }
       retryWanting();

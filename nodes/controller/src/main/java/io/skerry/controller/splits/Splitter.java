@@ -394,6 +394,10 @@ public final class Splitter {
                     roster.usable(Role.STORAGE).stream()
                         .min(Comparator.comparingInt(each -> each.leads.size())));
     node.ifPresent(leader -> regions.place(region, region.placement.ledBy(leader.id())));
+    regions.layout().parent(region.id).stream()
+        .mapToObj(parent -> regions.get(parent).home)
+        .filter(Objects::nonNull)
+        .forEach(home -> regions.keepHome(region, home));
     return node.isPresent();
   }
 

@@ -2,6 +2,7 @@ package io.skerry.controller.state;
 
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.codec.Tag;
+import io.skerry.base.format.Since;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -64,6 +65,11 @@ public sealed interface Change {
   /** A node that is gone for good, until a later {@link NodeRecord} says otherwise. */
   @Tag(3)
   record Forgotten(String node) implements Change {}
+
+  /** The node that a region goes back to once that is up; empty for none. */
+  @Tag(4)
+  @Since(5)
+  record Home(int region, String node) implements Change {}
 
   /**
    * All that another controller needs to resume a move.

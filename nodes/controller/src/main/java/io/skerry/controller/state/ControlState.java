@@ -23,6 +23,7 @@ public final class ControlState {
 
   private final Map<String, NodeRecord> nodes = new TreeMap<>();
   private final Map<Integer, Placement> placements = new TreeMap<>();
+  private final Map<Integer, Change.Home> homes = new TreeMap<>();
   private final Set<String> forgotten = new TreeSet<>();
   private long sequence;
   private long skippedThrough;
@@ -37,6 +38,10 @@ public final class ControlState {
 
   public Collection<Placement> placements() {
     return placements.values();
+  }
+
+  public Collection<Change.Home> homes() {
+    return homes.values();
   }
 
   /** A forgotten node keeps its record, so that its number is never given to another. */
@@ -70,6 +75,7 @@ public final class ControlState {
           forgotten.remove(node.info().id());
         }
         case Change.Forgotten(String node) -> forgotten.add(node);
+        case Change.Home home -> homes.put(home.region(), home);
         case Placement placement when skippedThrough > 0 && !namesKnownNodes(placement) -> {}
         case Placement placement -> placements.put(placement.region(), placement);
       }
@@ -88,6 +94,7 @@ public final class ControlState {
     List<Change> all = new ArrayList<>(nodes.values());
     forgotten.forEach(node -> all.add(new Change.Forgotten(node)));
     all.addAll(placements.values());
+    all.addAll(homes.values());
     return new Changes(all);
   }
 }
