@@ -1,13 +1,16 @@
-# Open: `restore --match` cannot bring rollups back
+# `restore --match` could not bring rollups back
 
-Found by an independent test. [Its script](../../testing/known-bugs/scripts/restore_match_refused_for_rollups.py) deletes a series that has only rollups left. The restore then exits with 1, and names the points that were refused.
+Found by an independent test. After a delete of a series that had only rollups left, the restore exited with 1, and every point was refused.
 
-**Cause.** The command writes through the import endpoint, which carries points and not buckets. And [rolled-up times take no writes](../rollups.md#late-writes).
+**Cause.** The command wrote through the import endpoint, which carries points and not buckets. And [rolled-up times take no writes](../rollups.md#late-writes).
 
-**Why it is open.** Neither way was built.
+**Fix.** The command first asks for a delete's dry run over the rolled-up times of its selection. If nothing is left there, no bucket can overlap another or hide a point. It then writes to `/api/v1/import/restore`, which needs an admin token and level 5, and takes those times.
+Each bucket travels as one text, since the importer cuts lines anywhere, and the gateway stores it as the seven points that a rollup writes.
 
-- Letting the command's writes pass would satisfy the script, which compares exports. But it writes only each bucket's last point: 10 for the script's 600. Their sum would be 3,300 for 180,300, and pass for exact.
-  Where a bucket is left, a point would be acknowledged and never shown.
-- Writing the buckets themselves needs a new kind of write. It must also keep out a bucket that overlaps one of another resolution, or both would count, and it must make the region roll those times up again.
+**Cost.** One count before such a restore. Raw points that come back are not rolled up until their next resolution is due, or the rules change. A pair's buckets come back as readers of gauges saw them, as its raw points do.
 
-**Until then.** A whole restore into a new cluster keeps the buckets. With the script's backup it gave the same export, and the sum of 180,300.
+**Dropped on paper.** Letting each bucket's last point pass would have satisfied the script, with a sum of 3,300 for 180,300. Letting reads pass over a bucket within another would acknowledge a restore that undoes no overwrite.
+
+**Test.** `RollupsTest.dashboardsOutliveTheRawPoints` deletes and restores everything, the middle of a bucket, and a range across two resolutions. It compares six queries each time.
+
+**What is left** (`restore_match_refused_beside_rollups`). One point that is left keeps all the selection's rolled-up times closed, and the command says so. Judging each series and bucket apart has not been tried.

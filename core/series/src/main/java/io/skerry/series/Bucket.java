@@ -26,6 +26,29 @@ public record Bucket(
     return new Bucket(resolutionMillis, nanos, nanos, 1, value, kind, bits, value, value, value, 0);
   }
 
+  /** Takes one of the points as which a bucket is stored. */
+  public interface FieldSink {
+    void accept(RollupMark.Column column, long nanos, byte kind, long bits);
+
+    private void acceptFloat(RollupMark.Column column, long nanos, double number) {
+      accept(column, nanos, Points.FLOAT, Double.doubleToRawLongBits(number));
+    }
+  }
+
+  public void forEachField(FieldSink sink) {
+    if (count == 1) {
+      sink.accept(RollupMark.Column.POINTS, lastNanos, lastKind, lastBits);
+      return;
+    }
+    sink.accept(RollupMark.Column.COUNT, lastNanos, Points.INTEGER, count);
+    sink.acceptFloat(RollupMark.Column.FIRST, firstNanos, first);
+    sink.accept(RollupMark.Column.LAST, lastNanos, lastKind, lastBits);
+    sink.acceptFloat(RollupMark.Column.SUM, lastNanos, sum);
+    sink.acceptFloat(RollupMark.Column.MIN, lastNanos, min);
+    sink.acceptFloat(RollupMark.Column.MAX, lastNanos, max);
+    sink.acceptFloat(RollupMark.Column.FALLS, lastNanos, falls);
+  }
+
   public double last() {
     return Points.number(lastKind, lastBits);
   }

@@ -58,7 +58,9 @@ public record Selection(
     /** It adds them up, or counts them. */
     SUMS,
     MINIMA,
-    MAXIMA;
+    MAXIMA,
+    /** It copies a backup, and gets every field of each bucket that a delete would take. */
+    RESTORE;
 
     public boolean isOfCounters() {
       return this == COUNTERS || this == REMOTE_COUNTERS;

@@ -5,10 +5,12 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.PointWriter.Flaw;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.Rows;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -38,12 +40,14 @@ final class JsonLinesParser {
   /** The library takes microseconds to word each error, and a wrong file may have millions. */
   private static final int MALFORMED_LINES_MAX = 10_000;
 
+  private static final String NO_BUCKET = "a value is no bucket";
   private static final Set<String> NEEDED = Set.of("metric", "values", "timestamps");
 
   private final PointWriter points;
   private final JsonSchemas schemas;
   private final String clustersReplicaLabel;
   private final Precision precision;
+  private final @Nullable BucketRows buckets;
   private final Map<String, String> labels = new HashMap<>();
   private final ByteWriter values = new ByteWriter();
   private final ByteWriter timestamps = new ByteWriter();
@@ -53,10 +57,16 @@ final class JsonLinesParser {
   private int valueCount;
   private boolean wholeIsInteger;
   private boolean mayBeSeconds;
+  private boolean hasBuckets;
 
   /** It makes the replicas' marks itself, so the writer's output must have no replica label. */
   JsonLinesParser(
-      PointWriter points, JsonSchemas schemas, Precision precision, String clustersReplicaLabel) {
+      PointWriter points,
+      JsonSchemas schemas,
+      Precision precision,
+      String clustersReplicaLabel,
+      @Nullable BucketRows buckets) {
+    this.buckets = buckets;
     this.clustersReplicaLabel = clustersReplicaLabel;
     this.points = points;
     this.schemas = schemas;
@@ -109,6 +119,7 @@ final class JsonLinesParser {
     int valuesOffset = 0;
     wholeIsInteger = false;
     mayBeSeconds = false;
+    hasBuckets = false;
     replicaLabel = null;
     spelling = "";
     boolean milliseconds = false;
@@ -135,6 +146,12 @@ final class JsonLinesParser {
         case "spelling" -> {
           expect(json.hasToken(JsonToken.VALUE_STRING), "spelling is not a string");
           spelling = json.getString();
+        }
+        case "buckets" -> {
+          expect(
+              buckets != null && json.hasToken(JsonToken.VALUE_TRUE),
+              "only a restore writes buckets");
+          hasBuckets = true;
         }
         case "values" -> {
           valuesOffset = (int) json.currentTokenLocation().getByteOffset();
@@ -244,11 +261,17 @@ final class JsonLinesParser {
     Flaw refused = null;
     for (int index = 0; index < valueCount; index++) {
       int from = reader.position();
-      boolean isVoid = reader.next() == Values.DOUBLE && JsonValues.isOverwritten(reader.number());
+      int tag = reader.next();
+      boolean isVoid = tag == Values.DOUBLE && JsonValues.isOverwritten(reader.number());
       long nanos = Bytes.getLong(timestamps.array(), index * Long.BYTES);
       try {
         expect(isCopy || !isVoid, "only a replica's value can be marked as overwritten");
         points.checkIsTimely(metric, key, nanos);
+        if (hasBuckets) {
+          expect(tag == Values.STRING && !isCopy, NO_BUCKET);
+          addBucket(metric, key, nanos);
+          continue;
+        }
         points.addRow(
             schemas.of(metric, spelling),
             1,
@@ -261,6 +284,17 @@ final class JsonLinesParser {
     }
     if (refused != null) {
       throw refused;
+    }
+  }
+
+  private void addBucket(String metric, Slice key, long nanos) throws Flaw {
+    List<BucketRows.Row> rows =
+        Objects.requireNonNull(buckets).of(metric, key, nanos, reader.string());
+    expect(!rows.isEmpty(), NO_BUCKET);
+    expect(rows.getFirst().key().length() <= Rows.MAX_KEY_BYTES, Output.KEY_TOO_LARGE);
+    for (BucketRows.Row row : rows) {
+      points.effort().spell(key.length());
+      points.addRow(schemas.of(metric, spelling), 1, row.key(), row.nanos(), row.value());
     }
   }
 

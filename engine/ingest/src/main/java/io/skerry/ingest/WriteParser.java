@@ -92,6 +92,16 @@ public final class WriteParser {
 
   /** Parses the JSON lines of an export. */
   public Parsed jsonLines(Slice body, boolean gzip, Precision precision, RequestLabels labels) {
+    return jsonLines(body, gzip, precision, labels, null);
+  }
+
+  /** The same, and with a reader of buckets those of a restore. */
+  public Parsed jsonLines(
+      Slice body,
+      boolean gzip,
+      Precision precision,
+      RequestLabels labels,
+      @Nullable BucketRows buckets) {
     load(body, gzip, labels);
     output.allowRows(repeatingRowsBytes);
     output.allowCauses(Limits.NAMED_JSON_LINES);
@@ -102,7 +112,8 @@ public final class WriteParser {
               new PointWriter(output, labels),
               new JsonSchemas(output.effort(), spellsBySeries),
               precision,
-              replicaLabel)
+              replicaLabel,
+              buckets)
           .parse(input);
     } finally {
       output.setReplicaLabel(replicaLabel);

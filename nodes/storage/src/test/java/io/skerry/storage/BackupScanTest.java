@@ -10,6 +10,7 @@ import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Schema;
+import io.skerry.series.Bucket;
 import io.skerry.series.Matcher;
 import io.skerry.series.Points;
 import io.skerry.series.RollupMark;
@@ -192,6 +193,11 @@ class BackupScanTest implements BackupScan.Sink {
         ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length()) < key.length();
     restored.add((marked ? "a copy of " : "") + key.metric());
     points += part.size();
+  }
+
+  @Override
+  public void addBuckets(SeriesKey key, List<Bucket> buckets) {
+    throw new AssertionError("nothing asked for buckets");
   }
 
   @Override

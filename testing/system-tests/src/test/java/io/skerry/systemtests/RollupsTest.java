@@ -102,6 +102,29 @@ class RollupsTest {
                       .post("/api/v1/admin/tsdb/delete_series?match=%7Bmeter='0',replica!='a'%7D"))
           .hasMessageContaining("no one replica");
 
+      String backups = dir.resolve("backups").toString();
+      Programs.run(Programs.skerry(), "backup", "--to", backups, url);
+      // All, then the middle of one bucket, and then the border of the two resolutions.
+      for (long[] gone :
+          new long[][] {{0, 12 * HOUR}, {HOUR + 600, HOUR + 1200}, {4 * HOUR + 7, 11 * HOUR}}) {
+        String from = "--start=" + (start + gone[0]);
+        String to = "--end=" + (start + gone[1]);
+        Programs.run(Programs.skerry(), "delete", "--match=m_kwh", from, to, "--yes", url);
+        assertThat(answers(cluster)).isNotEqualTo(raw);
+        Programs.run(
+            Programs.skerry(), "restore", "--from", backups, "--match=m_kwh", from, to, url);
+        assertThat(answers(cluster)).isEqualTo(raw);
+        assertThat(range(cluster, "sum(rate(m_kwh[5m]))", 60).path("data"))
+            .isEqualTo(fine.path("data"));
+      }
+      assertThatThrownBy(
+              () ->
+                  Programs.run(
+                      Programs.skerry(), "restore", "--from", backups, "--match=m_kwh", url))
+          .hasMessageContaining("select only what is gone");
+      cluster.client().post("/admin/flush");
+      assertThat(answers(cluster)).isEqualTo(raw);
+
       cluster.client().post("/admin/retention?match=m_kwh&remove=true&confirm=true");
       String resent = line(0, 7, start + 7 * 60);
       assertThat(cluster.write(resent).statusCode()).isEqualTo(400);

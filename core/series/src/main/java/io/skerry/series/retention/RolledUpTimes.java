@@ -64,6 +64,12 @@ public final class RolledUpTimes {
     return times;
   }
 
+  /** Whether a series may have a bucket of a resolution at a time. */
+  public boolean mayHaveBucket(SeriesKey key, long resolutionMillis, long nanos) {
+    return (nanos < all.getFirst().of(key) || byFormerRules(key).contains(nanos))
+        && LongStream.of(resolutions()).anyMatch(each -> each == resolutionMillis);
+  }
+
   /** For a reader of stored points. */
   public String warningForPoints() {
     return "points before %s may be rolled up, and a rollup then shows as its last point"

@@ -131,6 +131,24 @@ final class ClusterExpiry {
         takenOff);
   }
 
+  /** The same for a restore, to which rolled-up times are open. */
+  Expiry forRestore(String takenOff) {
+    Current now = current;
+    return new Current(
+        now.all,
+        List.of(RollupCutoffs.NONE),
+        now.times,
+        now.all,
+        now.latestCutoff,
+        now.all.stream().mapToLong(Cutoffs::ordinaryNanos).max().orElseThrow(),
+        now.maxFutureMillis,
+        takenOff);
+  }
+
+  RolledUpTimes rolledUp() {
+    return current.times;
+  }
+
   private static Current of(ClusterSettings settings) {
     List<Cutoffs> all = new ArrayList<>(Lapses.inForce(settings).closed());
     all.add(settings.get(Retention.SETTING).visible());

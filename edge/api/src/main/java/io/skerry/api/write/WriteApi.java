@@ -132,13 +132,19 @@ public final class WriteApi {
     routes.add(route("/api/v3/write_lp", lines(Precision.AUTO), _ -> Style.LINES));
     routes.add(route(REMOTE_WRITE, this::remoteWrite, WriteParameters::remoteWriteStyle));
     routes.add(route(IMPORT, this::jsonLines, _ -> Style.PLAIN));
+    routes.add(route(BucketTexts.PATH, Access.ADMIN, this::restore, _ -> Style.PLAIN));
     routes.add(route(OTLP, this::otlp, WriteParameters::otlpStyle));
     routes.add(route("/api/v1/otlp" + OTLP, this::otlp, WriteParameters::otlpStyle));
     return routes;
   }
 
   private Route route(String path, HttpHandler handler, Function<WriteParameters, Style> style) {
-    return Route.post(path, Access.WRITE, handler)
+    return route(path, Access.WRITE, handler, style);
+  }
+
+  private Route route(
+      String path, Access access, HttpHandler handler, Function<WriteParameters, Style> style) {
+    return Route.post(path, access, handler)
         .withMaxBodyBytes(Limits.BODY_BYTES)
         .withRefusal(
             (exchange, status, cause) ->
@@ -207,6 +213,23 @@ public final class WriteApi {
                 parameters.isGzip(),
                 parameters.precision(Precision.PRESUMED_MILLISECONDS),
                 parameters.labels());
+    write(exchange, decoder, Style.PLAIN);
+  }
+
+  private void restore(HttpExchange exchange) {
+    Decoder decoder =
+        (parser, parameters, body) -> {
+          if (formatLevel.getAsInt() < BucketTexts.LEVEL) {
+            throw new HttpException(503, "rollups can be restored once the upgrade is finalized");
+          }
+          parser.setExpiry(expiry.forRestore(replicaLabel));
+          return parser.jsonLines(
+              body,
+              parameters.isGzip(),
+              parameters.precision(Precision.NANOSECONDS),
+              parameters.labels(),
+              new BucketTexts(expiry.rolledUp()));
+        };
     write(exchange, decoder, Style.PLAIN);
   }
 

@@ -23,8 +23,15 @@ final class Importer {
 
   /** Returns the number of lines, which may not all be sent yet. */
   synchronized long add(String source, InputStream in) throws IOException {
+    return add(source, in, false);
+  }
+
+  synchronized long add(String source, InputStream in, boolean ofBuckets) throws IOException {
     long count = 0;
     try (var reader = new SeriesReader(source, in, SERIES_MEMORY_BYTES)) {
+      if (ofBuckets) {
+        reader.markAsBuckets();
+      }
       for (SeriesReader.Series series; (series = reader.next()) != null; count++) {
         laneOf(series.labels()).add(series);
       }

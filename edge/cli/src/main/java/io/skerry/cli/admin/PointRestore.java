@@ -2,6 +2,7 @@ package io.skerry.cli.admin;
 
 import io.skerry.api.admin.ReplicaLabelRules;
 import io.skerry.api.read.ExactLines;
+import io.skerry.api.write.BucketTexts;
 import io.skerry.base.Spelling;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.Metrics;
@@ -13,6 +14,7 @@ import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.DirectoryStore;
 import io.skerry.runtime.store.LocalDisk;
+import io.skerry.series.Bucket;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -115,6 +117,7 @@ final class PointRestore implements Closeable {
   private static final class Batches implements BackupScan.Sink {
     private final Importer importer;
     private final ExactLines lines;
+    private final ExactLines bucketLines;
 
     /** Before the finalize a gateway may refuse them. */
     private final boolean statesSpellings;
@@ -123,14 +126,31 @@ final class PointRestore implements Closeable {
       statesSpellings = formatLevel >= Spelling.LEVEL;
       lines = new ExactLines(true, receiversLabel);
       lines.addressTo(receiversLabel);
+      bucketLines = new ExactLines(true, receiversLabel);
+      bucketLines.addressTo(receiversLabel);
       this.importer = importer;
     }
 
     @Override
     public void add(SeriesKey key, Points part) throws IOException {
-      lines.add(
-          key, statesSpellings ? Spelling.measurement(key.spelling(), key.metric()) : "", part);
-      if (lines.bytes() >= BATCH_BYTES) {
+      lines.add(key, spellingOf(key), part);
+      sendIfFull();
+    }
+
+    @Override
+    public void addBuckets(SeriesKey key, List<Bucket> buckets) throws IOException {
+      Points texts = new Points();
+      buckets.forEach(each -> texts.addString(each.lastNanos(), BucketTexts.textOf(each)));
+      bucketLines.add(key, spellingOf(key), texts);
+      sendIfFull();
+    }
+
+    private String spellingOf(SeriesKey key) {
+      return statesSpellings ? Spelling.measurement(key.spelling(), key.metric()) : "";
+    }
+
+    private void sendIfFull() throws IOException {
+      if (lines.bytes() + bucketLines.bytes() >= BATCH_BYTES) {
         finish();
       }
     }
@@ -138,6 +158,7 @@ final class PointRestore implements Closeable {
     @Override
     public void finish() throws IOException {
       importer.add("a batch of the backup", new ByteArrayInputStream(lines.take()));
+      importer.add("a batch of its rollups", new ByteArrayInputStream(bucketLines.take()), true);
     }
   }
 }

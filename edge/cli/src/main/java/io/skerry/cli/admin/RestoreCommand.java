@@ -1,6 +1,7 @@
 package io.skerry.cli.admin;
 
 import io.skerry.api.read.PointSelection;
+import io.skerry.api.write.BucketTexts;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.ClusterSpec;
@@ -25,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.StringJoiner;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -118,22 +120,33 @@ public final class RestoreCommand extends AdminCommand {
     ObjectStore source = s3.open(from);
     try (PointRestore restore = new PointRestore()) {
       BackupScan scan = restore.open(source, chosen);
-      var rolledUp = new RolledUpTimes(scan.backup().settings());
-      if (selections.stream().anyMatch(each -> !rolledUp.within(each).isEmpty())) {
-        System.err.println("Warning: in the backup, " + rolledUp.warningForPoints());
-      }
-      Importer importer = new Importer(client, gateway() + "/api/v1/import?precision=ns");
       GatewayStore receiver = GatewayStore.connect(client, admin);
       ClusterSettings settings = SettingsStore.load(receiver);
       List<Selection> copies =
           PointRestore.onReplicas(selections, scan.backup().settings(), settings);
       erasures.learn(scan.erasures(), client, s3, receiver);
       int level = new LevelStore(receiver).level();
+      boolean withBuckets =
+          ClusterSpec.load(receiver)
+                  .map(ClusterSpec::id)
+                  .orElse("")
+                  .equals(scan.backup().cluster().id())
+              && opensRolledUpTimes(client, admin, copies, settings, level);
+      var rolledUp = new RolledUpTimes(scan.backup().settings());
+      if (!withBuckets && selections.stream().anyMatch(each -> !rolledUp.within(each).isEmpty())) {
+        System.err.println("Warning: in the backup, " + rolledUp.warningForPoints());
+      }
+      String path = withBuckets ? BucketTexts.PATH : "/api/v1/import";
+      Importer importer = new Importer(client, gateway() + path + "?precision=ns");
+      List<Selection> read =
+          copies.stream()
+              .map(each -> withBuckets ? each.withUse(Selection.Use.RESTORE) : each)
+              .toList();
       long series;
       try {
         series =
             withProgress(
-                () -> PointRestore.copy(scan, copies, settings, level, importer),
+                () -> PointRestore.copy(scan, read, settings, level, importer),
                 () -> "restored %,d points".formatted(importer.stored()));
       } catch (IOException | MalformedException failure) {
         throw new IOException(
@@ -155,6 +168,55 @@ public final class RestoreCommand extends AdminCommand {
           scan.erasures().ids(),
           scan.undoneDeletes());
     }
+  }
+
+  /**
+   * A bucket cannot take a point in, nor tell whether it holds one. So rolled-up times are open
+   * only if nothing of the selections is left there.
+   */
+  private boolean opensRolledUpTimes(
+      ClusterClient client,
+      String admin,
+      List<Selection> asked,
+      ClusterSettings settings,
+      int level)
+      throws IOException {
+    OptionalLong untilNanos =
+        asked.stream()
+            .flatMap(each -> new RolledUpTimes(settings).within(each).stream())
+            .mapToLong(RolledUpTimes.Reach::untilNanos)
+            .max();
+    if (untilNanos.isEmpty()) {
+      return false;
+    } else if (level < BucketTexts.LEVEL) {
+      return staysClosed("the upgrade is not finalized");
+    } else if (asked.stream().anyMatch(Selection::namesReplica)) {
+      return staysClosed("a selector names a replica");
+    }
+    Instant end =
+        Instant.EPOCH.plusNanos(Math.min(untilNanos.getAsLong() - 1, asked.getFirst().maxNanos()));
+    StringJoiner form = new StringJoiner("&");
+    points.matches.forEach(selector -> ClusterClient.addParameter(form, "match[]", selector));
+    ClusterClient.addParameter(form, "start", points.start.isEmpty() ? null : points.start);
+    ClusterClient.addParameter(form, "end", end.toString());
+    ClusterClient.addParameter(form, "precision", "ns");
+    try {
+      return client.post(admin + "/deletes/dry-run", form.toString()).path("points").asLong() == 0
+          || staysClosed(
+              "the cluster has some of these points up to "
+                  + end
+                  + "; select only what is gone, or delete the rest first");
+    } catch (ClusterClient.Refused refusal) {
+      if (refusal.status != 403) {
+        throw refusal;
+      }
+      return staysClosed("they need an admin token");
+    }
+  }
+
+  private static boolean staysClosed(String reason) {
+    System.err.println("Warning: rolled-up times will be refused, since " + reason);
+    return false;
   }
 
   private Result restoreCluster(ClusterClient client, String location, OptionalLong chosen)

@@ -43,6 +43,7 @@ final class SeriesReader implements Closeable {
   private final Spool values;
   private final Spool timestamps;
   private String where = "";
+  private boolean ofBuckets;
 
   SeriesReader(String source, InputStream in, int memoryBytes) throws IOException {
     this.source = source;
@@ -53,6 +54,11 @@ final class SeriesReader implements Closeable {
     }
     values = new Spool(memoryBytes);
     timestamps = new Spool(memoryBytes);
+  }
+
+  /** From now on each head says that its values are a restore's buckets. */
+  void markAsBuckets() {
+    ofBuckets = true;
   }
 
   /** The next series, or null at the end. */
@@ -102,7 +108,7 @@ final class SeriesReader implements Closeable {
     }
     values.startReading();
     timestamps.startReading();
-    byte[] text = JSON.writeValueAsBytes(head);
+    byte[] text = JSON.writeValueAsBytes(ofBuckets ? head.put("buckets", true) : head);
     return new Series(
         where, head.path("metric"), new Slice(text, 0, text.length - 1), values, timestamps);
   }

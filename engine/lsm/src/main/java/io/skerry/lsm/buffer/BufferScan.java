@@ -9,6 +9,7 @@ import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
 import io.skerry.rows.ValueReader;
 import io.skerry.series.Reservation;
+import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -139,6 +140,19 @@ final class BufferScan implements SourceScan {
   @Override
   public boolean hasCopies() {
     return contents.texts.mayHaveCopies() && SourceScan.super.hasCopies();
+  }
+
+  /** Only a restore writes rollups. */
+  @Override
+  public long coarsestMillis() {
+    long coarsest = 0;
+    SeriesKey key = new SeriesKey();
+    for (int number = 0; contents.texts.mayHaveCopies() && number < keyCount(); number++) {
+      key(number, "", key);
+      coarsest =
+          Math.max(coarsest, RollupMark.resolutionOf(key.bytes(), key.offset(), key.length()));
+    }
+    return coarsest;
   }
 
   @Override

@@ -36,28 +36,12 @@ final class RollupColumns {
 
   void add(long resolutionMillis, Bucket bucket) {
     Map<RollupMark.Column, Column> columns = columnsOf(resolutionMillis);
-    long nanos = bucket.lastNanos();
-    if (bucket.count() == 1) {
-      add(columns, RollupMark.Column.POINTS, nanos, bucket.lastKind(), bucket.lastBits());
-      return;
-    }
-    add(columns, RollupMark.Column.COUNT, nanos, Points.INTEGER, bucket.count());
-    addFloat(columns, RollupMark.Column.FIRST, bucket.firstNanos(), bucket.first());
-    add(columns, RollupMark.Column.LAST, nanos, bucket.lastKind(), bucket.lastBits());
-    addFloat(columns, RollupMark.Column.SUM, nanos, bucket.sum());
-    addFloat(columns, RollupMark.Column.MIN, nanos, bucket.min());
-    addFloat(columns, RollupMark.Column.MAX, nanos, bucket.max());
-    addFloat(columns, RollupMark.Column.FALLS, nanos, bucket.falls());
+    bucket.forEachField((name, nanos, kind, bits) -> add(columns, name, nanos, kind, bits));
   }
 
   private Map<RollupMark.Column, Column> columnsOf(long resolutionMillis) {
     return byResolution.computeIfAbsent(
         resolutionMillis, _ -> new EnumMap<>(RollupMark.Column.class));
-  }
-
-  private void addFloat(
-      Map<RollupMark.Column, Column> columns, RollupMark.Column name, long nanos, double number) {
-    add(columns, name, nanos, Points.FLOAT, Double.doubleToRawLongBits(number));
   }
 
   private void add(

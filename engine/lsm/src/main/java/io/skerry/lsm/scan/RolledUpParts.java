@@ -105,7 +105,7 @@ final class RolledUpParts implements Parts {
   private boolean isAsked(Bucket piece) {
     long first = showsPoints ? piece.lastNanos() : piece.firstNanos();
     long last = piece.lastNanos();
-    if (asked.use() == Selection.Use.REMOVAL) {
+    if (asked.use() == Selection.Use.REMOVAL || asked.use() == Selection.Use.RESTORE) {
       first = Rollup.bucketStart(last, piece.resolutionMillis());
       last = Rollup.bucketEnd(last, piece.resolutionMillis());
     }

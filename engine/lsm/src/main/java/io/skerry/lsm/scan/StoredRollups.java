@@ -55,6 +55,7 @@ final class StoredRollups {
       case POINTS, REMOVAL, REMOTE_READ, REMOTE_COUNTERS, INSTANTS, TRENDS ->
           EnumSet.of(Column.LAST);
       case COUNTERS -> EnumSet.of(Column.LAST, Column.FALLS);
+      case RESTORE -> EnumSet.range(Column.LAST, Column.FALLS);
       case SUMS -> EnumSet.of(Column.SUM);
       case MINIMA -> EnumSet.of(Column.MIN);
       case MAXIMA -> EnumSet.of(Column.MAX);

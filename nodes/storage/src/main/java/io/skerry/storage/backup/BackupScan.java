@@ -10,6 +10,7 @@ import io.skerry.lsm.TombstoneIndex;
 import io.skerry.lsm.Volumes;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Spellings;
+import io.skerry.series.Bucket;
 import io.skerry.series.Matcher;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
@@ -48,6 +49,9 @@ public final class BackupScan {
   public interface Sink {
     /** A long series comes in several parts. Each copy of a pair comes under its stored key. */
     void add(SeriesKey key, Points part) throws IOException;
+
+    /** A part's buckets, for a selection whose use is {@link Selection.Use#RESTORE}. */
+    void addBuckets(SeriesKey key, List<Bucket> buckets) throws IOException;
 
     void finish() throws IOException;
   }
@@ -193,6 +197,11 @@ public final class BackupScan {
       }
 
       @Override
+      public void addBuckets(SeriesKey key, List<Bucket> buckets) throws IOException {
+        sink.addBuckets(key.spelled(spellings.of(key)), buckets);
+      }
+
+      @Override
       public void finish() throws IOException {
         sink.finish();
       }
@@ -251,6 +260,15 @@ public final class BackupScan {
       if (kept.size() > 0) {
         undone.onRestored(cursor.key(), kept);
         sink.add(cursor.key(), kept);
+        any = true;
+      }
+      List<Bucket> buckets =
+          cursor.buckets().stream().filter(each -> each.lastNanos() >= fromNanos).toList();
+      if (!buckets.isEmpty()) {
+        kept.clear();
+        buckets.forEach(each -> kept.add(each.lastNanos(), each.lastKind(), each.lastBits()));
+        undone.onRestored(cursor.key(), kept);
+        sink.addBuckets(cursor.key(), buckets);
         any = true;
       }
     } while (cursor.nextPart());

@@ -1,4 +1,4 @@
-"""A rolled-up series is deleted by mistake. `restore --match` cannot bring it back, since its times are closed to writes.
+"""Half of a rolled-up series is deleted by mistake. `restore --match` without that range brings none of it back.
 
 Promised (docs/backup.md): `restore --match` undoes a delete. The control has no rollups.
 """
@@ -15,6 +15,6 @@ if not CONTROL:
     assert until(lambda: sum(map(len, c.export('m_v')[1].values())) < 20, 120, 1), 'nothing was rolled up'
 before = c.export('m_v')[1]
 assert before and c.run('backup', '--to', backups, '--url', c.url())[0] == 0
-assert c.delete('m_v')[0] == 204
+assert c.delete('m_v', start // 1000, (start + 5 * HOUR) // 1000)[0] == 204
 status, said = c.run('restore', '--from', backups, '--match', 'm_v', '--url', c.url())
 verdict(c.export('m_v')[1] != before, f'the restore exits with {status}: {said[-300:]}')

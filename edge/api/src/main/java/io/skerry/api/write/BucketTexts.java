@@ -1,0 +1,102 @@
+package io.skerry.api.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.BucketRows;
+import io.skerry.rows.Values;
+import io.skerry.series.Bucket;
+import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
+import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.RolledUpTimes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A restore sends each bucket as one text, so that no request has only a part of it. */
+public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
+  /** An import there takes buckets, and points at rolled-up times. */
+  public static final String PATH = "/api/v1/import/restore";
+
+  /** 0.7.0 looks for buckets only in files. */
+  public static final int LEVEL = 5;
+
+  /** A bucket lasts up to a day, and 0.7.0 may have begun one as much too early. */
+  private static final long SPAN_NANOS_MAX = Duration.ofDays(2).toNanos();
+
+  public static String textOf(Bucket bucket) {
+    return Stream.<Number>of(
+            bucket.resolutionMillis(),
+            bucket.firstNanos(),
+            bucket.count(),
+            bucket.first(),
+            bucket.lastKind(),
+            bucket.lastBits(),
+            bucket.sum(),
+            bucket.min(),
+            bucket.max(),
+            bucket.falls())
+        .map(Number::toString)
+        .collect(Collectors.joining(" "));
+  }
+
+  private static @Nullable Bucket parse(Slice text, long lastNanos) {
+    String[] words = new String(text.toArray(), UTF_8).split(" ", 10);
+    try {
+      return words.length < 10
+          ? null
+          : new Bucket(
+              Long.parseLong(words[0]),
+              Long.parseLong(words[1]),
+              lastNanos,
+              Long.parseLong(words[2]),
+              Double.parseDouble(words[3]),
+              Byte.parseByte(words[4]),
+              Long.parseLong(words[5]),
+              Double.parseDouble(words[6]),
+              Double.parseDouble(words[7]),
+              Double.parseDouble(words[8]),
+              Double.parseDouble(words[9]));
+    } catch (NumberFormatException malformed) {
+      return null;
+    }
+  }
+
+  /** Where writes and deletes would not expect such a bucket, its last point stands for it. */
+  @Override
+  public List<Row> of(String metric, Slice key, long nanos, Slice text) {
+    Bucket bucket = parse(text, nanos);
+    if (bucket == null
+        || bucket.count() < 2
+        || bucket.firstNanos() >= nanos
+        || bucket.firstNanos() < nanos - SPAN_NANOS_MAX) {
+      return List.of();
+    }
+    SeriesKey series = new SeriesKey().set(metric, key.array(), key.offset(), key.length());
+    if (!rolledUp.mayHaveBucket(series, bucket.resolutionMillis(), nanos)) {
+      return List.of(new Row(key, nanos, encode(bucket.lastKind(), bucket.lastBits())));
+    }
+    List<Row> rows = new ArrayList<>();
+    bucket.forEachField(
+        (column, atNanos, kind, bits) -> {
+          var mark = new RollupMark(bucket.resolutionMillis(), RollupMark.Readers.ALL, column);
+          rows.add(new Row(Slice.of(mark.after(series)), atNanos, encode(kind, bits)));
+        });
+    return rows;
+  }
+
+  private static Slice encode(byte kind, long bits) {
+    byte[] value = new byte[2 * Values.MAX_NUMBER_BYTES];
+    int length =
+        switch (kind) {
+          case Points.INTEGER -> Values.putInteger(value, 0, bits);
+          case Points.UNSIGNED -> Values.putUnsigned(value, 0, bits);
+          default -> Values.putSentBits(value, 0, bits);
+        };
+    return new Slice(value, 0, length);
+  }
+}
