@@ -1,10 +1,16 @@
 package io.skerry.runtime.store;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.endpoint.DualstackEnabledProvider;
@@ -27,6 +33,10 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /** Addresses and signs the requests to one bucket. The SDK's rules find its address, once. */
 final class S3Bucket {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final ExecutorService RESOLVERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("s3-credentials").factory());
+
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
   private final AwsCredentialsProvider credentials;
   private final SdkHttpRequest address;
@@ -88,12 +98,19 @@ final class S3Bucket {
         .request();
   }
 
-  /** The SDK's sources fail with unchecked exceptions of several kinds. */
+  /** The SDK waits for a credential process for ever, and ignores interrupts meanwhile. */
   private AwsCredentials currentCredentials() throws IOException {
     try {
-      return credentials.resolveCredentials();
-    } catch (RuntimeException failure) {
-      throw new IOException("cannot get credentials: " + failure.getMessage(), failure);
+      return RESOLVERS
+          .submit(credentials::resolveCredentials)
+          .get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException failure) {
+      throw new IOException("cannot get credentials: " + failure.getCause().getMessage(), failure);
+    } catch (TimeoutException late) {
+      throw new IOException("cannot get credentials within " + PATIENCE.toSeconds() + " s", late);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for credentials");
     }
   }
 

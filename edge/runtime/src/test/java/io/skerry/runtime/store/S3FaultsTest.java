@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.ObjectStore;
@@ -119,6 +120,19 @@ class S3FaultsTest {
           .isThrownBy(() -> store.put("a/key", ABC))
           .withMessageContainingAll("s3://bucket/a/key", "credentials");
       assertThat(s3.requests).isEmpty();
+    }
+  }
+
+  @Test
+  void credentialsThatNeverComeFailACallToo() throws IOException {
+    var never = new CompletableFuture<AwsBasicCredentials>();
+    try (MockAws s3 = new MockAws(_ -> Reply.OK)) {
+      var service = new S3Store.Service(s3.url(), "us-east-1", true);
+      ObjectStore store = new S3Store("s3://bucket", service, never::join, Duration.ofMillis(200));
+      var put = CompletableFuture.supplyAsync(() -> catchThrowable(() -> store.put("a/key", ABC)));
+      assertThat(put).succeedsWithin(Duration.ofSeconds(30)).isInstanceOf(IOException.class);
+    } finally {
+      never.cancel(false);
     }
   }
 
