@@ -8,4 +8,8 @@ Found by an independent test of the fixes to pairs.
 
 **Test.** The script of this name. `PairsTest`'s model follows the same rule, so it does not show this.
 
-**Left to try.** Count a second late write with another value as sent again. Files may be unable to tell.
+**What was tried.** `Overruling` counted a second late write with another value as sent again. The pair then read 3, and 2 again once b's two files were merged, since that merge keeps one value and does not see the correction. An answer that compaction changes is worse, so it was not kept.
+
+**Two histories.** a sends 1, and it is corrected to 2. Then b sends 1 and 3, which must show; or b sends only its late sample of 3, which must not. One flush of b's writes stores the same points for both.
+
+**So no read of today's files can be right.** Every flush and merge would have to compare a replica's repeats by value, and store a new kind of mark that deletes, exports and imports carry along. That was not built. A write without the label does replace the correction.
