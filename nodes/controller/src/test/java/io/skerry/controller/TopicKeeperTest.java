@@ -499,7 +499,8 @@ class TopicKeeperTest {
                   List.of(),
                   "",
                   leader,
-                  topic.leaving));
+                  topic.leaving,
+                  List.of()));
         }
       }
       return replicas;

@@ -56,6 +56,21 @@ class CutLogNodeTest {
     assertThat(problems()).noneMatch(it -> it.text().contains("failing for log node"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"l4", "l5"})
+  void soItIsThoughOneSpareIsCutOffFromTheLeader(String spare) {
+    start(5, 1);
+    String leader = topics().getFirst().leader();
+    String dead = leader.equals("l1") ? "l2" : "l1";
+    world.network().cut(leader, spare);
+    world.network().cut(spare, leader);
+
+    world.host(dead).kill();
+    world.runFor(Duration.ofSeconds(80));
+
+    assertThat(topics().getFirst().inSync()).hasSize(3).doesNotContain(dead);
+  }
+
   @Test
   void aLeaderWhoseStoreHangsCanBeDrained() {
     start(4, 1);

@@ -186,6 +186,11 @@ public final class Topics {
     return status == null ? List.of() : status.learners();
   }
 
+  public List<String> silentLearners(int topic) {
+    TopicStatus status = newest[topic];
+    return status == null ? List.of() : status.silent();
+  }
+
   public List<String> inSync(int topic) {
     TopicStatus status = newest[topic];
     return status == null || !status.leader() ? List.of() : status.inSync();

@@ -62,12 +62,14 @@ public final class TopicKeeper {
   private final Map<Member, Long> failingSince = new HashMap<>();
 
   private final LeaderPlan leaderPlan;
+  private final SilentLearners silent;
   private int transfersLeft;
 
   public TopicKeeper(Surroundings around, Roster roster) {
     this.around = around;
     this.roster = roster;
     leaderPlan = new LeaderPlan(roster);
+    silent = new SilentLearners(around);
     activatedAt = around.ticks().now();
   }
 
@@ -81,10 +83,11 @@ public final class TopicKeeper {
         failingSince.remove(node);
       }
     }
+    List<Member> usable = roster.usable(Role.LOG);
+    silent.review(topics, ids(usable));
     copying.clear();
     goals.entrySet().removeIf(goal -> !stillWanted(topics, goal.getKey(), goal.getValue()));
     goals.forEach((topic, goal) -> expect(topics, topic, goal));
-    List<Member> usable = roster.usable(Role.LOG);
     @Nullable Member[] planned = plan(topics);
     transfersLeft = settled() ? TRANSFERS_PER_REVIEW : 0;
     for (int topic = 0; topic < topics.count(); topic++) {
@@ -221,15 +224,20 @@ public final class TopicKeeper {
   }
 
   /**
-   * Whether a node that has yet to vote lacks the room or the store for its copy, unlike a spare.
+   * Whether a node that has yet to vote lacks the room, the store or the leader for its copy,
+   * unlike a spare.
    */
   private boolean stuck(Topics topics, int topic, Member node) {
-    return (node.storeless || (node.lowOnDisk && overdue(node.lowOnDiskSince)))
+    return (node.storeless
+            || silent.avoids(topic, node)
+            || (node.lowOnDisk && overdue(node.lowOnDiskSince)))
         && !topics.voters(topic).contains(node.id())
         && roster.usable(Role.LOG).stream()
             .anyMatch(
                 spare ->
-                    !spare.cannotTakeReplica() && !topics.replicas(topic).contains(spare.id()));
+                    !spare.cannotTakeReplica()
+                        && !silent.avoids(topic, spare)
+                        && !topics.replicas(topic).contains(spare.id()));
   }
 
   private void expect(Topics topics, int topic, List<Member> goal) {
@@ -311,6 +319,7 @@ public final class TopicKeeper {
         .filter(node -> !topics.replicas(topic).contains(node.id()) && !kept.contains(node))
         .min(
             Comparator.comparing(Member::cannotTakeReplica)
+                .thenComparing(node -> silent.avoids(topic, node))
                 .thenComparingLong(node -> inZone(kept, node))
                 .thenComparing(node -> node.pace.slow())
                 .thenComparing(node -> !topics.learners(topic).contains(node.id()))

@@ -160,6 +160,11 @@ public final class Leader implements Phase {
     }
   }
 
+  boolean misses(String member) {
+    Progress follower = followers.get(member);
+    return follower != null && !follower.present();
+  }
+
   Progress progressOf(String member) {
     return Objects.requireNonNull(followers.get(member));
   }

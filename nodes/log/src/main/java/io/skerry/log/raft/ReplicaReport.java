@@ -50,6 +50,11 @@ record ReplicaReport(Replica replica, Phase phase) {
         store.pinnedBy(topic),
         waiting(),
         phase instanceof Leader && phase.waiting().isEmpty(),
-        kept.stream().filter(id -> !shown.members().contains(id)).toList());
+        kept.stream().filter(id -> !shown.members().contains(id)).toList(),
+        shown.learner().filter(this::isSilent).stream().toList());
+  }
+
+  private boolean isSilent(String member) {
+    return phase instanceof Leader leader && leader.misses(member);
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param serving whether it leads and takes requests, which a leader with a doubtful log does not
  * @param leaving nodes that this configuration leaves out and the object store's does not yet. They
  *     are members again if the change is called off.
+ * @param silent from a leader, the learners that do not answer it
  */
 public record TopicStatus(
     int topic,
@@ -25,4 +26,5 @@ public record TopicStatus(
     List<Integer> pinnedBy,
     String waiting,
     boolean serving,
-    List<String> leaving) {}
+    List<String> leaving,
+    List<String> silent) {}
