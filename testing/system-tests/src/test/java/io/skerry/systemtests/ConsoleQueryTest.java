@@ -105,6 +105,7 @@ class ConsoleQueryTest {
   @ParameterizedTest
   @CsvSource({
     "vector(1), zebra_v",
+    "sum(a) by (x), zebra_v",
     "a / ON (x), a / ON (x)zebra_v",
     "odd_v{way=\"nook\"}, zebra_v",
     "vector(1) +, vector(1) +zebra_v"

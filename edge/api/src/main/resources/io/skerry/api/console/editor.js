@@ -55,7 +55,7 @@ export function createEditor(host, range, onRun) {
     insert(text) {
       const { from, to } = view.state.selection.main;
       const before = view.state.sliceDoc(0, from).replace(/(?:(?<![\w:])\{"[^{}]*"\}|[\w:]*)$/, "");
-      const finished = !view.state.sliceDoc(to).trim() && /[)\]}]\s*$/.test(before) && !/\b(?:by|without|on|ignoring|group_left|group_right)\s*\([^()]*\)\s*$/i.test(before);
+      const finished = !view.state.sliceDoc(to).trim() && /[)\]}]\s*$/.test(before) && !/\b(?:(?<!\)\s*)(?:by|without)|on|ignoring|group_left|group_right)\s*\([^()]*\)\s*$/i.test(before);
       const start = finished ? 0 : before.length;
       const end = finished ? view.state.doc.length : to + /^[\w:]*/.exec(view.state.sliceDoc(to))[0].length;
       view.dispatch({ changes: { from: start, to: end, insert: text }, selection: { anchor: start + text.length } });
