@@ -6,6 +6,7 @@ import io.skerry.ingest.PointWriter.Flaw;
 import io.skerry.rows.Rows;
 import io.skerry.rows.Values;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,11 +101,15 @@ final class OtlpSeries {
       throw new Flaw("a histogram must have one bucket more than it has bounds");
     }
     int plain = begin(point, OtlpPoint.HISTOGRAM_ATTRIBUTES);
-    beginBounds(buckets, plain, point);
-    checkBound(buckets, Double.POSITIVE_INFINITY);
-    addCount(plain, names.count, point, point.count);
+    beginBounds(buckets, names.bucket, plain, point);
+    checkBound(buckets, names.bucket, Double.POSITIVE_INFINITY, point.nanos);
     // A point without a recorded value need not have a sum, and must end that series all the same.
-    if (point.hasValue || point.stale) {
+    boolean hasSum = point.hasValue || point.stale;
+    if (hasSum) {
+      points.checkIsTimely(names.sum, rows.key(plain), point.nanos);
+    }
+    addCount(plain, names.count, point, point.count);
+    if (hasSum) {
       addFloat(plain, names.sum, point, point.value);
     }
     long cumulative = 0;
@@ -119,7 +124,8 @@ final class OtlpSeries {
 
   void addSummary(Names names, OtlpPoint point) throws Flaw {
     int plain = begin(point, OtlpPoint.SUMMARY_ATTRIBUTES);
-    beginBounds(quantiles, plain, point);
+    beginBounds(quantiles, names.plain, plain, point);
+    points.checkIsTimely(names.sum, rows.key(plain), point.nanos);
     addCount(plain, names.count, point, point.count);
     addFloat(plain, names.sum, point, point.value);
     for (int index = 0; index < point.bounds.count(); index++) {
@@ -200,17 +206,19 @@ final class OtlpSeries {
     return known.get(entry);
   }
 
-  /** Throws before any series of a distribution is added, if a bound's label passes a limit. */
-  private void beginBounds(BucketKeys keys, int plain, OtlpPoint point) throws Flaw {
+  /** Throws before any series of a distribution is added, if that of a bound cannot be. */
+  private void beginBounds(BucketKeys keys, String name, int plain, OtlpPoint point) throws Flaw {
     keys.beginPoint(rows.key(plain));
     for (int index = 0; index < point.bounds.count(); index++) {
-      checkBound(keys, point.bounds.getFloat(index));
+      checkBound(keys, name, point.bounds.getFloat(index), point.nanos);
     }
   }
 
-  private void checkBound(BucketKeys keys, double bound) throws Flaw {
+  private void checkBound(BucketKeys keys, String name, double bound, long nanos) throws Flaw {
     if (!keys.takes(bound)) {
-      var _ = keyOf(keys.labelOf(bound).over(pointLabels()));
+      points.checkIsTimely(name, keyOf(keys.labelOf(bound).over(pointLabels())), nanos);
+    } else if (points.mayBeUntimely(nanos)) {
+      points.checkIsTimely(name, Objects.requireNonNull(keys.with(bound)), nanos);
     }
   }
 

@@ -81,6 +81,10 @@ final class PointWriter {
     return key;
   }
 
+  boolean mayBeUntimely(long nanos) {
+    return output.mayBeUntimely(nanos);
+  }
+
   void checkIsTimely(String metric, Slice key, long nanos) throws Flaw {
     if (output.mayBeUntimely(nanos)) {
       String why = output.whyUntimely(metric, key.array(), key.offset(), key.length(), nanos);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.RemoteWrites.Sample;
 import io.skerry.ingest.RemoteWrites.Series;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -29,7 +30,7 @@ class ExpiryTest {
 
           @Override
           public long cutoff(String metric, byte[] key, int offset, int length) {
-            return (metric.equals("m_short") ? 20 : 10) * SECOND;
+            return (metric.matches("m_short|b_bucket|s_sum|q") ? 20 : 10) * SECOND;
           }
 
           @Override
@@ -96,6 +97,26 @@ class ExpiryTest {
             RemoteWrites.snappy(RemoteWrites.encode(false, sent)), false, RequestLabels.NONE);
     assertThat(Point.all(parsed)).containsExactly(point("m_a", 15, 1), point("m_b", 15, 3));
     assertThat(parsed.causes()).singleElement().asString().contains("series 2", "past retention");
+  }
+
+  @Test
+  void aRejectedDistributionStoresNoneOfItsSeries() {
+    String histogram =
+        """
+        {'name':'%s','histogram':{'aggregationTemporality':2,'dataPoints':[{'count':3,'sum':1,
+          'timeUnixNano':15000000000,'explicitBounds':[1],'bucketCounts':[1,2]}]}}
+        """;
+    String body =
+        """
+        {'resourceMetrics':[{'scopeMetrics':[{'metrics':[%s,%s,{'name':'q','summary':{'dataPoints':
+          [{'timeUnixNano':15000000000,'quantileValues':[{'quantile':0.5,'value':1}]}]}}]}]}]}
+        """
+            .formatted(histogram.formatted("b"), histogram.formatted("s"));
+    Slice bytes = Slice.of(body.replace('\'', '"').getBytes(UTF_8));
+    Parsed parsed =
+        parser.otlp(bytes, false, OtlpEncoding.JSON, RequestLabels.NONE, Duration.ofMinutes(5));
+    assertThat(parsed.rejected()).isEqualTo(3);
+    assertThat(Point.all(parsed)).isEmpty();
   }
 
   @Test
