@@ -120,17 +120,17 @@ public final class FileStore {
 
   /**
    * Blocks. Decides the names that are in doubt in the last of a region's buffers, as must be done
-   * before its flush. The lists are as for a {@link #view}. It passes over a damaged file, which
-   * would otherwise stop the region's writes for good.
+   * before its flush. The lists are as for a {@link #view}. It fails if a damaged file may hold one
+   * of their series.
    *
-   * @param isCurrent whether the region still lists a file. If not, it has been replaced, not lost
+   * @param isGivenUp whether to decide as if such a file were empty
    */
   public void decideNames(
       List<FileInfo> regionFiles,
       Volumes regionVolumes,
       List<BufferSnapshot> buffers,
       Erasures erasures,
-      Predicate<FileInfo> isCurrent) {
+      Predicate<FileInfo> isGivenUp) {
     List<FileInfo> sound = new ArrayList<>(regionFiles);
     var view =
         new RegionView(
@@ -142,7 +142,7 @@ public final class FileStore {
       } catch (MalformedException | UncheckedIOException failure) {
         String message = String.valueOf(failure.getMessage());
         if (!FileCheck.isDamage(failure)
-            || !sound.removeIf(file -> message.contains(file.name()) && isCurrent.test(file))) {
+            || !sound.removeIf(file -> message.contains(file.name()) && isGivenUp.test(file))) {
           throw failure;
         }
       }

@@ -234,7 +234,7 @@ final class StoredSpellingsTest {
   }
 
   @Test
-  void aLostFileFailsOnlyReadsOfNamesInDoubtAndStopsNoFlush() throws IOException {
+  void aLostFileFailsOnlyReadsOfNamesInDoubtAndTheirFlushUntilItIsGivenUp() throws IOException {
     write(LONG, "here");
     restart();
     fixtures.objects.delete(files.getFirst().name());
@@ -246,7 +246,7 @@ final class StoredSpellingsTest {
     assertThatThrownBy(() -> stored(fresh)).hasMessageContaining(files.getFirst().name());
     freeze();
     assertThatThrownBy(() -> store.decideNames(files, Volumes.NONE, frozen, erasures(), _ -> false))
-        .as("a file that a purge has replaced")
+        .as("a file that may come back")
         .hasMessageContaining(files.getFirst().name());
     restart();
     assertThat(stored(fresh)).containsExactly("a_b_c there", "a_x_y there");

@@ -12,6 +12,7 @@ import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,35 @@ class SpelledNamesTest {
 
     assertThat(points("s2"))
         .isEqualTo(Map.of("grid_power_max at a", 2, "grid_power_max::grid at a", 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFlushWaitsForAMissingFileUntilItIsBackOrGivenUp(boolean comesBack) throws IOException {
+    write("grid_power", "max", "a");
+    rig.flush(0);
+    var store = rig.world.store();
+    String file =
+        store.list("regions/").stream()
+            .filter(key -> key.endsWith(".data"))
+            .findAny()
+            .orElseThrow();
+    byte[] content = store.get(file).orElseThrow();
+    store.delete(file);
+    rig.host("s1").losePower();
+    rig.lead("s2", 0);
+    write("grid", "power_max", "a");
+    rig.askToFlush(0);
+    rig.runMillis(5000);
+
+    if (comesBack) {
+      store.put(file, Slice.of(content));
+      rig.flush(0);
+      assertThat(points("s2")).containsOnlyKeys("grid_power_max at a", "grid_power_max::grid at a");
+    } else {
+      store.put("cluster/lost/" + file, Slice.EMPTY);
+      rig.flush(0);
+    }
   }
 
   @Test

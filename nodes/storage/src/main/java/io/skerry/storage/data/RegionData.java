@@ -19,6 +19,8 @@ import io.skerry.storage.manifest.Mark;
 import io.skerry.storage.manifest.StoredTable;
 import io.skerry.storage.services.Services;
 import io.skerry.write.PartEntry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -726,10 +728,16 @@ public final class RegionData {
     Volumes indexes = volumes;
     var erasures =
         new Erasures(Cutoffs.NONE, tombstones, services.lineage().ownership(manifest.region()));
-    return () ->
-        services
-            .files()
-            .decideNames(files, indexes, upTo, erasures, file -> manifest.files().contains(file));
+    return () -> services.files().decideNames(files, indexes, upTo, erasures, this::isGivenUp);
+  }
+
+  /** Blocks. A damaged file may be put back, so only the operator can free its series' names. */
+  private boolean isGivenUp(FileInfo file) {
+    try {
+      return services.context().store().get("cluster/lost/" + file.name()).isPresent();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Tells the node which deletes its index needs for this region. */
