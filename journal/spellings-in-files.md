@@ -36,13 +36,13 @@ A file of level 4 records nothing, and its series have the spelling that level 4
 
 - At first doubt was by region, and the first reader decided the whole buffer for all. [One line from another db stalled a tenant's rules](bugs/other_dbs_spelling_stalls_reads.md).
 - Charging each stream in doubt for a renamed schema doubled a wide line's memory, and `RenamedFieldsTest` caught it. A flush now leaves out schemas that no stream uses, so a schema's first stream is free.
-- A flush was to pass over any missing file. But `--purge` deletes replaced files at once, so it does that only if the region still lists the file, and otherwise tries again.
+- A flush was to pass over any missing file. But `--purge` deletes replaced files at once, and a lost file may be put back.
 
 ## Costs
 
 - Each read of fresh points of a name in doubt looks its series up. That can need old files, and fails if the store does not give them. So does their region's flush, which tries again.
   With two million series of one db in doubt in a region, a rule over one series took 0.6 s for 0.5 s, a sum of 50,000 took 1.3 to 4 s for 0.1 to 0.3 s, and a list of all labels 6 s for 0.05 s. That is one run on 32 cores at a load of over 200.
-- A flush passes over a file that is damaged or missing, since one such file would otherwise stop the region's writes for good. A second spelling [can then take that file's series](bugs/missing_file_frees_its_names.md).
+- A flush [waits for a damaged or missing file](bugs/missing_file_frees_its_names.md) that may hold such a series, until the operator puts it back or gives it up.
 - `status` reports a renamed series at its first read or flush.
 - If a series' last file expires while the first rows of a second spelling are unflushed, a read may show them renamed and the flush store them plain.
 - A manifest takes 12 bytes for each name, as in 0.7.0, and as much for each measurement of each db. That is about 2 MB at most.

@@ -1,13 +1,13 @@
-# Open: a second spelling takes over a series whose files are missing
+# A second spelling took over a series whose files were missing
 
-Found by the author of [spellings in files](../spellings-in-files.md) (15769935), which caused it. The only file of `grid_power max` was missing while `grid power_max` was first flushed under the same tags. Once the file was back, the two shared a series.
+Found by the author of [spellings in files](../spellings-in-files.md) (15769935), which caused it. No release had it. The only file of `grid_power max` was missing while `grid power_max` was first flushed under the same tags. Once the file was back, the two shared a series.
 
-**Cause.** A flush passes over a file that is damaged or missing. Reads do not, and fail until that flush. `status` names the file.
+**Cause.** A flush guessed that a damaged or missing file would never come back, and passed over it.
 
-**Why the change stays.** It takes a true clash that begins while every file of the first series is lost. The bugs that it ended took no fault.
+**Fix.** The flush fails and tries again, as reads do. It passes over a file only once the operator has [given it up](../../docs/runbook.md#a-flush-waits-for-a-damaged-file).
 
-**What was weighed.** A flush that waits would stop all writes to the region until the file is back, which may be never. Renaming in doubt would take every new series of that name out of its sums, for good.
+**Cost, which stays open.** A region with a name in doubt and a damaged file stops flushing at the first series that no newer file has, and refuses writes once its buffers are full. `status` names the file. The script is `missing_file_stops_flush_of_name_in_doubt`.
 
-**Left to try.** Volumes could record spellings too. That would cover all files but the newest.
+**Not chosen.** Renaming in doubt would take new series out of their sums for good. Spellings in volumes would not cover the newest files.
 
-**Test.** The script `missing_file_frees_its_names`.
+**Test.** `SpelledNamesTest.aFlushWaitsForAMissingFileUntilItIsBackOrGivenUp`, which failed without the fix.

@@ -18,4 +18,7 @@ Found by an independent test of the manual's caveats. In two requests 1000 overw
 With a later time for the second point it is the same: two series, or one that goes on. So a region that [knows each series' spelling exactly](../spellings-in-files.md) is no better off.
 A warning would suit both. But only the region knows of the first request, and it acknowledges before it applies, and in a failover before it has read its log. A gateway's own memory [was tried](known_measurement_and_field_clash.md).
 
+**Why lines' mechanism does not carry over.** This was argued, not built. A file's record could hold a hash of OTLP's names. But to InfluxDB two spellings are always two series, so renaming is always right for lines.
+To Prometheus two OTLP spellings are one series, and senders rely on that. Renaming only the points of equal times does not help either. A batch that is resent through a collector with the newer spelling would count twice, and counters a millisecond apart would still interleave.
+
 **Test.** The script `otlp_metric_names_merge`.

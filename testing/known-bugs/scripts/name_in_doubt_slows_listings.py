@@ -33,6 +33,10 @@ usual = min(listing() for _ in range(5))
 assert c.post('/admin/flush')[0] == 200
 if not CONTROL:
     write(['cpu_usage ' + ','.join(f'f{f}=1' for f in range(FIELDS)) + f' {at}'])
-scrape(1)
-seconds = min(listing() for _ in range(3))
+# A flush decides all names, and so hides the bug until the next scrape.
+for n in range(1, 9):
+    scrape(n)
+    seconds = min(listing() for _ in range(3))
+    if seconds > max(.1, 5 * usual):
+        break
 verdict(seconds > max(.1, 5 * usual), f'the quickest listing took {seconds:.2f} s, and before {usual:.2f} s')

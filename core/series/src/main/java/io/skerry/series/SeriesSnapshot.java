@@ -35,6 +35,13 @@ public interface SeriesSnapshot extends AutoCloseable {
     }
   }
 
+  /** Whether a selected series has a point in the range, even one that has expired. */
+  default boolean storesAny(Selection selection, ScanGuard guard) {
+    try (SeriesCursor series = open(selection, guard)) {
+      return series.next();
+    }
+  }
+
   /**
    * The state of the region that this shows, held until it is closed. By default, like no other.
    */

@@ -244,6 +244,24 @@ record RegionView(
   }
 
   @Override
+  public boolean storesAny(Selection selection, ScanGuard guard) {
+    var unexpiring =
+        new RegionView(
+            opener,
+            indexes,
+            files,
+            volumes,
+            buffers,
+            Long.MIN_VALUE,
+            pairReachNanos,
+            erasures.withoutRules(),
+            () -> {});
+    try (SeriesCursor series = unexpiring.open(selection, guard)) {
+      return series.next();
+    }
+  }
+
+  @Override
   public Extent seriesBeyond(Extent earlier, long sinceNanos, Consumer<SeriesKey> found) {
     return RegionExtent.advance(earlier, this, sinceNanos, found);
   }

@@ -164,6 +164,16 @@ class RemovalScopeTest {
   }
 
   @Test
+  void expiredPointsMakeADeleteAmbiguousToo() throws Exception {
+    write("db=grace", "m,c=in a_b=1 1", "m,c=around a_b=2 -1", "m,c=around a_b=3 90000000000");
+    rule("period=7d&match=" + escape("{db='grace'}"));
+    assertThat(influx("bucket=grace", "_measurement=m AND c=in").body())
+        .contains("nothing was deleted", "m_a_b");
+    assertThat(influx("bucket=grace", "_measurement=m AND c=around").statusCode()).isEqualTo(204);
+    rule("remove=true&match=" + escape("{db='grace'}"));
+  }
+
+  @Test
   void aDeleteTakesOneRetentionPolicy() throws Exception {
     write("db=grid", "m v=1 1");
     write("db=grid&rp=raw", "m v=2 1");

@@ -79,7 +79,14 @@ public final class StoredPoints {
         new ReadTask.ListLabels(request.throughBuckets(filters), Optional.of(label), limit);
     SortedSet<String> values = Chunks.readTexts(request.fetch(listing), request.budget());
     // A listing goes by each series' first and last time, so it may name one with a gap here.
-    return values.isEmpty() || hasPoint(filters) ? values : new TreeSet<>();
+    if (!values.isEmpty() && hasPoint(filters)) {
+      return values;
+    } else if (request.formatLevel() < Spelling.LEVEL) {
+      return new TreeSet<>();
+    }
+    // A longer period may show expired points again.
+    var expired = new ReadTask.ListStoredValues(filters, label, limit);
+    return Chunks.readTexts(request.fetch(expired), request.budget());
   }
 
   /** The values of a label among a filter's series, whatever their times. */

@@ -41,6 +41,8 @@ interface Collector {
           new Listing(list.label(), LabelTexts.of(list.limit(), job.budget, out));
       case ReadTask.ListSpelledOtherwise list ->
           new SpellingCollector(list.measurement(), LabelTexts.of(list.limit(), job.budget, out));
+      case ReadTask.ListStoredValues list ->
+          new ListingStored(list.label(), LabelTexts.of(list.limit(), job.budget, out));
       case ReadTask.CountSeries _ ->
           new Counting(job.decoded().selections(), new Cardinality(job.budget), out);
     };
@@ -194,6 +196,25 @@ interface Collector {
     @Override
     public void finish() {
       counts.write(out);
+    }
+  }
+
+  record ListingStored(String label, LabelTexts texts) implements Collector {
+    @Override
+    public @Nullable SeriesCursor open(
+        SeriesSnapshot region, Selection selection, ScanWorker guard) {
+      if (region.storesAny(selection, guard)) {
+        region.spellings(
+            selection.withNeed(Selection.Need.LABELS),
+            guard,
+            series -> texts.accept(series.toLabels().get(label)));
+      }
+      return null;
+    }
+
+    @Override
+    public void finish() {
+      texts.finish();
     }
   }
 

@@ -67,6 +67,11 @@ final class RevocableSnapshot implements SeriesSnapshot {
   }
 
   @Override
+  public boolean storesAny(Selection selection, ScanGuard guard) {
+    return valid(snapshot).storesAny(selection, guard);
+  }
+
+  @Override
   public ChangeLog.Version version() {
     return version;
   }

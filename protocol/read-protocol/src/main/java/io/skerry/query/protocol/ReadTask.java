@@ -153,6 +153,19 @@ public sealed interface ReadTask {
     }
   }
 
+  /**
+   * Returns the lowest values of a label among the series of each region that stores a point for a
+   * delete to take. Expired points count too.
+   */
+  @Tag(7)
+  @Since(5)
+  record ListStoredValues(List<Filter> filters, String label, int limit) implements ReadTask {
+    @Override
+    public List<Selection> selections() {
+      return filters.stream().map(each -> each.compile().withUse(Selection.Use.REMOVAL)).toList();
+    }
+  }
+
   /** A {@link Selection} whose regular expressions are not compiled. */
   record Filter(List<Condition> conditions, long minNanos, long maxNanos, Selection.Need need) {
     public static Filter of(Selection selection) {

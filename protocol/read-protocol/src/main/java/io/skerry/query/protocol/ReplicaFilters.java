@@ -49,6 +49,8 @@ public record ReplicaFilters(String label) {
       case ReadTask.ListSeries(var filters) -> new ReadTask.ListSeries(together(filters));
       case ReadTask.ListSpelledOtherwise(var filters, String measurement, int limit) ->
           new ReadTask.ListSpelledOtherwise(together(filters), measurement, limit);
+      case ReadTask.ListStoredValues(var filters, String asked, int limit) ->
+          new ReadTask.ListStoredValues(together(filters), asked, limit);
       case ReadTask.CountSeries(var filters) -> new ReadTask.CountSeries(together(filters));
       case ReadTask.StreamPoints points ->
           new ReadTask.StreamPoints(
