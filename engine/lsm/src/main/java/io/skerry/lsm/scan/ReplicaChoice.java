@@ -121,7 +121,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
           shows =
               peak >= 0
                   || !skews.get(rank).fakesReset(at, next[rank])
-                  || (rank == 0 && isBesideCorrection(skews, copy, at, earlier, next[0]));
+                  || (rank == 0 && isBesideCorrection(skews, at, earlier, next[0]));
         }
       }
       if (shows) {
@@ -137,7 +137,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
    * its own. That fall is the correction's.
    */
   private static boolean isBesideCorrection(
-      List<Skew> skews, Points copy, int at, List<Points> earlier, int next) {
+      List<Skew> skews, int at, List<Points> earlier, int next) {
     Points unmarked = earlier.getFirst();
     int edge = skews.getFirst().isOutOfOrder(at, next - 1, 1) ? next - 1 : next;
     return IntStream.range(1, skews.size())
