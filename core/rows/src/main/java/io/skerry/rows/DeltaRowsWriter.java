@@ -46,7 +46,7 @@ public final class DeltaRowsWriter {
   }
 
   /** Adds a row. The array must still have the values of the part's row before, where they were. */
-  void add(int schema, int key, long nanos, byte[] source, int from, int to) {
+  public void add(int schema, int key, long nanos, byte[] source, int from, int to) {
     boolean changes = schema == lastSchema && addChanges(source, from, to);
     byte[] array = heads.reserve(HEAD_BYTES_MAX);
     int at = putFlagsAndStep(array, heads.size(), changes, key - lastKey, nanos - lastNanos);
@@ -85,7 +85,7 @@ public final class DeltaRowsWriter {
     lastNanos = 0;
   }
 
-  Slice finish() {
+  public Slice finish() {
     ByteWriter out = new ByteWriter(0);
     finish(out);
     return out.slice();

@@ -1,6 +1,7 @@
 package io.skerry.storage.data;
 
 import io.skerry.base.Spelling;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.ObjectStore;
@@ -12,7 +13,11 @@ import io.skerry.lsm.FileStore;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.lsm.Volumes;
 import io.skerry.lsm.WriteBuffer;
+import io.skerry.rows.DeltaRows;
+import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.Digests;
+import io.skerry.rows.NumberedTexts;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Spellings;
 import io.skerry.rows.migration.BatchUnpacker;
 import io.skerry.series.SeriesKey;
@@ -24,9 +29,12 @@ import io.skerry.storage.manifest.StoredTable;
 import io.skerry.write.PartEntry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +56,11 @@ public final class LoggedPoints {
 
   private LineSpellings ofLastBatch = new LineSpellings();
   private final List<Lender> lenders = new ArrayList<>();
+  private final BitSet keysInBatch = new BitSet();
+
+  /** The series of which the batch has a replica's rows. */
+  private final Set<Slice> replicatedInBatch = new HashSet<>();
+
   private @Nullable WriteBuffer buffer;
   private long last;
   private boolean whole = true;
@@ -142,19 +155,72 @@ public final class LoggedPoints {
     Slice rows =
         part.numbered() ? numbers.readable(part.rows()) : new BatchUnpacker().unpack(part.rows());
     SeriesTable table = Objects.requireNonNull(numbers.table());
-    if (buffer == null || !buffer.table().equals(table)) {
+    if (buffer != null && !buffer.table().equals(table)) {
       flush();
+    }
+    if (part.numbered()) {
+      appendNumbered(table, rows);
+    } else if (rows.length() > 0) {
+      openBuffer(table).append(rows);
+    }
+    if (buffer != null && buffer.memoryBytes() >= BUFFER_BYTES) {
+      flush();
+    }
+  }
+
+  /**
+   * Ends the batch before a series would have both a replica's rows and corrections in it. Which of
+   * them wins depends on flushed points too, so an import must get them in their order.
+   */
+  private void appendNumbered(SeriesTable table, Slice rows) {
+    DeltaRows row = new DeltaRows();
+    DeltaRowsWriter run = new DeltaRowsWriter();
+    ByteWriter values = new ByteWriter();
+    for (row.reset(rows.array(), rows.offset(), rows.length()); row.next(); ) {
+      while (!admit(table.texts(), numbers.tableNumbers().applyAsInt(row.key()))) {
+        append(table, run.finish());
+        flush();
+      }
+      int from = values.size();
+      row.readValues(values);
+      run.add(row.schema(), row.key(), row.nanos(), values.array(), from, values.size());
+    }
+    append(table, run.finish());
+  }
+
+  /** Notes that the batch has a key, unless it has the other kind of key of that series. */
+  private boolean admit(NumberedTexts texts, int number) {
+    if (keysInBatch.get(number)) {
+      return true;
+    }
+    Slice key = texts.text(number, new ByteWriter(0));
+    Slice series = ReplicaMarks.seriesOf(key);
+    Slice mark = key.slice(series.length(), key.length() - series.length());
+    if (mark.length() == 0 && replicatedInBatch.contains(series)) {
+      return false;
+    } else if (mark.length() > 0 && !ReplicaMarks.isClaim(mark)) {
+      int unmarked = texts.tryFind(series);
+      if (unmarked >= 0 && keysInBatch.get(unmarked)) {
+        return false;
+      }
+      replicatedInBatch.add(series);
+    }
+    keysInBatch.set(number);
+    return true;
+  }
+
+  private void append(SeriesTable table, Slice rows) {
+    if (rows.length() > 0) {
+      openBuffer(table).append(numbers.tableNumbers(), rows);
+    }
+  }
+
+  private WriteBuffer openBuffer(SeriesTable table) {
+    if (buffer == null) {
       buffer = new WriteBuffer(table, table.heapBytes(), spellings);
     }
     buffer.onTableGrown();
-    if (rows.length() > 0 && part.numbered()) {
-      buffer.append(numbers.tableNumbers(), rows);
-    } else if (rows.length() > 0) {
-      buffer.append(rows);
-    }
-    if (buffer.memoryBytes() >= BUFFER_BYTES) {
-      flush();
-    }
+    return buffer;
   }
 
   /** Gives the last batch, and says whether every write up to a sequence could be read. */
@@ -164,6 +230,8 @@ public final class LoggedPoints {
   }
 
   private void flush() {
+    keysInBatch.clear();
+    replicatedInBatch.clear();
     if (buffer != null) {
       BufferSnapshot batch = buffer.freeze();
       var erasures = new Erasures(Cutoffs.NONE, latest.tombstones());
