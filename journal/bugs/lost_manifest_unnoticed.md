@@ -16,3 +16,4 @@ A proof must never outlive a manifest that is deleted on purpose. So it is delet
 **Not chosen.** Asking for `--accept-data-loss` if a data file is newer than its region's manifest. A large cluster always has a flush under way, so every restore would need the option.
 
 **What is left** (`manifest_lost_with_its_proof`). If the store loses the proof too, or the cluster dies before that put, the store is just as after a crash before the manifest's put. That must restore, so no fix exists.
+A second reading agreed. An object that is put before the manifest cannot tell the two apart, and one that is put after it is only another proof, which can be lost too.

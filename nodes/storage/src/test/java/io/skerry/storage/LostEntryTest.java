@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every replica of the log lacks an unflushed entry of region 0, which s2 is to take over. */
 class LostEntryTest {
@@ -37,6 +39,36 @@ class LostEntryTest {
     rig.await("a flush past the gap", () -> rig.log.state(0).checkpoint().sequence() == 6);
     rig.lead("s3", 0);
     assertThat(values("left", rig.sender)).containsExactly(1, 2, 4);
+  }
+
+  /** Many series' definitions are copied to entries of their own. */
+  @ParameterizedTest
+  @CsvSource({"2000, false", "10000, true", "2, true"})
+  void itCostsOnlyItselfHoweverManySeriesItNamed(int series, boolean leaderChanges)
+      throws IOException {
+    rig.write(0, 2, 0);
+    loseTheNextEntry();
+    Sender other = anotherSender();
+    writeSeries(other, series, 1);
+    if (leaderChanges) {
+      rig.lead("s1", 0);
+    }
+    writeSeries(other, series, 2);
+    waiveThrough(rig.log.state(0).nextSequence() - 1);
+    takeOver();
+
+    rig.await("a flush past the gap", () -> rig.log.state(0).checkpoint().sequence() >= lost);
+    assertThat(values("left", other)).containsExactly(2);
+  }
+
+  private void writeSeries(Sender sender, int series, long step) {
+    var batch = new BatchBuilder();
+    for (int id = 1; id < series; id++) {
+      batch.point("many", Map.of("id", "device-" + id), step, step);
+    }
+    batch.point("left", Map.of("by", sender.name()), step, step);
+    rig.host(sender.name()).post(() -> sender.write(0, batch.build()));
+    rig.await("an acknowledgement", () -> sender.acknowledged(0) == step);
   }
 
   @Test

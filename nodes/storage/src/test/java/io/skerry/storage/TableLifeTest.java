@@ -27,12 +27,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A region's unflushed log goes through every stage of a table's life, and then loses entries. A
- * point may go only with its own entry, or with the one that named its labels or its metric.
+ * point may go only with its own entry. If two are lost, it may also go with the one that named its
+ * labels or its metric.
  */
 class TableLifeTest {
   private static final StorageSettings SETTINGS =
       StorageSettings.tiny().withWriteBufferBytes(1 << 20).withFlushAge(Duration.ofHours(1));
-  private static final long LAST = 25;
+  private static final long LAST = 27;
 
   static LongStream entries() {
     return LongStream.rangeClosed(2, LAST);
@@ -136,7 +137,7 @@ class TableLifeTest {
       loadTheTable();
       write(0, 7, 16, 17);
       write(1, 17);
-      assertThat(last()).isEqualTo(level == 4 ? LAST - 4 : LAST);
+      assertThat(last()).isEqualTo(level == 4 ? LAST - 6 : LAST);
       assertThat(shown()).isEqualTo(needs.keySet());
       rig.log.setLost(0, lost);
       rig.world
@@ -164,9 +165,11 @@ class TableLifeTest {
         if (!ofTable && !namedInTable.containsKey(device)) {
           provisional.add(device);
         }
-        needs.put(
-            Devices.point(device, nanos),
-            last() > LAST ? List.of() : List.of(last(), named.get(device), named.get(METRIC)));
+        List<Long> entries =
+            Set.copyOf(lost).size() == 1
+                ? List.of(last())
+                : List.of(last(), named.get(device), named.get(METRIC));
+        needs.put(Devices.point(device, nanos), last() > LAST ? List.of() : entries);
       }
     }
 

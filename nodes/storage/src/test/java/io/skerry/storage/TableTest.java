@@ -326,7 +326,7 @@ class TableTest {
     write(95, 105);
     rig.await("the table", () -> !data("s2").lacksTable());
     write(0, 150);
-    assertThat(rig.log.entries(0)).hasSize(level == 4 ? 3 : 5);
+    assertThat(rig.log.entries(0)).hasSize(level == 4 ? 3 : 7);
     rig.lead("s3", 0);
     assertAllShow();
   }

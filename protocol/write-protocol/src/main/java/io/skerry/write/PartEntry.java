@@ -134,6 +134,17 @@ public final class PartEntry {
     return out.slice();
   }
 
+  /** The same with provisional numbers, and at least one definition. */
+  public static Slice withoutPart(Place place, Slice definitions) {
+    ByteWriter out = new ByteWriter();
+    writeSender(out, VERSION, 0, 0, 0);
+    out.writeVarInt(definitions.length() << 1);
+    out.writeInt(place.numbering);
+    out.writeVarInt(place.first);
+    out.write(definitions);
+    return out.slice();
+  }
+
   private static int versionOf(TablePlace place, int definitionsLength) {
     int routine = definitionsLength == 0 ? AppendRecords.ROUTINE : 0;
     return routine | STARTS.indexOf(place.start) << VERSION_BITS | TABLE_VERSION;

@@ -59,6 +59,9 @@ final class KnownNumbers {
 
   private int stated;
 
+  /** How many texts the last entry added to the table. No other entry has them. */
+  private int unrepeated;
+
   KnownNumbers(Digests hasher) {
     this.hasher = hasher;
   }
@@ -81,9 +84,12 @@ final class KnownNumbers {
     return isStored() ? table : setAside;
   }
 
-  /** How many texts of the {@link #wholeTable} did not come from the latest provisional entries. */
+  /**
+   * How many texts of the {@link #wholeTable} came neither from the latest provisional entries, nor
+   * from the last entry before those.
+   */
   int stated() {
-    return ofTable ? texts().count() : stated;
+    return ofTable ? texts().count() - unrepeated : stated;
   }
 
   /** The table, if it is a stored one and its next number is certain. */
@@ -240,6 +246,7 @@ final class KnownNumbers {
     } else {
       adrift = part.numbering() == 0 && (adrift || id != 0);
     }
+    unrepeated = 0;
     if (adrift) {
       return false;
     }
@@ -251,7 +258,9 @@ final class KnownNumbers {
 
   private void define(int first, Slice texts) {
     addUnknown(first - count());
+    int before = count();
     add(first, texts);
+    unrepeated += count() - before;
   }
 
   private void begin(PartEntry part, long sequence) {
@@ -367,6 +376,7 @@ final class KnownNumbers {
 
   private void forget() {
     aliases = null;
+    unrepeated = 0;
     ofTable = false;
     id = 0;
     holes = false;
@@ -402,7 +412,12 @@ final class KnownNumbers {
       }
     } else {
       aliases = aliases == null ? new Aliases() : aliases;
-      aliases.define(texts, texts());
+      ByteReader in = new ByteReader(texts);
+      // An entry with a place may repeat definitions.
+      for (int number = first; id != 0 && number < aliases.count() && in.hasRemaining(); number++) {
+        in.skip(in.readVarInt());
+      }
+      aliases.define(new Slice(in.array(), in.position(), in.remaining()), texts());
     }
     Objects.requireNonNull(table).summarize();
   }

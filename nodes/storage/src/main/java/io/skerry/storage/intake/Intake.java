@@ -298,6 +298,7 @@ public final class Intake {
     Slice entry = arrival.encode(part, numbers, numbers.begin() ? nextNumbering() : 0);
     append(entry, arrival.recipient(), arrival.cut());
     if (arrival.defined()) {
+      numbers.takeCopies().forEach(copy -> append(copy, null, 0));
       onDefining();
     }
     writtenBytes += arrival.parts().bytes(part);

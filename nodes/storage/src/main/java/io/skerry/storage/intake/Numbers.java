@@ -81,6 +81,9 @@ final class Numbers {
 
   private int firstUnrepeated;
 
+  /** See {@link #takeCopies}. */
+  private List<Slice> copies = List.of();
+
   Numbers(Services services, boolean inherits) {
     this.services = services;
     memory = services.memory();
@@ -119,7 +122,7 @@ final class Numbers {
    * Goes on with the numbers of a table that has all entries of the earlier epochs, if there is
    * one. Applying this epoch's entries adds their texts to it in the order that is followed here.
    *
-   * @param stated how many of its texts did not come from provisional entries since
+   * @param stated how many of its texts need not be logged again
    */
   void continueFrom(@Nullable SeriesTable table, int stated) {
     ByteReader texts = new ByteReader(Objects.requireNonNull(provisionalTexts).slice());
@@ -159,6 +162,7 @@ final class Numbers {
     memory.addNumbers(-heapBytes);
     own = continued;
     ofTable = true;
+    unrepeated = Slice.EMPTY;
     start = Start.FROM_TABLE;
     measure();
   }
@@ -178,18 +182,38 @@ final class Numbers {
     List<Slice> entries = new ArrayList<>();
     int count = Objects.requireNonNull(own).count();
     entries.add(PartEntry.withoutPart(place(Start.FROM_TABLE, count), Slice.EMPTY));
-    ByteWriter some = new ByteWriter();
-    int number = firstUnstated;
-    for (ByteReader texts = new ByteReader(unstated); texts.hasRemaining(); some.reset()) {
-      var place = place(Start.NOTHING, number);
-      for (; texts.hasRemaining() && some.size() < memory.pageBytes(); number++) {
-        some.writeSized(texts.readSized());
-      }
-      entries.add(PartEntry.withoutPart(place, some.slice()));
-    }
+    entries.addAll(entriesDefining(firstUnstated, unstated));
     unstated = Slice.EMPTY;
     measure();
     return entries;
+  }
+
+  /** Entries of about a page each, with no rows. */
+  private List<Slice> entriesDefining(int first, Slice definitions) {
+    List<Slice> entries = new ArrayList<>();
+    ByteWriter some = new ByteWriter();
+    int number = first;
+    for (ByteReader texts = new ByteReader(definitions); texts.hasRemaining(); some.reset()) {
+      int from = number;
+      for (; texts.hasRemaining() && some.size() < memory.pageBytes(); number++) {
+        some.writeSized(texts.readSized());
+      }
+      entries.add(
+          ofTable
+              ? PartEntry.withoutPart(place(Start.NOTHING, from), some.slice())
+              : PartEntry.withoutPart(new PartEntry.Place(id, from), some.slice()));
+    }
+    return entries;
+  }
+
+  /**
+   * The entries to follow the one just written. They have its definitions again, if those are too
+   * large to keep for the next part's entry.
+   */
+  List<Slice> takeCopies() {
+    List<Slice> taken = copies;
+    copies = List.of();
+    return taken;
   }
 
   private PartEntry.TablePlace place(Start begins, int first) {
@@ -295,18 +319,18 @@ final class Numbers {
     boolean grew = writeRows(numbering, arrival, part, definitions, rows);
     boolean defines = definitions.size() > 0;
     boolean repeats = unrepeated.length() > 0;
-    if (ofTable) {
-      int from = repeatLastDefinitions(first, definitions);
-      PartEntry.write(entry, frame, place(nextStart(), from), definitions, arrival.deltas());
-    } else {
-      PartEntry.write(entry, frame, begin(), new PartEntry.Place(id, first), definitions, rows);
-    }
-    start = Start.NOTHING;
-    if (provisionalTexts != null && definitions.size() > 0) {
+    if (provisionalTexts != null && defines) {
       provisionalTexts.write(definitions.slice());
       // The next flush then starts a new table, as if the earlier epochs had left none.
       provisionalTexts = memory.mayKeepTexts(provisionalTexts.size()) ? provisionalTexts : null;
     }
+    int from = repeatLastDefinitions(first, definitions);
+    if (ofTable) {
+      PartEntry.write(entry, frame, place(nextStart(), from), definitions, arrival.deltas());
+    } else {
+      PartEntry.write(entry, frame, begin(), new PartEntry.Place(id, from), definitions, rows);
+    }
+    start = Start.NOTHING;
     if (defines
         && numbering.isFull(
             ofTable ? memory.tableTextBytes() : memory.definitionsPerRegionBytes())) {
@@ -324,10 +348,9 @@ final class Numbers {
     Slice last = unrepeated;
     int from = last.length() > 0 ? firstUnrepeated : first;
     int size = definitions.size();
-    boolean keeps =
-        size > 0
-            && size <= Math.min(MAX_REPEATED_BYTES, memory.pageBytes())
-            && services.context().formats().level() >= STATING_LEVEL;
+    boolean repeats = size > 0 && services.context().formats().level() >= STATING_LEVEL;
+    boolean keeps = repeats && size <= Math.min(MAX_REPEATED_BYTES, memory.pageBytes());
+    copies = repeats && !keeps ? entriesDefining(first, definitions.slice()) : List.of();
     unrepeated = keeps ? Slice.of(definitions.toArray()) : Slice.EMPTY;
     firstUnrepeated = first;
     if (last.length() > 0) {
