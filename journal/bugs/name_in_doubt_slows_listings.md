@@ -7,4 +7,4 @@ The first listing of names took 11 to 27 s, for under a second before. Writing a
 
 **Left to try.** Keeping the few keys of the rarer spelling, and doubting only those until that list is full. A purge must then be able to reach it, or it must keep only a few bits of each key, as it does of dbs. This has not been built.
 
-**Test.** The script `name_in_doubt_slows_listings`, at a fifth of that size. With one scrape it showed in one try of three, probably since a flush had decided the names before the listing. So it now tries up to eight scrapes.
+**Test.** The script `name_in_doubt_slows_listings`, at a fifth of that size. It took the quickest of three listings, and showed in one try of three, since a flush often ended during the first. It now times the first listing after each of three scrapes.

@@ -33,10 +33,10 @@ usual = min(listing() for _ in range(5))
 assert c.post('/admin/flush')[0] == 200
 if not CONTROL:
     write(['cpu_usage ' + ','.join(f'f{f}=1' for f in range(FIELDS)) + f' {at}'])
-# A flush decides all names, and so hides the bug until the next scrape.
-for n in range(1, 9):
+# A flush soon decides all names, so only the first listing after a scrape is sure to be slow.
+firsts = []
+for n in 1, 2, 3:
     scrape(n)
-    seconds = min(listing() for _ in range(3))
-    if seconds > max(.1, 5 * usual):
-        break
-verdict(seconds > max(.1, 5 * usual), f'the quickest listing took {seconds:.2f} s, and before {usual:.2f} s')
+    firsts.append(listing())
+seconds = sorted(firsts)[1]
+verdict(seconds > max(.25, 5 * usual), f'the median listing after a scrape took {seconds:.2f} s, and before {usual:.2f} s')
