@@ -5,8 +5,8 @@ Found while fixing [the same for OTLP](new_spellings_pass_series_limit.md). A na
 **Cause.** A gateway asked the leader about the name as sent. The region renames the series after the acknowledgement.
 
 **Fix** (60ebaaea). From the finalize the question carries the spelling, and the leader learns those of its series from [its files](../spellings-in-files.md).
-A series with no recorded lines is known to the first spelling that asks, so that a sender can go on after an import or an upgrade.
+A series with no recorded lines is known to [every spelling](first_spelling_refused_as_new.md), so that a sender can go on after an import or an upgrade.
 
-**Cost.** Such a series takes two entries in the leader's table, which therefore loses precision sooner. A table that has lost some lets every spelling of an imported series pass, since it must call no known series new.
+**Cost.** Such a series takes two entries in the leader's table, which therefore loses precision sooner.
 
-**Test.** `SeriesCensusTest.eachFurtherSpellingOfASeriesIsNew`.
+**Test.** `SeriesCensusTest.eachFurtherSpellingOfASeriesOfLinesIsNew`.

@@ -1,6 +1,5 @@
 package io.skerry.storage.census;
 
-import io.skerry.base.Spelling;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
@@ -159,9 +158,6 @@ public final class SeriesCensus {
             newFields.set(firstField + field);
             exampleRow = rows.row();
             exampleField = field;
-          } else if (Spelling.isOfLines(rows.spelling()) && hashes.isNew(rows.series(field))) {
-            // Only the first spelling goes on with a series that has had no lines.
-            SpelledSeries.add(table::add, rows, field);
           }
         }
         if (allKnown && hashes.isWhole()) {

@@ -8,6 +8,8 @@ import java.util.function.LongConsumer;
 /**
  * How a table of hashes tells spellings apart, since each becomes a series. A series of lines has
  * two entries, for its spelling and for any. Another has one, its plain hash.
+ *
+ * <p>Any spelling may be the one that owns a series with a plain hash, so none of them is new.
  */
 final class SpelledSeries {
   private SpelledSeries() {}
@@ -19,7 +21,7 @@ final class SpelledSeries {
       long series = SeriesHashes.ofSeries(keyHash, SeriesHashes.ofName(sent));
       hashes.add(SeriesHashes.spelled(series, Spelling.of(NameKeptApart.spellingOf(metric))));
       // Below format level 5 its sender is asked about without a spelling.
-      hashes.add(series);
+      hashes.add(SeriesHashes.ofAnyLines(series));
     }
   }
 
@@ -39,10 +41,7 @@ final class SpelledSeries {
       return false;
     }
     long series = row.unspelled(field);
-    boolean hasLines = !hashes.isNew(SeriesHashes.ofAnyLines(series));
-    // A table that is not whole may be wrong that it has lines, and must call no known series new.
-    return Spelling.isOfLines(row.spelling())
-        ? hashes.isNew(series) || (hasLines && hashes.isWhole())
-        : !hasLines;
+    return hashes.isNew(
+        Spelling.isOfLines(row.spelling()) ? series : SeriesHashes.ofAnyLines(series));
   }
 }

@@ -85,7 +85,18 @@ class SeriesCensusTest {
   }
 
   @Test
-  void eachFurtherSpellingOfASeriesIsNew() {
+  void eachFurtherSpellingOfASeriesOfLinesIsNew() {
+    start(1 << 20);
+    assertThat(count(line("a_b"))).isOne();
+    send(new SeriesMessage.Learn(line("a_b"), 0, new long[0]));
+
+    assertThat(count(line("a_b_c"))).isOne();
+    assertThat(count(line("a_b"))).isZero();
+    assertThat(count(line(""))).as("no line").isZero();
+  }
+
+  @Test
+  void aSeriesWithNoRecordedSpellingStaysKnownWhicheverSpellingComesFirst() {
     start(1 << 20);
     Points points = new Points();
     points.addFloat(storageLoop.wallMillis() * 1_000_000, 1);
@@ -95,8 +106,8 @@ class SeriesCensusTest {
                 Labels.of(Labels.METRIC_NAME, "a_b_c_d"), points,
                 Labels.of(Labels.METRIC_NAME, "a_b_c_d::a"), points));
     assertThat(count(line("a"))).as("renamed before").isZero();
-    assertThat(count(line("a_b"))).as("the first to go on with an import").isZero();
-    assertThat(count(line("a_b_c"))).isOne();
+    send(new SeriesMessage.Learn(line("a"), 0, new long[0]));
+    count(line("a_b_c"));
     assertThat(count(line("a_b"))).isZero();
     assertThat(count(line(""))).as("no line").isZero();
   }
