@@ -1,6 +1,6 @@
 # A gateway's budgets added up to more than its heap
 
-Found by arithmetic, after [a gateway died of a burst](full_caches_end_gateway.md). No run has filled them all at once.
+Found by arithmetic, after [a gateway died of a burst](full_caches_end_gateway.md). With `--heap 768MiB`, 60 unread answers and 150 busy writers then ended a real one.
 
 | Budget of a default gateway | Size | MiB |
 | --- | --- | --: |
@@ -17,8 +17,19 @@ The heap had 2,048 MiB. The earlier estimate of 2.4 GiB had left out the smaller
 **Fix.** The default heap is that sum. The budgets for queries and bodies were shares of the heap, and would have grown with it. They now keep their size until the heap has room for more.
 
 **Not chosen.** Smaller budgets. To fit 2 GiB, the buffer would have to fall to about 100 MiB. A request's rows may take a third of it, so an OpenTelemetry collector's usual batch would be refused for good.
-For the same reason, a container that has room only for the earlier heap keeps its buffer, gets what heap fits, and logs a warning. Its budgets still exceed its heap.
 
-**Test.** `JvmOptionsTest.aGatewayGetsAHeapForAllItsBudgetsAndThoseDoNotGrowWithIt`. It checks the sizes, and would not notice a new budget.
+**Second fix, for smaller heaps.** At first those only logged a warning. Now every budget that is not set shrinks by one factor, until all fit beside the last row, which shrinks with heaps under 2 GiB.
+A request's rows keep their former limit, since that row has room for one. The same load leaves heaps of 768 and 512 MiB running.
 
-**Cost.** A default gateway takes 1 GiB more. With a `--heap` between 2 and 4 GiB, queries and bodies get up to a third less than before.
+| Heap | Buffer, and memory for queries | A request's rows |
+| --- | --: | --: |
+| 3 GiB | 512 MiB | 170 MiB |
+| 2 GiB | 284 MiB | 170 MiB |
+| 1 GiB | 85 MiB | 85 MiB |
+| 512 MiB | 42 MiB | 48 MiB |
+
+Sizes that the operator sets are kept, with a warning if they cannot fit. `--small` is unchanged, and its budgets exceed its heap.
+
+**Test.** `JvmOptionsTest.aGatewayGetsAHeapForAllItsBudgetsAndThoseDoNotGrowWithIt`. `aGatewaysDefaultBudgetsFitAnyHeapThatItGets` covers the second fix. They check the sizes, and would not notice a new budget.
+
+**Cost.** A default gateway takes 1 GiB more. A smaller one refuses writes sooner in a stall, and large queries that used to fit can get 422.

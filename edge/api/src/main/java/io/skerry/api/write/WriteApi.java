@@ -80,14 +80,16 @@ public final class WriteApi {
   private volatile String replicaLabel = "";
   private volatile Duration lookback = Duration.ZERO;
 
-  public WriteApi(NodeContext context, GatewayNode gateway, Limiter limiter) {
+  /** It takes requests that suit a buffer of {@code nominalBufferBytes}. */
+  public WriteApi(
+      NodeContext context, GatewayNode gateway, Limiter limiter, long nominalBufferBytes) {
     loop = context.loop();
     this.limiter = limiter;
     link = gateway.controlLink();
     Handover handover = new Handover(gateway.settings().memoryBytes() / 4);
     mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
-    repeatingRowsBytes = Limits.repeatingRowsBytes(gateway.settings().memoryBytes());
+    repeatingRowsBytes = Limits.repeatingRowsBytes(nominalBufferBytes);
     knownLabels = new KnownLabels(gateway.settings().memoryBytes() / 8);
     packers = ThreadLocal.withInitial(gateway::newPacker);
     formatLevel = context.formats()::level;

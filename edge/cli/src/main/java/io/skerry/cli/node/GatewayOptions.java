@@ -31,6 +31,13 @@ import picocli.CommandLine.Option;
 /** A gateway's settings. */
 public final class GatewayOptions implements RoleOptions {
   private static final GatewaySettings DEFAULTS = GatewaySettings.defaults();
+  private static final long MIB = 1 << 20;
+
+  /** Default budgets shrink no further. This is their share in a heap of 512 MiB. */
+  private static final double SHARE_MIN = 1.0 / 12;
+
+  /** Room for the largest body, and for small ones beside it. */
+  private static final long BODY_BUDGET_BYTES_MIN = 40 * MIB;
 
   @Option(
       names = "--gateway-buffer",
@@ -74,6 +81,12 @@ public final class GatewayOptions implements RoleOptions {
   /** Not an option of the role. The command sets it, for backups to note. */
   String storeLocation = "";
 
+  /** What a small heap leaves of the default budgets. */
+  private double share = 1;
+
+  /** The heap that they have shrunk for. */
+  private long shortHeapBytes = Long.MAX_VALUE;
+
   @Override
   public Role role() {
     return Role.GATEWAY;
@@ -89,29 +102,70 @@ public final class GatewayOptions implements RoleOptions {
   /** journal/bugs/gateway_budgets_exceed_heap.md lists the budgets. */
   @Override
   public long fullHeapBytes() {
+    return budgetsBytes() + reservedBytes(2048 * MIB);
+  }
+
+  private long budgetsBytes() {
     long least = heapBytes(false);
     long queries = queryMemory != null ? queryMemory.bytes() : least / 4;
-    return 5 * buffer.bytes() / 2 + 5 * queries / 4 + 3 * least / 16 + (768L << 20);
+    return 5 * buffer.bytes() / 2 + 5 * queries / 4 + 3 * least / 16;
+  }
+
+  /** For the young generation, as much for parsers and connections, and for one large request. */
+  private static long reservedBytes(long heapBytes) {
+    return 2 * Math.min(heapBytes / 4, 256 * MIB) + Math.min(heapBytes / 8, 256 * MIB);
   }
 
   /** The shares come to half of it, so they grow only once the heap has room for all budgets. */
   @Override
   public long sharedBytes(long heapBytes) {
-    long least = heapBytes(false);
+    long least = (long) (share * heapBytes(false));
     return Math.min(heapBytes, least + 2 * Math.max(0, heapBytes - fullHeapBytes()));
+  }
+
+  @Override
+  public long bodyBudgetBytes(long heapBytes) {
+    return Math.max(sharedBytes(heapBytes) / 8, Math.min(heapBytes / 8, BODY_BUDGET_BYTES_MIN));
   }
 
   long queryBytes(long heapBytes) {
     return queryMemory != null ? queryMemory.bytes() : sharedBytes(heapBytes) / 4;
   }
 
+  long bufferBytes() {
+    return isBufferSet() ? buffer.bytes() : (long) (share * buffer.bytes());
+  }
+
+  private boolean isBufferSet() {
+    return buffer.bytes() != DEFAULTS.memoryBytes();
+  }
+
+  /** One request has room of its own, so it may be larger than a shrunk buffer would allow. */
+  long nominalBufferBytes() {
+    return isBufferSet() ? buffer.bytes() : Math.min(buffer.bytes(), shortHeapBytes / 4);
+  }
+
   @Override
-  public boolean shrinkDefaults(double share) {
-    boolean isDefault = heapBytes(false) == new GatewayOptions().heapBytes(false);
-    if (isDefault) {
-      buffer = new ByteSize((long) (share * buffer.bytes()));
+  public boolean shrinkDefaults(double unused) {
+    return heapBytes(false) == new GatewayOptions().heapBytes(false);
+  }
+
+  @Override
+  public boolean fitBudgets(long heapBytes) {
+    if (heapBytes >= fullHeapBytes()) {
+      return true;
     }
-    return isDefault;
+    long setBytes =
+        (isBufferSet() ? 5 * buffer.bytes() / 2 : 0)
+            + (queryMemory == null ? 0 : 5 * queryMemory.bytes() / 4);
+    double fitting =
+        (double) (heapBytes - reservedBytes(heapBytes) - setBytes) / (budgetsBytes() - setBytes);
+    // Where the operator's own sizes cannot fit, starving the other budgets would not help.
+    if (fitting >= SHARE_MIN || setBytes == 0) {
+      share = Math.max(fitting, SHARE_MIN);
+      shortHeapBytes = heapBytes;
+    }
+    return fitting >= SHARE_MIN;
   }
 
   @Override
@@ -129,7 +183,10 @@ public final class GatewayOptions implements RoleOptions {
   public int httpThreads() {
     return httpThreads != null
         ? httpThreads
-        : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+        : Math.clamp(
+            Math.min(Runtime.getRuntime().availableProcessors() / 2, shortHeapBytes / (128 * MIB)),
+            1,
+            8);
   }
 
   @Override
@@ -140,12 +197,12 @@ public final class GatewayOptions implements RoleOptions {
   @Override
   public Built build(NodeContext context, Supplier<Tokens> tokens) {
     GatewaySettings settings =
-        DEFAULTS.withMemoryBytes(buffer.bytes()).withCoalesce(coalesce.duration());
+        DEFAULTS.withMemoryBytes(bufferBytes()).withCoalesce(coalesce.duration());
     GatewayNode gateway = new GatewayNode(context, settings);
     List<Route> routes = new ArrayList<>();
 
     Limiter limiter = new Limiter(context, gateway, names(tokens.get().writers()));
-    WriteApi writeApi = new WriteApi(context, gateway, limiter);
+    WriteApi writeApi = new WriteApi(context, gateway, limiter, nominalBufferBytes());
     routes.addAll(writeApi.routes());
     routes.addAll(new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens).routes());
     routes.addAll(new StoreApi(context.store(), storeLocation).routes());

@@ -141,6 +141,17 @@ public final class JvmOptions {
    * otherwise kill the node as it takes its heap. Returns what to tell the operator, if anything.
    */
   Optional<String> fitTo(long memoryBytes, RoleOptions role) {
+    Optional<String> shortage = fitHeap(memoryBytes, role);
+    if (small || role.fitBudgets(heapBytes(role))) {
+      return shortage;
+    }
+    return Optional.of(
+        shortage.map(text -> text + "; ").orElse("")
+            + "a heap of %d MiB cannot hold all budgets at once: raise it, or lower those that are set"
+                .formatted(heapBytes(role) / MIB));
+  }
+
+  private Optional<String> fitHeap(long memoryBytes, RoleOptions role) {
     long wanted = heap != null ? heap.bytes() : role.heapBytes(small);
     long room = (memoryBytes - Math.min(OUTSIDE_HEAP_BYTES, memoryBytes / 3)) / MIB * MIB;
     if (small || heapBytes(role) <= room) {
@@ -148,16 +159,13 @@ public final class JvmOptions {
     }
     String limit =
         "this container or machine has only %d MiB of memory".formatted(memoryBytes / MIB);
-    if (wanted <= room) {
+    long fullBytes = role.fullHeapBytes();
+    if (wanted <= room
+        || (heap == null && room >= wanted / 4 && role.shrinkDefaults((double) room / wanted))) {
       heap = new ByteSize(room);
       return Optional.of(
-          "%s, so the heap is %d MiB, and not the %d that its budgets need if all are full at once"
-              .formatted(limit, room / MIB, role.fullHeapBytes() / MIB));
-    } else if (heap == null && room >= wanted / 4 && role.shrinkDefaults((double) room / wanted)) {
-      heap = new ByteSize(room);
-      return Optional.of(
-          "%s, so the heap is %d MiB and not %d, and buffers shrink with it"
-              .formatted(limit, room / MIB, wanted / MIB));
+          "%s, so the heap is %d MiB and not %d, and buffers shrink with it unless they are set"
+              .formatted(limit, room / MIB, fullBytes / MIB));
     } else if (wanted < memoryBytes) {
       heap = new ByteSize(wanted);
       return Optional.of(limit + ", which leaves too little beside the heap for a busy node");

@@ -52,6 +52,11 @@ public interface RoleOptions {
     return true;
   }
 
+  /** Fits its default budgets into the heap that it gets. Returns whether all can then be full. */
+  default boolean fitBudgets(long heapBytes) {
+    return true;
+  }
+
   /** Throws {@link io.skerry.runtime.StartupException} if a value cannot work. */
   default void validate() {}
 

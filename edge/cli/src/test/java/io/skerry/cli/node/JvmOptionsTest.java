@@ -48,7 +48,8 @@ class JvmOptionsTest {
     assertThat(jvm.fitTo(3840L << 20, gateway)).isEmpty();
     assertThat(jvm.fitTo(1536L << 20, gateway)).isPresent();
     assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xmx1024m");
-    assertThat(gateway.buffer.bytes()).isEqualTo(256 << 20);
+    assertThat(gateway.bufferBytes() >> 20).isEqualTo(85);
+    assertThat(gateway.nominalBufferBytes()).isEqualTo(256 << 20);
 
     var storage = new StorageOptions();
     storage.writeBuffer = new ByteSize(1L << 30);
@@ -67,10 +68,44 @@ class JvmOptionsTest {
     }
     assertThat(gateway.queryBytes(4L << 30)).isEqualTo(1 << 30);
 
-    // A smaller buffer would refuse requests that such a container has taken so far.
+    // A smaller container takes requests of the same size.
     assertThat(jvm.fitTo(2816L << 20, gateway).orElseThrow()).contains("3072");
     assertThat(jvm.forNode(gateway, Machine.OWN)).contains("-Xmx2048m");
-    assertThat(gateway.buffer.bytes()).isEqualTo(512 << 20);
+    assertThat(gateway.nominalBufferBytes()).isEqualTo(512 << 20);
+  }
+
+  @Test
+  void aGatewaysDefaultBudgetsFitAnyHeapThatItGets() {
+    for (long mib = 512; mib <= 8192; mib += 64) {
+      var jvm = new JvmOptions();
+      var gateway = new GatewayOptions();
+      long heap = mib << 20;
+      jvm.heap = new ByteSize(heap);
+      assertThat(jvm.fitTo(64L << 30, gateway)).isEmpty();
+      double budgets =
+          2.5 * gateway.bufferBytes()
+              + 1.25 * gateway.queryBytes(heap)
+              + 1.5 * gateway.bodyBudgetBytes(heap);
+      assertThat(heap - (long) budgets)
+          .as("left of %d MiB", mib)
+          .isGreaterThanOrEqualTo(Math.min(heap * 3 / 8, 768 << 20));
+    }
+  }
+
+  @Test
+  void sizesThatAreSetStayAndTheRestMakesRoom() {
+    var jvm = new JvmOptions();
+    jvm.heap = new ByteSize(2L << 30);
+    var gateway = new GatewayOptions();
+    gateway.queryMemory = new ByteSize(512 << 20);
+    assertThat(jvm.fitTo(64L << 30, gateway)).isEmpty();
+    assertThat(gateway.queryBytes(2L << 30)).isEqualTo(512 << 20);
+    assertThat(gateway.bufferBytes()).isLessThan(200 << 20);
+
+    gateway = new GatewayOptions();
+    gateway.buffer = new ByteSize(1 << 30);
+    assertThat(jvm.fitTo(64L << 30, gateway).orElseThrow()).contains("cannot hold all budgets");
+    assertThat(gateway.bufferBytes()).isEqualTo(1 << 30);
   }
 
   private static List<String> flags(RoleOptions role, Machine machine)
