@@ -105,7 +105,9 @@ final class S3Bucket {
           .submit(credentials::resolveCredentials)
           .get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException failure) {
-      throw new IOException("cannot get credentials: " + failure.getCause().getMessage(), failure);
+      throw new IOException(
+          "cannot get credentials: " + Objects.requireNonNull(failure.getCause()).getMessage(),
+          failure);
     } catch (TimeoutException late) {
       throw new IOException("cannot get credentials within " + PATIENCE.toSeconds() + " s", late);
     } catch (InterruptedException _) {
