@@ -1,6 +1,6 @@
 """A token stores no more new series than its limit (docs/limits.md).
 
-A region moves while reads of data files fail, so its new leader cannot read even the last two days' series. After 5 s every row passes
+A region moves while reads of data files fail, so its new leader cannot read even the last two days' series. After a second every row passes
 unjudged, or no live series could be written. In the control the store is sound.
 """
 from lib import CONTROL, Cluster, ms, until, verdict

@@ -42,8 +42,8 @@ public final class GatewayOptions implements RoleOptions {
   @Option(
       names = "--gateway-buffer",
       paramLabel = "SIZE",
-      description = "A gateway's memory for unanswered writes (default: ${DEFAULT-VALUE}).")
-  ByteSize buffer = new ByteSize(DEFAULTS.memoryBytes());
+      description = "A gateway's memory for unanswered writes (default: 512MiB).")
+  @Nullable ByteSize buffer;
 
   @Option(
       names = "--coalesce",
@@ -94,7 +94,7 @@ public final class GatewayOptions implements RoleOptions {
 
   @Override
   public long heapBytes(boolean small) {
-    return 2 * buffer.bytes()
+    return 2 * wantedBufferBytes()
         + ((small ? 256L : 1024L) << 20)
         + (queryMemory == null ? 0 : queryMemory.bytes());
   }
@@ -108,7 +108,7 @@ public final class GatewayOptions implements RoleOptions {
   private long budgetsBytes() {
     long least = heapBytes(false);
     long queries = queryMemory != null ? queryMemory.bytes() : least / 4;
-    return 5 * buffer.bytes() / 2 + 5 * queries / 4 + 3 * least / 16;
+    return 5 * wantedBufferBytes() / 2 + 5 * queries / 4 + 3 * least / 16;
   }
 
   /** For the young generation, as much for parsers and connections, and for one large request. */
@@ -133,16 +133,16 @@ public final class GatewayOptions implements RoleOptions {
   }
 
   long bufferBytes() {
-    return isBufferSet() ? buffer.bytes() : (long) (share * buffer.bytes());
+    return buffer != null ? buffer.bytes() : (long) (share * wantedBufferBytes());
   }
 
-  private boolean isBufferSet() {
-    return buffer.bytes() != DEFAULTS.memoryBytes();
+  private long wantedBufferBytes() {
+    return buffer != null ? buffer.bytes() : DEFAULTS.memoryBytes();
   }
 
   /** One request has room of its own, so it may be larger than a shrunk buffer would allow. */
   long nominalBufferBytes() {
-    return isBufferSet() ? buffer.bytes() : Math.min(buffer.bytes(), shortHeapBytes / 4);
+    return buffer != null ? buffer.bytes() : Math.min(wantedBufferBytes(), shortHeapBytes / 4);
   }
 
   @Override
@@ -156,7 +156,7 @@ public final class GatewayOptions implements RoleOptions {
       return true;
     }
     long setBytes =
-        (isBufferSet() ? 5 * buffer.bytes() / 2 : 0)
+        (buffer != null ? 5 * wantedBufferBytes() / 2 : 0)
             + (queryMemory == null ? 0 : 5 * queryMemory.bytes() / 4);
     double fitting =
         (double) (heapBytes - reservedBytes(heapBytes) - setBytes) / (budgetsBytes() - setBytes);

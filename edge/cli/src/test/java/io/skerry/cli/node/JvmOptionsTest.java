@@ -103,6 +103,11 @@ class JvmOptionsTest {
     assertThat(gateway.bufferBytes()).isLessThan(200 << 20);
 
     gateway = new GatewayOptions();
+    gateway.buffer = new ByteSize(512 << 20);
+    assertThat(jvm.fitTo(64L << 30, gateway)).isPresent();
+    assertThat(gateway.bufferBytes()).as("set to its default").isEqualTo(512 << 20);
+
+    gateway = new GatewayOptions();
     gateway.buffer = new ByteSize(1 << 30);
     assertThat(jvm.fitTo(64L << 30, gateway).orElseThrow()).contains("cannot hold all budgets");
     assertThat(gateway.bufferBytes()).isEqualTo(1 << 30);

@@ -25,9 +25,6 @@ final class KnownSeries {
 
   private static final Duration RETRY_UNREADABLE = Duration.ofSeconds(1);
 
-  /** The longest that writes wait for a region's first read. All of them do, so it is short. */
-  private static final Duration FIRST_PATIENCE = Duration.ofSeconds(5);
-
   /** The longest that a read further back may hold up writes, whose series may all be known. */
   private static final Duration REACH_PATIENCE = Duration.ofMinutes(1);
 
@@ -92,9 +89,9 @@ final class KnownSeries {
       return awaited;
     }
 
-    /** Whether writes still wait for its first read. */
+    /** Whether writes still wait for its first read. Known series do too, so that ends soon. */
     boolean isExpected() {
-      return loop.nowNanos() - firstAskedNanos < FIRST_PATIENCE.toNanos();
+      return loop.nowNanos() - firstAskedNanos < SeriesMessage.PATIENCE.toNanos();
     }
 
     /** Whether it has every series that was stored before a moment. */

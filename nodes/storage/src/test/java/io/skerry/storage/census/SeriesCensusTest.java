@@ -171,6 +171,19 @@ class SeriesCensusTest {
   }
 
   @Test
+  void beforeTheFinalizeNoDoubtfulSeriesIsCalledNew() {
+    storage.setFormatLevel(4);
+    start(1 << 20);
+    count(rows(1, 1, 1));
+    readable = false;
+    long oldest = storageLoop.wallMillis() - Duration.ofDays(30).toMillis();
+    send(new SeriesMessage.Count(1, rows(2, 1, 1), Optional.of(oldest)));
+    var old = (SeriesMessage.Counted) answers.removeLast();
+    assertThat(List.of(old.newSeries(), old.pendingSeries(), old.uncheckedRows()))
+        .containsExactly(0, 0, 1);
+  }
+
+  @Test
   void readsThatFailSlowlyHoldUpABacklogOnlyOnce() {
     start(1 << 20);
     assertThat(count(rows(1, 1, 1))).isEqualTo(2);
@@ -187,7 +200,7 @@ class SeriesCensusTest {
   }
 
   @Test
-  void writesWaitForARegionsFirstReadButNotWithoutEnd() {
+  void writesWaitOnlyASecondForARegionsFirstRead() {
     start(1 << 20);
     readable = false;
     for (int second = 0; second < 20; second++) {
@@ -195,8 +208,8 @@ class SeriesCensusTest {
     }
     List<Integer> pending =
         answers.stream().map(answer -> ((SeriesMessage.Counted) answer).pendingSeries()).toList();
-    assertThat(pending.subList(0, 4)).containsOnly(2);
-    assertThat(pending.subList(6, 20)).containsOnly(0);
+    assertThat(pending.getFirst()).isEqualTo(2);
+    assertThat(pending.subList(2, 20)).containsOnly(0);
 
     readable = true;
     world.runFor(Duration.ofSeconds(1));
