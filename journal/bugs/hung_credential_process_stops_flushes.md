@@ -10,8 +10,9 @@ Found by an independent test of the fix for [failed_credentials_not_counted](fai
 
 **Test.** `S3FaultsTest.credentialsThatNeverComeFailACallToo`, which fails without the fix.
 
-**Cost.** Each call to S3 hands over to a thread once. A process that hangs keeps its thread until it ends.
+**Cost.** Each call to S3 hands over to a thread once. A process that hangs keeps its thread until it ends. After four of those, every call fails and is counted, until one ends.
 
 **What failed.** The wait was at first the base of a call's deadline. `S3ProcessTest` shortens deadlines by making that base negative.
+The threads were at first unbounded. An independent test of the fix let every run hang, and each node then gained a process every 2 s.
 
 **Not changed.** A node or command that starts waits for its first credentials without a limit, since a person may be typing a code.

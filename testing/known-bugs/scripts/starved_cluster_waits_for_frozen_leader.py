@@ -16,6 +16,7 @@ for p in [*loops, *c.p.values()]:
 until(lambda: not write(), 15, .01)
 c.pause(c.regions()[0]['leader'])
 began = time.monotonic()
+time.sleep(.3)  # A write could overtake the signal.
 assert until(write)
 waited = time.monotonic() - began
 verdict(waited > 4, f'a write waited {waited:.1f} s')

@@ -7,8 +7,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -34,8 +35,16 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 /** Addresses and signs the requests to one bucket. The SDK's rules find its address, once. */
 final class S3Bucket {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final ExecutorService RESOLVERS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("s3-credentials").factory());
+
+  /** They are few, since each that hangs may keep a process. */
+  private final ThreadPoolExecutor resolvers =
+      new ThreadPoolExecutor(
+          4,
+          4,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("s3-credentials").factory());
 
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
   private final AwsCredentialsProvider credentials;
@@ -45,6 +54,7 @@ final class S3Bucket {
 
   S3Bucket(String name, S3Store.Service service, AwsCredentialsProvider credentials) {
     this.credentials = credentials;
+    resolvers.allowCoreThreadTimeOut(true);
     Endpoint endpoint = resolve(name, service);
     address =
         SdkHttpRequest.builder()
@@ -100,15 +110,16 @@ final class S3Bucket {
 
   /** The SDK waits for a credential process for ever, and ignores interrupts meanwhile. */
   private AwsCredentials currentCredentials() throws IOException {
+    Future<AwsCredentials> answer = resolvers.submit(credentials::resolveCredentials);
     try {
-      return RESOLVERS
-          .submit(credentials::resolveCredentials)
-          .get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+      return answer.get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException failure) {
       throw new IOException(
           "cannot get credentials: " + Objects.requireNonNull(failure.getCause()).getMessage(),
           failure);
     } catch (TimeoutException late) {
+      answer.cancel(false);
+      resolvers.purge();
       throw new IOException("cannot get credentials within " + PATIENCE.toSeconds() + " s", late);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,9 +129,28 @@ class S3FaultsTest {
     var never = new CompletableFuture<AwsBasicCredentials>();
     try (MockAws s3 = new MockAws(_ -> Reply.OK)) {
       var service = new S3Store.Service(s3.url(), "us-east-1", true);
-      ObjectStore store = new S3Store("s3://bucket", service, never::join, Duration.ofMillis(200));
-      var put = CompletableFuture.supplyAsync(() -> catchThrowable(() -> store.put("a/key", ABC)));
-      assertThat(put).succeedsWithin(Duration.ofSeconds(30)).isInstanceOf(IOException.class);
+      var asked = new AtomicInteger();
+      ObjectStore store =
+          new S3Store(
+              "s3://bucket",
+              service,
+              () -> {
+                asked.incrementAndGet();
+                return never.join();
+              },
+              Duration.ofMillis(200));
+      var puts =
+          Stream.generate(
+                  () ->
+                      CompletableFuture.supplyAsync(
+                          () -> catchThrowable(() -> store.put("a/key", ABC)),
+                          Thread::startVirtualThread))
+              .limit(20)
+              .toList();
+      for (var put : puts) {
+        assertThat(put).succeedsWithin(Duration.ofSeconds(60)).isInstanceOf(IOException.class);
+      }
+      assertThat(asked).hasValueBetween(1, 4);
     } finally {
       never.cancel(false);
     }
