@@ -42,9 +42,9 @@ We had also written that the claim's two cases leave the same bytes. They did on
 
 **Cost.** An entry of several appends takes about 40 more bytes, and 5 more for each append. A leader keeps a second copy of its topic's state. Neither was timed.
 
-**Two more tests that passed by luck.** The larger records failed two cases of `TrimTest`. Over 19 neighbouring sizes of entry, they had failed with 5 and 7 before the change, and with 3 and 18 after it.
-The first now has entries of 86 bytes for 100, so a round takes about as much of the journal as it did. The second had entries of 10 bytes, which the checksums now match, and has ones of 100 with four times the budget.
-So with very small entries, two topics may begin their first flushes together more often. We did not trace why.
+**Two cases of `TrimTest` failed** with the larger records. We first took that for luck and changed their entries' sizes, which was wrong and is undone. One showed [a bug](merge_gives_all_topics_turns.md).
+The other dropped the leader's requests to flush, and still checked the leader's disk. Replicas close their segments at different entries, and the leader's was full while its followers' were at 92%.
+It now checks every replica that is heard, and holds for all of 19 sizes of entry. It had failed for 5 of them before any change.
 
 ## What is left
 

@@ -51,7 +51,7 @@ class TrimTest {
 
   @Test
   void regionsThatBeganTogetherFlushInTurnsAndNoMoreOften() {
-    assertFlushInTurns(IntStream.range(0, 4).mapToObj(client::claim).toList());
+    assertFlushInTurns(IntStream.range(0, 4).mapToObj(client::claim).toList(), cluster.ids());
   }
 
   @Test
@@ -63,18 +63,18 @@ class TrimTest {
         .addFilter(
             (from, _, message) ->
                 !(from.equals(leader) && message instanceof LogMessage.FlushWanted));
-    assertFlushInTurns(leases);
+    assertFlushInTurns(leases, cluster.followers(0));
   }
 
   @Test
   void topicsDoNotBeginTheirFirstFlushesTogether() {
-    var topics = new LogCluster(1, 200, 4, LogSettings.tiny().withTopicBudgetBytes(2 << 20));
+    var topics = new LogCluster(1, 200, 4, LogSettings.tiny().withTopicBudgetBytes(512 << 10));
     topics.awaitReady();
     Client writer = new Client(topics, new History(topics.world), "s1");
     List<Client.Lease> leases = IntStream.range(0, 200).mapToObj(writer::claim).toList();
     Map<Integer, Integer> firstRounds = new HashMap<>();
     for (int round = 0; round < 200 && firstRounds.size() < 4; round++) {
-      writer.run(() -> leases.forEach(lease -> lease.append(100)));
+      writer.run(() -> leases.forEach(lease -> lease.append(10)));
       topics.world.runFor(Duration.ofMillis(200));
       for (Client.Lease lease : leases) {
         if (lease.flushRequests > 0) {
@@ -85,18 +85,19 @@ class TrimTest {
     assertThat(firstRounds.values()).hasSize(4).doesNotHaveDuplicates();
   }
 
-  private void assertFlushInTurns(List<Client.Lease> leases) {
+  /** Replicas close their segments at different entries, so each must be heard for its own disk. */
+  private void assertFlushInTurns(List<Client.Lease> leases, List<String> heard) {
     int rounds = 400;
     long flushes = 0;
     for (int round = 0; round < rounds; round++) {
-      client.run(() -> leases.forEach(lease -> lease.append(86)));
+      client.run(() -> leases.forEach(lease -> lease.append(100)));
       world.runFor(Duration.ofMillis(200));
       long before = flushes;
       flushes = leases.stream().mapToLong(lease -> lease.checkpoint.version()).sum();
       assertThat(flushes - before).as("flushes in round %d", round).isLessThanOrEqualTo(1);
-      assertThat(cluster.leaderStatus(0).pinnedBy()).isEmpty();
+      heard.forEach(id -> assertThat(cluster.status(id, 0).orElseThrow().pinnedBy()).isEmpty());
     }
-    long budgetsFilled = rounds * 4L * 86 / BUDGET;
+    long budgetsFilled = rounds * 4L * 100 / BUDGET;
     assertThat(flushes / 4).isBetween(budgetsFilled, 3 * budgetsFilled);
     long requests = leases.stream().mapToLong(lease -> lease.flushRequests).sum();
     assertThat(requests).as("one from each replica at most").isLessThanOrEqualTo(3 * flushes);

@@ -35,19 +35,25 @@ final class FlushRota {
   /** A topic's regions are looked over each time that this share of the budget has filled. */
   private static final double STEP = 0.005;
 
-  private record Waiting(RegionIndex region, long ageBytes) {}
+  /**
+   * The fullest topic's bytes from some file on.
+   *
+   * @param bytes without what merges have left behind. That comes in leaps, and so would the turns
+   * @param keptBytes with it, as the budget counts them
+   */
+  private record Age(long bytes, long keptBytes) {}
+
+  private record Waiting(RegionIndex region, Age age) {}
 
   private final long budgetBytes;
 
-  /** For each segment ahead of the horizon, the fullest topic's bytes from there on. */
-  private final Map<StoredFile, Long> ageBytes = new HashMap<>();
+  /** For each segment ahead of the horizon. */
+  private final Map<StoredFile, Age> ages = new HashMap<>();
 
-  /**
-   * For each topic, the step of {@link #oldestBytes} at which its regions were last looked over.
-   */
+  /** For each topic, the step of {@link #oldest} at which its regions were last looked over. */
   private final Map<Integer, Long> lookedAtSteps = new HashMap<>();
 
-  private long oldestBytes;
+  private Age oldest = new Age(0, 0);
 
   FlushRota(long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -58,44 +64,51 @@ final class FlushRota {
    * bytes in them.
    */
   long measure(List<StoredFile> files, Collection<TopicLog> topics) {
-    ageBytes.clear();
-    oldestBytes = 0;
+    ages.clear();
     int[] ids = topics.stream().mapToInt(TopicLog::topic).toArray();
     long[] bytes = new long[ids.length];
+    long[] keptBytes = new long[ids.length];
+    long most = 0;
+    long mostKept = 0;
     for (StoredFile file : files.reversed()) {
       for (int i = 0; i < ids.length; i++) {
-        bytes[i] += file.bytesOf(ids[i]);
-        oldestBytes = Math.max(oldestBytes, bytes[i]);
+        long share = file.bytesOf(ids[i]);
+        bytes[i] += file.mergedTopics.get(ids[i]) ? 0 : share;
+        keptBytes[i] += share;
+        most = Math.max(most, bytes[i]);
+        mostKept = Math.max(mostKept, keptBytes[i]);
       }
-      ageBytes.put(file, oldestBytes);
+      ages.put(file, new Age(most, mostKept));
     }
-    return oldestBytes;
+    oldest = new Age(most, mostKept);
+    return mostKept;
   }
 
   /** The topic's regions whose turn has come. */
   List<Integer> takeTurns(TopicLog log) {
     double phase = log.topic() * GOLDEN_RATIO % 1;
     double round = ROUND + phase * STAGGER;
-    long step = (long) (oldestBytes / (STEP * budgetBytes) + phase);
-    if (oldestBytes < (DUE - round) * budgetBytes
+    long step = (long) (oldest.keptBytes / (STEP * budgetBytes) + phase);
+    if (oldest.keptBytes < (DUE - round) * budgetBytes
         || Objects.equals(lookedAtSteps.put(log.topic(), step), step)) {
       return List.of();
     }
     List<Waiting> queue = new ArrayList<>();
     int unflushed = 0;
     for (RegionIndex region : log.unsortedRegions()) {
-      StoredFile oldest = region.oldestFile();
-      unflushed += oldest == null ? 0 : 1;
-      Long age = oldest == null || region.hadTurn() ? null : ageBytes.get(oldest);
+      StoredFile first = region.oldestFile();
+      unflushed += first == null ? 0 : 1;
+      Age age = first == null || region.hadTurn() ? null : ages.get(first);
       if (age != null) {
         queue.add(new Waiting(region, age));
       }
     }
-    queue.sort(Comparator.comparingLong(Waiting::ageBytes).reversed());
+    queue.sort(Comparator.comparingLong((Waiting waiting) -> waiting.age.keptBytes).reversed());
     double turnBytes = round * budgetBytes / unflushed;
     int turns = 0;
     for (int ahead = 0; ahead < queue.size(); ahead++) {
-      double bytesLeft = DUE * budgetBytes - queue.get(ahead).ageBytes;
+      Age age = queue.get(ahead).age;
+      double bytesLeft = age.keptBytes < DUE * budgetBytes ? DUE * budgetBytes - age.bytes : 0;
       int laterTurns = (int) Math.max(0, Math.ceil(bytesLeft / turnBytes));
       turns = Math.max(turns, ahead + 1 - laterTurns);
     }

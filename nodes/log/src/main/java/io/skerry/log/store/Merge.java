@@ -90,6 +90,7 @@ final class Merge {
       Invariant.check(
           placed.run().first() + placed.run().count() - 1 >= run.parts.getLast().last(),
           "a merged run reaches as far as its parts");
+      run.parts.forEach(part -> part.data.mergedTopics.set(placed.run().topic()));
       run.region().replace(run.parts, placed, file);
       file.charge(placed.run().topic(), placed.bytes());
     }

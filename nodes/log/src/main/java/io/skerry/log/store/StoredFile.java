@@ -1,6 +1,7 @@
 package io.skerry.log.store;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Optional;
@@ -40,6 +41,9 @@ final class StoredFile {
 
   /** The live extents whose entries or slots are here. */
   final LiveExtents extents = new LiveExtents();
+
+  /** The topics whose entries a {@link Merge} has taken to another file. */
+  final BitSet mergedTopics = new BitSet();
 
   long size;
 
