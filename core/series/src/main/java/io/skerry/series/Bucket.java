@@ -20,7 +20,53 @@ public record Bucket(
     double sum,
     double min,
     double max,
-    double falls) {
+    double falls,
+    RollupMark.Readers readers) {
+  public Bucket(
+      long resolutionMillis,
+      long firstNanos,
+      long lastNanos,
+      long count,
+      double first,
+      byte lastKind,
+      long lastBits,
+      double sum,
+      double min,
+      double max,
+      double falls) {
+    this(
+        resolutionMillis,
+        firstNanos,
+        lastNanos,
+        count,
+        first,
+        lastKind,
+        lastBits,
+        sum,
+        min,
+        max,
+        falls,
+        RollupMark.Readers.ALL);
+  }
+
+  public Bucket onlyFor(RollupMark.Readers some) {
+    return some == readers
+        ? this
+        : new Bucket(
+            resolutionMillis,
+            firstNanos,
+            lastNanos,
+            count,
+            first,
+            lastKind,
+            lastBits,
+            sum,
+            min,
+            max,
+            falls,
+            some);
+  }
+
   public static Bucket ofPoint(long resolutionMillis, long nanos, byte kind, long bits) {
     double value = Points.number(kind, bits);
     return new Bucket(resolutionMillis, nanos, nanos, 1, value, kind, bits, value, value, value, 0);

@@ -32,7 +32,9 @@ public record RollupMark(long resolutionMillis, Readers readers, Column column) 
     }
 
     public boolean include(Selection.Use use) {
-      return this == ALL || (this == OF_COUNTERS) == use.isOfCounters();
+      return this == ALL
+          || use == Selection.Use.RESTORE
+          || (this == OF_COUNTERS) == use.isOfCounters();
     }
   }
 

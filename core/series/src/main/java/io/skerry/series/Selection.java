@@ -59,7 +59,9 @@ public record Selection(
     SUMS,
     MINIMA,
     MAXIMA,
-    /** It copies a backup, and gets every field of each bucket that a delete would take. */
+    /**
+     * It copies a backup, and gets each piece of rollups that a delete would take, for all readers.
+     */
     RESTORE;
 
     public boolean isOfCounters() {

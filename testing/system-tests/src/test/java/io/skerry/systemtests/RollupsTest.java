@@ -24,6 +24,7 @@ class RollupsTest {
           "sum_over_time(m_kwh[12h])",
           "min_over_time(m_kwh[2h])",
           "count_over_time(m_kwh[1h])",
+          "increase(m_paired[1h])",
           "m_kwh");
 
   private final long end = System.currentTimeMillis() / 1_000 / HOUR * HOUR;
@@ -40,11 +41,20 @@ class RollupsTest {
           lines.append(line(meter, minute % 100, start + 60 * minute));
         }
       }
+      for (long minute = 1; minute <= 180; minute++) {
+        // The second replica's clock is over three scrapes ahead, and it fills a gap.
+        String pair = "m,meter=pair,replica=%s paired=%d %d000000000\n";
+        lines.append(
+            minute / 10 == 9 ? "" : pair.formatted("a", 1000 + minute, start + 60 * minute));
+        lines.append(pair.formatted("b", 997 + minute, start + 60 * minute + 5));
+      }
       assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
 
       List<JsonNode> raw = answers(cluster);
 
       String url = "--url=" + cluster.url();
+      String backups = dir.resolve("backups").toString();
+      Programs.run(Programs.skerry(), "backup", "--to", backups, url);
       JsonNode preview =
           cluster
               .client()
@@ -76,7 +86,11 @@ class RollupsTest {
       assertThatThrownBy(
               () -> cluster.client().post("/admin/retention?period=2h&match=x&rollup=1h:1h"))
           .hasMessageContaining("kept longer");
+      cluster
+          .client()
+          .post("/admin/retention?period=2h&match=m_paired&rollup=1h:7y&grace=1s&confirm=true");
       Await.until("the rollups", () -> shown(cluster, "m_kwh") < 3 * 3 * 60);
+      Await.until("the pair's rollups", () -> shown(cluster, "m_paired") < 10);
 
       assertThat(shown(cluster, "m_v")).isEqualTo(3 * 12 * 60);
       assertThat(answers(cluster)).isEqualTo(raw);
@@ -102,8 +116,10 @@ class RollupsTest {
                       .post("/api/v1/admin/tsdb/delete_series?match=%7Bmeter='0',replica!='a'%7D"))
           .hasMessageContaining("no one replica");
 
-      String backups = dir.resolve("backups").toString();
       Programs.run(Programs.skerry(), "backup", "--to", backups, url);
+      Programs.run(Programs.skerry(), "delete", "--match=m_paired", "--yes", url);
+      Programs.run(Programs.skerry(), "restore", "--from", backups, "--match=m_paired", url);
+      assertThat(answers(cluster)).isEqualTo(raw);
       // All, then the middle of one bucket, and then the border of the two resolutions.
       for (long[] gone :
           new long[][] {{0, 12 * HOUR}, {HOUR + 600, HOUR + 1200}, {4 * HOUR + 7, 11 * HOUR}}) {
@@ -122,6 +138,18 @@ class RollupsTest {
                   Programs.run(
                       Programs.skerry(), "restore", "--from", backups, "--match=m_kwh", url))
           .hasMessageContaining("select only what is gone");
+      String[] cut = {"--start=" + (start + HOUR + 600), "--end=" + (start + HOUR + 1200)};
+      Programs.run(Programs.skerry(), "delete", "--match=m_kwh", cut[0], cut[1], "--yes", url);
+      Programs.run(
+          Programs.skerry(),
+          "restore",
+          "--from",
+          backups,
+          "--backup=1",
+          "--match=m_kwh",
+          cut[0],
+          cut[1],
+          url);
       cluster.client().post("/admin/flush");
       assertThat(answers(cluster)).isEqualTo(raw);
 

@@ -48,6 +48,12 @@ class TokenSightTest {
   }
 
   @Test
+  void aWriterCannotWriteToRolledUpTimesAsARestoreDoes() throws Exception {
+    assertThat(post(WRITER, null, "/api/v1/import", "").statusCode()).isEqualTo(204);
+    assertThat(post(WRITER, null, "/api/v1/import/restore", "").statusCode()).isEqualTo(403);
+  }
+
+  @Test
   void showDatabasesCannotBeMadeToTellOfSeries() throws IOException {
     String show = "/query?q=SHOW+DATABASES&db=any&epoch=ms&";
     assertThat(as(WRITER).get(show).toString()).contains("databases");

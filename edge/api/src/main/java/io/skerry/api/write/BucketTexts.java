@@ -29,7 +29,7 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
   private static final long SPAN_NANOS_MAX = Duration.ofDays(2).toNanos();
 
   public static String textOf(Bucket bucket) {
-    return Stream.<Number>of(
+    return Stream.<Object>of(
             bucket.resolutionMillis(),
             bucket.firstNanos(),
             bucket.count(),
@@ -39,15 +39,16 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
             bucket.sum(),
             bucket.min(),
             bucket.max(),
-            bucket.falls())
-        .map(Number::toString)
+            bucket.falls(),
+            bucket.readers())
+        .map(Object::toString)
         .collect(Collectors.joining(" "));
   }
 
   private static @Nullable Bucket parse(Slice text, long lastNanos) {
-    String[] words = new String(text.toArray(), UTF_8).split(" ", 10);
+    String[] words = new String(text.toArray(), UTF_8).split(" ", 11);
     try {
-      return words.length < 10
+      return words.length < 11
           ? null
           : new Bucket(
               Long.parseLong(words[0]),
@@ -60,8 +61,9 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
               Double.parseDouble(words[6]),
               Double.parseDouble(words[7]),
               Double.parseDouble(words[8]),
-              Double.parseDouble(words[9]));
-    } catch (NumberFormatException malformed) {
+              Double.parseDouble(words[9]),
+              RollupMark.Readers.valueOf(words[10]));
+    } catch (IllegalArgumentException malformed) {
       return null;
     }
   }
@@ -71,8 +73,9 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
   public List<Row> of(String metric, Slice key, long nanos, Slice text) {
     Bucket bucket = parse(text, nanos);
     if (bucket == null
-        || bucket.count() < 2
-        || bucket.firstNanos() >= nanos
+        || bucket.count() < 1
+        || bucket.firstNanos() > nanos
+        || (bucket.count() == 1) != (bucket.firstNanos() == nanos)
         || bucket.firstNanos() < nanos - SPAN_NANOS_MAX) {
       return List.of();
     }
@@ -83,7 +86,7 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
     List<Row> rows = new ArrayList<>();
     bucket.forEachField(
         (column, atNanos, kind, bits) -> {
-          var mark = new RollupMark(bucket.resolutionMillis(), RollupMark.Readers.ALL, column);
+          var mark = new RollupMark(bucket.resolutionMillis(), bucket.readers(), column);
           rows.add(new Row(Slice.of(mark.after(series)), atNanos, encode(kind, bits)));
         });
     return rows;

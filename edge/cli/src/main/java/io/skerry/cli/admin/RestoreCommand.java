@@ -15,6 +15,7 @@ import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.StoreCheck;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.RolledUpTimes;
+import io.skerry.series.retention.Rollup;
 import io.skerry.storage.backup.BackupScan;
 import io.skerry.storage.backup.Catalog;
 import io.skerry.storage.backup.Copier;
@@ -126,22 +127,20 @@ public final class RestoreCommand extends AdminCommand {
           PointRestore.onReplicas(selections, scan.backup().settings(), settings);
       erasures.learn(scan.erasures(), client, s3, receiver);
       int level = new LevelStore(receiver).level();
+      List<Selection> whole = inWholeBuckets(copies, new RolledUpTimes(settings));
       boolean withBuckets =
           ClusterSpec.load(receiver)
                   .map(ClusterSpec::id)
                   .orElse("")
                   .equals(scan.backup().cluster().id())
-              && opensRolledUpTimes(client, admin, copies, settings, level);
+              && opensRolledUpTimes(client, admin, whole, settings, level);
       var rolledUp = new RolledUpTimes(scan.backup().settings());
       if (!withBuckets && selections.stream().anyMatch(each -> !rolledUp.within(each).isEmpty())) {
         System.err.println("Warning: in the backup, " + rolledUp.warningForPoints());
       }
       String path = withBuckets ? BucketTexts.PATH : "/api/v1/import";
       Importer importer = new Importer(client, gateway() + path + "?precision=ns");
-      List<Selection> read =
-          copies.stream()
-              .map(each -> withBuckets ? each.withUse(Selection.Use.RESTORE) : each)
-              .toList();
+      List<Selection> read = withBuckets ? whole : copies;
       long series;
       try {
         series =
@@ -193,17 +192,18 @@ public final class RestoreCommand extends AdminCommand {
     } else if (asked.stream().anyMatch(Selection::namesReplica)) {
       return staysClosed("a selector names a replica");
     }
-    Instant end =
-        Instant.EPOCH.plusNanos(Math.min(untilNanos.getAsLong() - 1, asked.getFirst().maxNanos()));
-    StringJoiner form = new StringJoiner("&");
-    points.matches.forEach(selector -> ClusterClient.addParameter(form, "match[]", selector));
-    ClusterClient.addParameter(form, "start", points.start.isEmpty() ? null : points.start);
-    ClusterClient.addParameter(form, "end", end.toString());
-    ClusterClient.addParameter(form, "precision", "ns");
+    long endNanos = Math.min(untilNanos.getAsLong() - 1, asked.getFirst().maxNanos());
+    String from =
+        points.start.isEmpty()
+            ? ""
+            : "from " + Instant.EPOCH.plusNanos(asked.getFirst().minNanos()) + " ";
+    Instant end = Instant.EPOCH.plusNanos(endNanos);
     try {
-      return client.post(admin + "/deletes/dry-run", form.toString()).path("points").asLong() == 0
+      return isEmpty(client, admin, asked.getFirst().minNanos(), endNanos)
           || staysClosed(
-              "the cluster has some of these points up to "
+              "the cluster has some of these points "
+                  + from
+                  + "up to "
                   + end
                   + "; select only what is gone, or delete the rest first");
     } catch (ClusterClient.Refused refusal) {
@@ -212,6 +212,36 @@ public final class RestoreCommand extends AdminCommand {
       }
       return staysClosed("they need an admin token");
     }
+  }
+
+  /** A delete takes the whole of a bucket that it cuts, of which the backup may have raw points. */
+  private static List<Selection> inWholeBuckets(List<Selection> asked, RolledUpTimes rolledUp) {
+    Selection range = asked.getFirst();
+    long minNanos = range.minNanos();
+    long maxNanos = range.maxNanos();
+    for (var reach : asked.stream().flatMap(each -> rolledUp.within(each).stream()).toList()) {
+      minNanos = Math.min(minNanos, Rollup.bucketStart(range.minNanos(), reach.resolutionMillis()));
+      long last = Rollup.bucketEnd(range.maxNanos(), reach.resolutionMillis());
+      maxNanos = last < reach.untilNanos() ? Math.max(maxNanos, last) : maxNanos;
+    }
+    List<Selection> whole = new ArrayList<>();
+    for (Selection each : asked) {
+      whole.add(
+          new Selection(each.matchers(), minNanos, maxNanos, each.need(), Selection.Use.RESTORE));
+    }
+    return whole;
+  }
+
+  private boolean isEmpty(ClusterClient client, String admin, long minNanos, long maxNanos)
+      throws IOException {
+    StringJoiner form = new StringJoiner("&");
+    points.matches.forEach(selector -> ClusterClient.addParameter(form, "match[]", selector));
+    if (minNanos > Long.MIN_VALUE) {
+      ClusterClient.addParameter(form, "start", Instant.EPOCH.plusNanos(minNanos).toString());
+    }
+    ClusterClient.addParameter(form, "end", Instant.EPOCH.plusNanos(maxNanos).toString());
+    ClusterClient.addParameter(form, "precision", "ns");
+    return client.post(admin + "/deletes/dry-run", form.toString()).path("points").asLong() == 0;
   }
 
   private static boolean staysClosed(String reason) {

@@ -55,7 +55,7 @@ final class StoredRollups {
       case POINTS, REMOVAL, REMOTE_READ, REMOTE_COUNTERS, INSTANTS, TRENDS ->
           EnumSet.of(Column.LAST);
       case COUNTERS -> EnumSet.of(Column.LAST, Column.FALLS);
-      case RESTORE -> EnumSet.range(Column.LAST, Column.FALLS);
+      case RESTORE -> EnumSet.allOf(Column.class);
       case SUMS -> EnumSet.of(Column.SUM);
       case MINIMA -> EnumSet.of(Column.MIN);
       case MAXIMA -> EnumSet.of(Column.MAX);
@@ -121,7 +121,7 @@ final class StoredRollups {
       Bucket piece =
           Bucket.ofPoint(mark.resolutionMillis(), points.nanos(), points.kind(), points.bits());
       points.advance();
-      return piece;
+      return piece.onlyFor(mark.readers());
     };
   }
 
@@ -137,6 +137,7 @@ final class StoredRollups {
     /** 0.7.0 joined finer buckets that did not nest, so a summary may begin so much too early. */
     private final long slackNanos;
 
+    private final RollupMark.Readers readers;
     private final PointWalk counts;
     private final PointWalk firsts;
     private final @Nullable PointWalk last;
@@ -147,6 +148,7 @@ final class StoredRollups {
 
     Summaries(RollupMark ofCounts, long fromNanos, long toNanos) {
       resolutionMillis = ofCounts.resolutionMillis();
+      readers = ofCounts.readers();
       slackNanos = TimeUnit.MILLISECONDS.toNanos(resolutionMillis);
       Function<Column, PointWalk> open =
           column ->
@@ -199,7 +201,8 @@ final class StoredRollups {
               valueOf(sum),
               valueOf(min),
               valueOf(max),
-              valueOf(falls));
+              valueOf(falls),
+              readers);
         }
       }
       return null;

@@ -1,0 +1,44 @@
+package io.skerry.api.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.ingest.BucketRows;
+import io.skerry.series.retention.RolledUpTimes;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BucketTextsTest {
+  @Test
+  void aBucketAtAnOpenTimeBecomesItsLastPoint() {
+    assertThat(rowsOf("1000 5 2 1 0 0 1 0 1 0 ALL"))
+        .extracting(BucketRows.Row::nanos)
+        .containsExactly(9L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "1000 5 2 1 0 0 1 0 1 0",
+        "1000 5 2 1 0 0 1 0 1 0 ALL more",
+        "1000 5 2 x 0 0 1 0 1 0 ALL",
+        "1000 5 0 1 0 0 1 0 1 0 ALL",
+        "1000 5 1 1 0 0 1 0 1 0 ALL",
+        "1000 9 2 1 0 0 1 0 1 0 ALL",
+        "1000 10 2 1 0 0 1 0 1 0 ALL",
+        "1000 -9223372036854775808 2 1 0 0 1 0 1 0 ALL"
+      })
+  void aMalformedBucketGivesNoRows(String text) {
+    assertThat(rowsOf(text)).isEmpty();
+  }
+
+  private static List<BucketRows.Row> rowsOf(String text) {
+    return new BucketTexts(new RolledUpTimes(ClusterSettings.NONE))
+        .of("m", Slice.EMPTY, 9, Slice.of(text.getBytes(UTF_8)));
+  }
+}
