@@ -7,10 +7,10 @@ Found by an independent test. After a delete of a series that had only rollups l
 **Fix.** The command first asks for a delete's dry run over the rolled-up times of its selection. If nothing is left there, no bucket can overlap another or hide a point. It then writes to `/api/v1/import/restore`, which needs an admin token and level 5, and takes those times.
 Each bucket travels as one text, since the importer cuts lines anywhere, and the gateway stores it as the seven points that a rollup writes.
 
-**Cost.** One count before such a restore. Raw points that come back are not rolled up until their next resolution is due, or the rules change. A pair's buckets come back as readers of gauges saw them, as its raw points do.
+**Cost.** One count before such a restore. Raw points that come back are not rolled up until their next resolution is due, or the rules change.
 
 **Dropped on paper.** Letting each bucket's last point pass would have satisfied the script, with a sum of 3,300 for 180,300. Letting reads pass over a bucket within another would acknowledge a restore that undoes no overwrite.
 
-**Test.** `RollupsTest.dashboardsOutliveTheRawPoints` deletes and restores everything, the middle of a bucket, and a range across two resolutions. It compares six queries each time.
+**Test.** `RollupsTest.dashboardsOutliveTheRawPoints` deletes and restores everything, the middle of a bucket, and a range across two resolutions. It compares seven queries each time. `BucketTextsTest` and `TokenSightTest` cover malformed buckets and a writer's token.
 
 **What is left** (`restore_match_refused_beside_rollups`). One point that is left keeps all the selection's rolled-up times closed, and the command says so. Judging each series and bucket apart has not been tried.
