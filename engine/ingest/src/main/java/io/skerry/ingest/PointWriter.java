@@ -53,13 +53,8 @@ final class PointWriter {
   /**
    * The key of a series' own labels, without its metric name, and the request's. It takes whatever
    * an export can hold, where the labels of the first request are among the series' own and a name
-   * may have grown by {@code exported_}.
+   * may have grown by {@code exported_}. A replica's mark takes the place of {@code replicaLabel}.
    */
-  Slice key(Map<String, String> own) throws Flaw {
-    return key(own, "");
-  }
-
-  /** The same, with a replica's mark in place of one label. */
   Slice key(Map<String, String> own, String replicaLabel) throws Flaw {
     for (Map.Entry<String, String> label : own.entrySet()) {
       if (label.getKey().isEmpty() || label.getKey().equals("__name__")) {

@@ -138,7 +138,7 @@ final class ExportEndpoint {
       Request request, ReadTask task, SeriesStreamReader.Listener listener, JsonResponse out)
       throws IOException {
     var reader = new SeriesStreamReader(listener);
-    request.streamAsItIs(
+    request.stream(
         task,
         chunk -> {
           for (var in = new ByteReader(chunk); in.hasRemaining(); ) {

@@ -267,14 +267,10 @@ final class Request implements AutoCloseable {
 
   /**
    * Runs a task on the storage nodes. It returns only if every region was read. Once a handler has
-   * stopped one task, no other may follow.
+   * stopped one task, no other may follow. The task's conditions must already say whether they are
+   * on the replica.
    */
   void stream(ReadTask task, ChunkHandler handler) throws IOException {
-    streamAsItIs(replicas.translate(task), handler);
-  }
-
-  /** The same, for a task whose conditions already say whether they are on the replica. */
-  void streamAsItIs(ReadTask task, ChunkHandler handler) throws IOException {
     if (task instanceof ReadTask.StreamPoints && mayMeetRollups(task.filters())) {
       warnInHeader.accept(rolledUp.warningForPoints());
     }
