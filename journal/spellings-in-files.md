@@ -23,6 +23,7 @@ A metric's directory in a file ends with runs of spellings, usually one, of two 
 
 `Spellings` decides nothing any more, but for level 4. It knows which names are *in doubt*, since lines of one db have given them in two ways. Other names need no look-up.
 It lists the region's names and each db's measurements, and either list can clear a name. What does not fit stays in doubt, so being full makes it ask more, and never makes it wrong.
+It also notes [8 bits of each key of a later spelling](bugs/name_in_doubt_slows_listings.md), and other keys need no look-up.
 
 A buffer stores rows as they were sent. `Naming` decides the streams in doubt, in log order, off the loop. It asks the buffers, then the recent files, and then those that volumes point to. A series that goes on is found in the newest file.
 A read decides only the series that it selects, and keeps nothing. A flush decides all.

@@ -11,6 +11,6 @@ Found by an independent test of deletes. 0.7.0 has it too. `_measurement="meter"
 **Still open.**
 
 - Before the finalize a node may not know the question. The script is `influx_delete_before_finalize_misses_grace`.
-- A field that is left only in a backup escapes, since the cluster has nothing to look at. Erasing it unseen could take another measurement's points. The audit could record the ambiguous selectors, and a restore stop where they match. That was not tried. The script is `influx_erasure_misses_backed_up_fields`.
+- A field that is left only in a backup escapes, since the cluster has nothing to look at. Erasing it unseen could take another measurement's points. The audit could record the ambiguous selectors, and a restore stop where they match. Or the delete could also take the ambiguous series that files record as of its measurement. But volumes record no spellings, nor do files of 0.7.0. Neither was built. The script is `influx_erasure_misses_backed_up_fields`.
 
-**Test.** `RemovalScopeTest.expiredPointsMakeADeleteAmbiguousToo`.
+**Test.** `RemovalScopeTest.expiredPointsMakeADeleteAmbiguousToo`, which failed without the fix.

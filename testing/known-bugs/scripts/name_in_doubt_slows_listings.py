@@ -1,7 +1,7 @@
 """No one request or sender stops the others (P8).
 
-A db has 10,000 hosts with 40 fields. ONE line of that db spells those names in the other way, and clashes with no series.
-Each listing of metric names, as Grafana sends it, then looks up all 400,000 series. --control leaves that line out.
+A db has 10,000 hosts with 40 fields. 2,000 other hosts of that db spell those names in the other way, and clash with no series.
+Each listing of metric names, as Grafana sends it, then looks up all 400,000 series. --control leaves those hosts out.
 """
 import time
 from lib import CONTROL, Cluster, ms, req, until, verdict
@@ -32,7 +32,7 @@ scrape(0)
 usual = min(listing() for _ in range(5))
 assert c.post('/admin/flush')[0] == 200
 if not CONTROL:
-    write(['cpu_usage ' + ','.join(f'f{f}=1' for f in range(FIELDS)) + f' {at}'])
+    write([f'cpu_usage,host=other{h} ' + ','.join(f'f{f}=1' for f in range(FIELDS)) + f' {at}' for h in range(2000)])
 # A flush soon decides all names, so only the first listing after a scrape is sure to be slow.
 firsts = []
 for n in 1, 2, 3:

@@ -1,7 +1,7 @@
 """Reads of buffers and cached files go on while the store is down (R15).
 
-A db once sent one line that spells its own name in the other way, and clashes with no series. The region has moved, and its rule works from the cache.
-In an outage of the store a meter reports that was silent for a week, and the rule fails, since it wants that old file. --control leaves out that line.
+2,000 sites of a db once spelled its own name in the other way, and clash with no series. The region has moved, and its rule works from the cache.
+In an outage of the store a meter reports that was silent for a week, and the rule fails, since it wants that old file. --control leaves out those sites.
 """
 import time
 from lib import CONTROL, Cluster, ms, until, verdict
@@ -16,7 +16,7 @@ def write(lines):
 
 for days in (10, 9, 8, 0):
     if not days and not CONTROL:
-        write(f'grid power_max=2 {ms()}')
+        write('\n'.join(f'grid,site=other{n} power_max=2 {ms()}' for n in range(2000)))
     write('\n'.join(f'grid_power,site=m{n} max=1 {ms() - days * 86_400_000}' for n in range(1000 if days else 999)))
     assert c.post('/admin/flush')[0] == 200
 time.sleep(15)

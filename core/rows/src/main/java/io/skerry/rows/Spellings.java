@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * say whose it is under each key. Every other name is stored without that look.
  *
  * <p>Either of two lists can clear a name: that of the region's names with their spellings, and
- * that of each db's measurements. What does not fit stays in doubt, so the bounds cost only time.
+ * that of each db's measurements. What does not fit stays in doubt, so the bounds cost only time. A
+ * name's first spelling is also clear under each key that no {@linkplain #isRival rival} has had.
  * It sees schemas in the order of the log. Any thread may call it.
  */
 public final class Spellings {
@@ -38,7 +39,7 @@ public final class Spellings {
    * @param ofLevel4 the first spellings at level 4, when every other one was renamed
    * @param names the first spellings since
    * @param contested the names that have had another, and the names and measurements of what has
-   *     come renamed
+   *     come renamed, and the {@linkplain #groupOf groups} of the rivals' keys
    */
   private record Parts(
       FirstSpellings ofLevel4,
@@ -166,6 +167,33 @@ public final class Spellings {
       saved = null;
       changes++;
     }
+  }
+
+  /** Whether a {@linkplain #note noted} schema may not be the first spelling of all its names. */
+  public synchronized boolean isRival(SpelledNames names) {
+    boolean rival = names.cameRenamed();
+    for (int field = names.next(0); field >= 0 && !rival; field = names.next(field + 1)) {
+      Integer early = parts.ofLevel4.get(names.hashOf(field));
+      Integer first = early != null ? early : parts.names.get(names.hashOf(field));
+      rival = first == null || first != names.measurementLength();
+    }
+    return rival && !parts.areOfLevel4();
+  }
+
+  /** Takes in the key of a {@linkplain #isRival rival}'s row. */
+  public synchronized void noteRival(SpelledNames names, Slice key) {
+    add(parts.contested, groupOf(key), names);
+  }
+
+  public synchronized boolean mayHaveRival(Slice key) {
+    return parts.contested.get(groupOf(key)) != null;
+  }
+
+  /** As few bits of a key as of its {@linkplain #dbOf db}, which do not follow from its region. */
+  private static long groupOf(Slice key) {
+    Slice series = ReplicaMarks.seriesOf(key);
+    long hash = Partitioner.hash(series.array(), series.offset(), series.length());
+    return (hash * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - Byte.SIZE);
   }
 
   public synchronized boolean mayHaveDoubts() {

@@ -190,6 +190,23 @@ final class StoredSpellingsTest {
   }
 
   @Test
+  void aSecondSpellingPutsOnlyItsOwnKeysInDoubt() throws IOException {
+    write(LONG, "old");
+    restart();
+    write(SHORT, "stray");
+    restart();
+    fixtures.objects.delete(files.getFirst().name());
+    store = start();
+    for (String site : List.of("old", "new", "stray")) {
+      write(LONG, key(site), Long.MAX_VALUE / 2, 1);
+    }
+    assertThat(stored(CLASHING.from(Long.MAX_VALUE / 2)))
+        .containsExactlyInAnyOrder("a_b_c old", "a_b_c new", "a_b_c::a_b stray");
+    freeze();
+    store.decideNames(files, Volumes.NONE, frozen, erasures(), _ -> false);
+  }
+
+  @Test
   void aDeleteOfOneSpellingSparesAnother() throws IOException {
     write(LONG, "meant");
     write(SHORT, "other");

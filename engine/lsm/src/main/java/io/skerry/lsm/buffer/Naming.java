@@ -146,7 +146,7 @@ final class Naming {
       }
       guard.admitKeys(1);
       Slice key = contents.keyOf(stream);
-      if (!spelled.dbs().get(Spellings.dbOf(key))) {
+      if (!spelled.dbs().get(Spellings.dbOf(key)) || !spellings.mayHaveRival(key)) {
         return true;
       }
       SpelledNames names = spelled.names();

@@ -37,6 +37,8 @@ final class OwnSchemas {
   private final Int2IntHashMap variantsCharged = new Int2IntHashMap(0);
   private @Nullable Spelled[] spelled = {};
 
+  private final BitSet rivals = new BitSet();
+
   private boolean anyInDoubt;
   private long otherBytes;
 
@@ -70,7 +72,8 @@ final class OwnSchemas {
     if (known == null) {
       return own;
     }
-    int db = dbOf(key);
+    Slice labels = texts.text(key, new ByteWriter());
+    int db = Spellings.dbOf(labels);
     int entry = own * Spellings.DBS + db;
     if (changesSeen.get(entry) != spellings.changes()) {
       if (!isFirst) {
@@ -79,6 +82,10 @@ final class OwnSchemas {
       otherBytes += changesSeen.put(entry, spellings.changes()) == NONE ? ENTRY_BYTES : 0;
       known = known.doubting(spellings.inDoubt(known.names(), db), db);
       spelled[own] = known;
+      rivals.set(own, spellings.isRival(known.names()));
+    }
+    if (rivals.get(own)) {
+      spellings.noteRival(known.names(), labels);
     }
     if (known.dbs().get(db)) {
       anyInDoubt = true;
