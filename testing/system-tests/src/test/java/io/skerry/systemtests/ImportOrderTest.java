@@ -84,7 +84,7 @@ class ImportOrderTest {
           .hasSize(5)
           .filteredOn(line -> line.contains("a_b_c::a"))
           .hasSize(2)
-          .noneMatch(line -> line.contains("corrected"));
+          .noneMatch(line -> line.contains("corrected") || line.contains("spelling"));
     }
   }
 

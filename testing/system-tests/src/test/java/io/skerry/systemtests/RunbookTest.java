@@ -164,7 +164,7 @@ class RunbookTest {
               line -> assertThat(line).contains("\"x_y_z\"", "\"spelling\":\"x_y\""),
               line -> assertThat(line).contains("\"x_y_z::x\"", "\"spelling\":\"x\""));
       assertThat(Programs.run(export))
-          .contains(Files.readString(held).lines().toList())
+          .contains(Files.readString(held).replace(",\"spelling\":\"x\"", "").lines().toList())
           .contains("[2]", "[3]", "[4]", "{\"text\":\"7\"}", "[0.0015]");
 
       NodeProcess found = cluster.node("l1");

@@ -3,6 +3,7 @@ package io.skerry.api.read;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.NameKeptApart;
 import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
@@ -77,7 +78,10 @@ final class ExportLines implements SeriesStreamReader.Listener {
             && LabelKeys.find(key.bytes(), key.offset(), key.length(), explained)
                 != LabelKeys.ABSENT;
     begin(key, hasLabel ? explanation : exact && explained.length > 0 ? "" : null);
-    stateSpelling(Spelling.measurement(key.spelling(), key.metric()));
+    // A renamed series' name says it. If that is edited, the points must not be renamed again.
+    if (NameKeptApart.spellingOf(key.metric()).isEmpty()) {
+      stateSpelling(Spelling.measurement(key.spelling(), key.metric()));
+    }
   }
 
   /** Says which measurement the series of a line that has just begun has, unless that is empty. */
