@@ -28,7 +28,7 @@ A request's rows keep their former limit, since that row has room for one. The s
 | 1 GiB | 85 MiB | 85 MiB |
 | 512 MiB | 42 MiB | 48 MiB |
 
-Sizes that the operator sets are kept, with a warning if they cannot fit. `--small` is unchanged, and its budgets exceed its heap: the script `small_gateway_exhausts_heap` shows it. The same fix is left to try there, and would change the sizes under most tests.
+Sizes that the operator sets are kept, with a warning if they cannot fit. `--small` is unchanged, and its budgets exceed its heap. That load did not end one at its default heap, or at 512, 384 or 256 MiB, perhaps since it parses on one core. The same fix is left to try there, and would change the sizes under most tests.
 
 **Test.** `JvmOptionsTest.aGatewayGetsAHeapForAllItsBudgetsAndThoseDoNotGrowWithIt`. `aGatewaysDefaultBudgetsFitAnyHeapThatItGets` covers the second fix. They check the sizes, and would not notice a new budget.
 
