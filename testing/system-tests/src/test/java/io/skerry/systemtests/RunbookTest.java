@@ -163,8 +163,14 @@ class RunbookTest {
           .satisfiesExactlyInAnyOrder(
               line -> assertThat(line).contains("\"x_y_z\"", "\"spelling\":\"x_y\""),
               line -> assertThat(line).contains("\"x_y_z::x\"", "\"spelling\":\"x\""));
+      // A later line corrects a_v's 1, and a renamed series is exported without its spelling.
       assertThat(Programs.run(export))
-          .contains(Files.readString(held).replace(",\"spelling\":\"x\"", "").lines().toList())
+          .contains(
+              Files.readString(held)
+                  .replace(",\"spelling\":\"x\"", "")
+                  .lines()
+                  .filter(line -> !line.contains("[1]"))
+                  .toList())
           .contains("[2]", "[3]", "[4]", "{\"text\":\"7\"}", "[0.0015]");
 
       NodeProcess found = cluster.node("l1");
