@@ -48,6 +48,7 @@ class RollupsTest {
             minute / 10 == 9 ? "" : pair.formatted("a", 1000 + minute, start + 60 * minute));
         lines.append(pair.formatted("b", 997 + minute, start + 60 * minute + 5));
       }
+      lines.append("m,meter=text kwh=\"off\" %d000000000\n".formatted(start + HOUR + 900));
       assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
 
       List<JsonNode> raw = answers(cluster);
@@ -151,6 +152,13 @@ class RollupsTest {
           cut[1],
           url);
       cluster.client().post("/admin/flush");
+      assertThat(
+              cluster
+                  .client()
+                  .post("/admin/deletes/dry-run?match=%7Bmeter='text'%7D")
+                  .path("points")
+                  .asInt())
+          .isZero();
       assertThat(answers(cluster)).isEqualTo(raw);
 
       cluster.client().post("/admin/retention?match=m_kwh&remove=true&confirm=true");

@@ -64,9 +64,13 @@ public final class RolledUpTimes {
     return times;
   }
 
+  public boolean mayBeRolledUp(SeriesKey key, long nanos) {
+    return nanos < all.getFirst().of(key) || byFormerRules(key).contains(nanos);
+  }
+
   /** Whether a series may have a bucket of a resolution at a time. */
   public boolean mayHaveBucket(SeriesKey key, long resolutionMillis, long nanos) {
-    return (nanos < all.getFirst().of(key) || byFormerRules(key).contains(nanos))
+    return mayBeRolledUp(key, nanos)
         && LongStream.of(resolutions()).anyMatch(each -> each == resolutionMillis);
   }
 

@@ -10,9 +10,10 @@ import io.skerry.series.Points;
 import io.skerry.series.RollupMark;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.RolledUpTimes;
-import java.time.Duration;
+import io.skerry.series.retention.Rollup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,6 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
 
   /** 0.7.0 looks for buckets only in files. */
   public static final int LEVEL = 5;
-
-  /** A bucket lasts up to a day, and 0.7.0 may have begun one as much too early. */
-  private static final long SPAN_NANOS_MAX = Duration.ofDays(2).toNanos();
 
   public static String textOf(Bucket bucket) {
     return Stream.<Object>of(
@@ -72,11 +70,7 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
   @Override
   public List<Row> of(String metric, Slice key, long nanos, Slice text) {
     Bucket bucket = parse(text, nanos);
-    if (bucket == null
-        || bucket.count() < 1
-        || bucket.firstNanos() > nanos
-        || (bucket.count() == 1) != (bucket.firstNanos() == nanos)
-        || bucket.firstNanos() < nanos - SPAN_NANOS_MAX) {
+    if (bucket == null || !isPossible(bucket)) {
       return List.of();
     }
     SeriesKey series = new SeriesKey().set(metric, key.array(), key.offset(), key.length());
@@ -90,6 +84,19 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
           rows.add(new Row(Slice.of(mark.after(series)), atNanos, encode(kind, bits)));
         });
     return rows;
+  }
+
+  /** 0.7.0 may have begun a bucket up to its resolution too early. */
+  private static boolean isPossible(Bucket bucket) {
+    long millis = bucket.resolutionMillis();
+    return 0 < millis
+        && millis <= TimeUnit.DAYS.toMillis(1)
+        && List.of(Points.FLOAT, Points.INTEGER, Points.UNSIGNED).contains(bucket.lastKind())
+        && (bucket.firstNanos() == bucket.lastNanos() ? bucket.count() == 1 : bucket.count() > 1)
+        && bucket.firstNanos() <= bucket.lastNanos()
+        && bucket.firstNanos()
+            >= Rollup.bucketStart(bucket.lastNanos(), millis)
+                - TimeUnit.MILLISECONDS.toNanos(millis);
   }
 
   private static Slice encode(byte kind, long bits) {

@@ -19,6 +19,7 @@ import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Retention;
+import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.storage.backup.BackupScan;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 
 /** Writes a backup's points into a running cluster, through its import endpoint. */
 final class PointRestore implements Closeable {
@@ -92,12 +94,17 @@ final class PointRestore implements Closeable {
           "the backup's HA pairs poll more rarely than this cluster expects, and would count twice; run 'skerry replica-label --interval %ds' first"
               .formatted(Math.ceilDiv(intervalMillis, 1000)));
     }
+    var rolledUp = new RolledUpTimes(receiver);
+    boolean opened = selections.getFirst().use() == Selection.Use.RESTORE;
+    BiPredicate<SeriesKey, Long> dropsText =
+        (key, nanos) -> opened && rolledUp.mayBeRolledUp(key, nanos);
     long series =
         scan.run(
             selections,
             receiver.get(Retention.SETTING).visible(),
             new CopyThreads(),
-            () -> new Batches(importer, ReplicaFilters.of(receiver).label(), formatLevel));
+            () ->
+                new Batches(importer, ReplicaFilters.of(receiver).label(), formatLevel, dropsText));
     importer.finish();
     return series;
   }
@@ -119,10 +126,18 @@ final class PointRestore implements Closeable {
     private final ExactLines lines;
     private final ExactLines bucketLines;
 
+    /** Rollups keep no texts, and nothing would roll those times up again. */
+    private final BiPredicate<SeriesKey, Long> dropsText;
+
     /** Before the finalize a gateway may refuse them. */
     private final boolean statesSpellings;
 
-    Batches(Importer importer, String receiversLabel, int formatLevel) {
+    Batches(
+        Importer importer,
+        String receiversLabel,
+        int formatLevel,
+        BiPredicate<SeriesKey, Long> dropsText) {
+      this.dropsText = dropsText;
       statesSpellings = formatLevel >= Spelling.LEVEL;
       lines = new ExactLines(true, receiversLabel);
       lines.addressTo(receiversLabel);
@@ -133,8 +148,16 @@ final class PointRestore implements Closeable {
 
     @Override
     public void add(SeriesKey key, Points part) throws IOException {
-      lines.add(key, spellingOf(key), part);
-      sendIfFull();
+      Points kept = new Points();
+      for (int at = 0; at < part.size(); at++) {
+        if (part.kinds()[at] != Points.STRING || !dropsText.test(key, part.timestamps()[at])) {
+          kept.addFrom(part, at);
+        }
+      }
+      if (kept.size() > 0) {
+        lines.add(key, spellingOf(key), kept);
+        sendIfFull();
+      }
     }
 
     @Override
