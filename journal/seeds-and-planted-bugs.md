@@ -34,6 +34,9 @@ A catch counts only if its seed passes without the bug: [six had once seemed cau
 **`old-log-changes-members` had become harmless.** It passed 400 runs of `ROLLED_BACK_LOG` and 250 of `BRIEF_ROLLBACK`. Since 33c9b053 a leader that is behind logs nothing, so it cannot demote a voter either.
 The patch now removes both guards, and the scenario's first seed catches it. The simulator misses the removal of either alone. `WitnessesTest` catches each: the older guard acts alone when a late witness stops a leader that has begun to log.
 
+**Before 0.8.0 the simulator missed `definitions-not-in-manifest`** in 208 runs of `CHAOS`, 197 of `CROSSED_CHORES` and 24 of `DEEP_LOG`. No longer run was made. `TableLifeTest` catches it.
+An untested guess at the cause: a simulated upgrade now begins at format level 4, so manifests seldom hold definitions.
+
 ## A failure that stays
 
 Seed 203000868 fails `NoReadFails` on e0c77493, as 6884 did on 2b7183d9. It was the one failure in 493 runs of `NOBODY_IS_SLOW`, which makes about one in 30,000 seeds.
