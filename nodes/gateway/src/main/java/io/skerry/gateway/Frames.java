@@ -152,7 +152,7 @@ final class Frames {
             identity.slot(),
             identity.generation(),
             cut.number,
-            peer.deadline(cut, lifetimeNanos),
+            peer.deadline(cut, lifetimeNanos, loop.nowNanos()),
             Slice.EMPTY,
             packed,
             timing != TickTimer.Timing.AT_ONCE,

@@ -111,10 +111,10 @@ final class Peer {
   }
 
   /** One that has passed, for as long as the cut's age is unknown. */
-  Deadline deadline(Cut cut, long lifetimeNanos) {
+  Deadline deadline(Cut cut, long lifetimeNanos, long nowNanos) {
     long leftNanos =
         wasMetSince(cut.nanos) && isUnvouched(cut.nanos - UNCUT_NANOS) ? 0 : lifetimeNanos;
-    return clock.noLaterThan(cut.nanos + leftNanos - clock.leapSince(cut.nanos));
+    return clock.noLaterThan(cut.nanos + leftNanos - clock.leapSince(cut.nanos), nowNanos);
   }
 
   /** Whether a cut has reached a limit of age, or waited through a suspension of unknown length. */

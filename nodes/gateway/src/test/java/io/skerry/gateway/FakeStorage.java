@@ -6,6 +6,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.logclient.ReceiptRecords;
+import io.skerry.write.DeadlineClock;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
@@ -31,6 +32,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   }
 
   private final NodeContext context;
+  private final DeadlineClock clock;
   private final List<Region> regions;
   private final Network.Channel<WriteMessage> channel;
   private Room room;
@@ -58,6 +60,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
 
   FakeStorage(NodeContext context, List<Region> regions) {
     this.context = context;
+    clock = new DeadlineClock(context);
     this.regions = regions;
     room = new Room(context.incarnation(), 1, 1 << 20, List.of(), 0);
     channel = context.network().open(WriteMessage.PROTOCOL, this);
@@ -139,12 +142,12 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   }
 
   private boolean isLate(WriteMessage.Frame frame) {
-    return keepsDeadlines && frame.deadline().hasPassed(context);
+    return keepsDeadlines && clock.hasPassed(frame.deadline());
   }
 
   private void reply(
       Address to, int slot, long generation, Slice done, List<WriteMessage.Notice> notices) {
-    long clockNanos = context.loop().nowNanos();
+    long clockNanos = clock.nowNanos();
     channel.send(
         to,
         new WriteMessage.Reply(

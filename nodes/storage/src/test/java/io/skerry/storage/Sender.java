@@ -166,7 +166,8 @@ final class Sender {
 
   private void send(int region, Stream stream, Map<Long, Slice> parts) {
     Deadline deadline =
-        clockOf(stream.leader).noLaterThan(context.loop().nowNanos() + LIFETIME_NANOS);
+        clockOf(stream.leader)
+            .noLaterThan(context.loop().nowNanos() + LIFETIME_NANOS, context.loop().nowNanos());
     parts.forEach(
         (part, batch) -> {
           HashedRows rows = HashedRows.of(batch);

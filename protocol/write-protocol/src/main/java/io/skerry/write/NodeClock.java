@@ -78,9 +78,11 @@ public final class NodeClock {
   }
 
   /** A deadline that passes no later than a moment on the gateway's clock. */
-  public Deadline noLaterThan(long gatewayNanos) {
+  public Deadline noLaterThan(long gatewayNanos, long nowNanos) {
     long aheadNanos = gatewayNanos - heardNanos;
     return new Deadline(
-        incarnation, readingNanos + aheadNanos - Math.abs(aheadNanos) / DRIFT_DIVISOR);
+        incarnation,
+        readingNanos + aheadNanos - Math.abs(aheadNanos) / DRIFT_DIVISOR,
+        nowNanos + leadNanos - (nowNanos - leadHeardNanos) / DRIFT_DIVISOR);
   }
 }

@@ -9,6 +9,7 @@ import io.skerry.logclient.Log;
 import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Recipient;
 import io.skerry.storage.services.MemoryBudget;
+import io.skerry.write.DeadlineClock;
 import io.skerry.write.PartEntry;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
@@ -115,6 +116,8 @@ public final class Gateways {
   }
 
   private final NodeContext context;
+  private final DeadlineClock clock;
+  private final DeadlineClock clock;
   private final MemoryBudget memory;
   private final Log log;
   private final Network.Channel<WriteMessage> channel;
@@ -137,6 +140,8 @@ public final class Gateways {
   public Gateways(
       NodeContext context, MemoryBudget memory, Log log, Network.Channel<WriteMessage> channel) {
     this.context = context;
+    clock = new DeadlineClock(context);
+    clock = new DeadlineClock(context);
     this.memory = memory;
     this.log = log;
     this.channel = channel;
@@ -190,6 +195,10 @@ public final class Gateways {
   /** Whether any gateway has written lately, as of the last {@link #update}. */
   public boolean anyActive() {
     return active > 0;
+  }
+
+  public DeadlineClock clock() {
+    return clock;
   }
 
   /** Whether gateways have been told to hold anything back. */
@@ -272,7 +281,7 @@ public final class Gateways {
               session.done.slice(),
               session.notices,
               room,
-              context.loop().nowNanos(),
+              clock.nowNanos(),
               periods,
               true,
               true,

@@ -122,7 +122,7 @@ public final class WriteService {
     Gateways.Session session = heardFrom(from, frame.slot(), frame.generation());
     try {
       Recipient recipient = memory.mayHearLate() ? session.recipient() : null;
-      arrival.begin(frame, session, recipient, frame.deadline().hasPassed(context));
+      arrival.begin(frame, session, recipient, gateways.clock().hasPassed(frame.deadline()));
     } catch (MalformedException e) {
       LOG.warn("dropped a frame from {}: {}", from, e.getMessage());
       return;
