@@ -1,14 +1,9 @@
-# A gateway's directory stopped a restored snapshot for good
+# A gateway's directory stops a cluster that is put back to a snapshot
 
-**Found by.** An independent test of [the fix for short rollbacks](short_rollback_goes_unseen.md), which caused it.
+**Found by.** An independent test of [the fix for short rollbacks](short_rollback_goes_unseen.md), whose cost it is.
 
-**How it showed.** The store and the log directories went back to a snapshot of a running cluster, and a gateway kept its directory. The topic served nothing, even after that directory was emptied.
+**How it shows.** The store and the log directories go back to a snapshot of a running cluster, and a gateway keeps its directory. The topic serves nothing. Emptying that directory afterwards does not help, since the store now has the testimony.
 
-**Cause.** The leader copied the gateway's testimony into the store, as it does for proof that is only in memory.
+**Why it stays.** Acknowledged writes are gone, and the disks are just those of a short rollback. So the topic is right to wait for an operator. A forced recovery ends that and loses nothing more. The manual now says to empty the directories first.
 
-**Fix.** A gateway says when all that it knows is from its file, and syncs that file. Such testimony is not stored. The error tells an operator who meant to go back to empty the gateways' directories.
-
-**Test.** `GatewayWitnessTest.aGatewaysFileStopsItForAsLongAsTheFileIsKept`.
-
-**Cost.** The first start still waits, since acknowledged writes are gone and the disks are just those of a short rollback.
-If the gateways then lose their directories by accident and the log nodes restart, the topic serves, as in `short_rollback_with_new_gateways`.
+**Tried and undone.** a9915c09 left testimony from a gateway's file out of the store. The script then held, but [a rollback that had been seen was forgotten](seen_rollback_is_forgotten.md).

@@ -52,7 +52,6 @@ public final class LogClient implements Log {
   private final Map<Integer, Sighting> sightings = new HashMap<>();
 
   private final CommitPoints commits = new CommitPoints();
-  private List<CommitPoint> recalled = List.of();
 
   /** Those that were answered before the process had read what its earlier runs saw. */
   private @Nullable Set<Summoner> earlySummonses;
@@ -216,7 +215,6 @@ public final class LogClient implements Log {
 
   /** Testifies to what an earlier run saw. */
   void recall(List<CommitPoint> points) {
-    recalled = points;
     commits.addAll(points);
     Objects.requireNonNull(earlySummonses).forEach(it -> nodes.send(it.node, testimony(it.topic)));
     earlySummonses = null;
@@ -241,8 +239,7 @@ public final class LogClient implements Log {
         Stream.concat(sightings.values().stream(), writers.values().stream().map(Writer::seen))
             .filter(seen -> context.cluster().topicOf(seen.region()) == topic)
             .toList(),
-        commits.of(topic),
-        recalled.containsAll(commits.of(topic)));
+        commits.of(topic));
   }
 
   @Override

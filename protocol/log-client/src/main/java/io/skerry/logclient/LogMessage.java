@@ -239,12 +239,8 @@ public sealed interface LogMessage {
   @Tag(60)
   record Summons(int topic) implements LogMessage {}
 
-  /**
-   * How far the client has seen the topic's regions committed. A region may be listed twice.
-   *
-   * @param onDisk whether the points are just those that a gateway found in its {@link WitnessFile}
-   */
+  /** How far the client has seen the topic's regions committed. A region may be listed twice. */
   @Tag(61)
-  record Testimony(int topic, List<Sighting> sightings, List<CommitPoint> points, boolean onDisk)
+  record Testimony(int topic, List<Sighting> sightings, List<CommitPoint> points)
       implements LogMessage {}
 }

@@ -22,8 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each topic's latest commit that a gateway has seen on its disk, so that it still testifies
- * after a restart. The file is synced only at a start, and a disk that fails or hangs stops no
- * write.
+ * after a restart. The file is not synced, and a disk that fails or hangs stops no write.
  */
 public final class WitnessFile {
   /** Earlier releases never look for it, so it is stored at any format level. */
@@ -80,23 +79,6 @@ public final class WitnessFile {
   private void onRead(List<CommitPoint> commits) {
     log.recall(commits);
     witness(commits);
-    if (!commits.isEmpty()) {
-      // The log does not put these in the store, so the file must outlast a loss of power.
-      context
-          .loop()
-          .offload(
-              Loop.Pool.IO,
-              this::sync,
-              _ -> {},
-              failure -> LOG.warn("cannot sync the log's latest commits: {}", failure.toString()));
-    }
-  }
-
-  private long sync() throws IOException {
-    try (DiskFile file = context.disk().open(NAME)) {
-      file.sync();
-      return file.size();
-    }
   }
 
   private void writeIfDue() {

@@ -93,23 +93,18 @@ class GatewayWitnessTest {
   }
 
   @Test
-  void aGatewaysFileStopsItForAsLongAsTheFileIsKept() {
+  void itStaysStoppedIfThatGatewayIsLateAtTheNextStart() {
     var old = writeAndStop(true);
     SimHost gateway = world.hosts(Role.GATEWAY).getFirst();
     gateway.kill();
-    for (int start = 0; start < 2; start++) {
-      cluster.start(gateway);
-      startOn(old);
-      assertThat(world.runUntil(PATIENCE, this::stopped)).isTrue();
-      gateway.losePower();
-    }
-
-    gateway.disk().restore(new SimDisk.Image(Map.of()));
     cluster.start(gateway);
     startOn(old);
+    assertThat(world.runUntil(PATIENCE, this::stopped)).isTrue();
 
-    assertThat(world.runUntil(PATIENCE, this::stopped)).isFalse();
-    assertThat(logs).allMatch(cluster::ready);
+    gateway.kill();
+    startOn(old);
+
+    assertThat(world.runUntil(PATIENCE, this::stopped)).isTrue();
   }
 
   @Test

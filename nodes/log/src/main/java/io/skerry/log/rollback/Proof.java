@@ -9,30 +9,19 @@ import io.skerry.logclient.Sighting;
 import java.io.IOException;
 import java.util.List;
 
-/**
- * What {@link Witnesses} have seen a topic commit, and a log lacks.
- *
- * @param onGateways the commits that gateways found on their disks. They are not stored, so that an
- *     operator who restores a snapshot can withdraw them
- */
-record Proof(List<Sighting> sightings, List<Position> commits, List<Position> onGateways)
-    implements ProgressNotes.Note {
-  static final Proof NONE = new Proof(List.of(), List.of(), List.of());
+/** What {@link Witnesses} have seen a topic commit, and a log lacks. */
+record Proof(List<Sighting> sightings, List<Position> commits) implements ProgressNotes.Note {
+  static final Proof NONE = new Proof(List.of(), List.of());
 
   boolean isEmpty() {
-    return sightings.isEmpty() && commits.isEmpty() && onGateways.isEmpty();
-  }
-
-  boolean isOnlyOnGateways() {
-    return sightings.isEmpty() && commits.isEmpty() && !onGateways.isEmpty();
+    return sightings.isEmpty() && commits.isEmpty();
   }
 
   /** The part that this state lacks. */
   Proof beyond(TopicState state) {
     return new Proof(
         sightings.stream().filter(seen -> seen.isAheadOf(state.region(seen.region()))).toList(),
-        commits.stream().filter(commit -> !state.lineage().holds(commit)).toList(),
-        onGateways.stream().filter(commit -> !state.lineage().holds(commit)).toList());
+        commits.stream().filter(commit -> !state.lineage().holds(commit)).toList());
   }
 
   /** Puts it in the store, where it outlives both the witnesses and this replica. Blocks. */
@@ -52,8 +41,8 @@ record Proof(List<Sighting> sightings, List<Position> commits, List<Position> on
 
   String example() {
     if (sightings.isEmpty()) {
-      Position commit = (commits.isEmpty() ? onGateways : commits).getFirst();
-      return "a write at entry %d of term %d".formatted(commit.index(), commit.term());
+      return "a write at entry %d of term %d"
+          .formatted(commits.getFirst().index(), commits.getFirst().term());
     }
     Sighting seen = sightings.getFirst();
     return "region %d at epoch %d and entry %d"

@@ -225,20 +225,9 @@ public final class RollbackGuard implements Guard {
     if (ticksContradicted % TICKS_BETWEEN_READS_WHILE_BLOCKED == TICKS_UNTIL_COMPLAINT) {
       // Only the members in the store tell of a forced recovery.
       replica.host().directory().refresh();
-      complaint = neighbour.orElseGet(() -> complaintOf(proof));
+      complaint = neighbour.orElseGet(() -> BEHIND_CLIENTS + ", such as " + proof.example() + wayOut());
       LOG.error("topic {} serves nothing: {}", replica.log().topic(), complaint);
     }
-  }
-
-  private String complaintOf(Proof proof) {
-    String snapshot =
-        ". If the whole cluster was put back to a snapshot on purpose, stop it, empty the"
-            + " gateways' directories and start it again. If not, do as follows";
-    return BEHIND_CLIENTS
-        + ", such as "
-        + proof.example()
-        + (proof.isOnlyOnGateways() ? snapshot : "")
-        + wayOut();
   }
 
   /** Only that topic's own nodes can tell a rollback from one old disk beside a late node. */

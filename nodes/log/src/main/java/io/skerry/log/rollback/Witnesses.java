@@ -52,9 +52,6 @@ final class Witnesses {
   /** The same for the entries that committed writes, by term. */
   private final Map<Long, Position> commits = new TreeMap<>();
 
-  /** And for those that gateways found on their disks. */
-  private final Map<Long, Position> onGateways = new TreeMap<>();
-
   /** Whether the topic was yet to be born at the start, so that no gateway can know of it. */
   private boolean newborn;
 
@@ -71,7 +68,6 @@ final class Witnesses {
     heard.clear();
     sightings.clear();
     commits.clear();
-    onGateways.clear();
     newborn = replica.stored() == null;
   }
 
@@ -108,16 +104,11 @@ final class Witnesses {
     heard.add(client);
     unheard.remove(client);
     testimony.sightings().forEach(each -> sightings.merge(each.region(), each, Sighting::furthest));
-    Map<Long, Position> byTerm = testimony.onDisk() ? onGateways : commits;
-    testimony.points().forEach(point -> add(byTerm, new Position(point.term(), point.index())));
+    testimony.points().forEach(point -> onCommitSeen(new Position(point.term(), point.index())));
   }
 
   void onCommitSeen(Position commit) {
-    add(commits, commit);
-  }
-
-  private static void add(Map<Long, Position> byTerm, Position commit) {
-    byTerm.merge(commit.term(), commit, BinaryOperator.maxBy(Comparator.naturalOrder()));
+    commits.merge(commit.term(), commit, BinaryOperator.maxBy(Comparator.naturalOrder()));
   }
 
   /**
@@ -141,13 +132,8 @@ final class Witnesses {
         .values()
         .removeIf(
             seen -> seen.epoch() <= baselineEpoch || !seen.isAheadOf(state.region(seen.region())));
-    for (Map<Long, Position> byTerm : List.of(commits, onGateways)) {
-      byTerm.values().removeIf(seen -> seen.term() < forcedTerm || state.lineage().holds(seen));
-    }
-    return new Proof(
-        List.copyOf(sightings.values()),
-        List.copyOf(commits.values()),
-        List.copyOf(onGateways.values()));
+    commits.values().removeIf(seen -> seen.term() < forcedTerm || state.lineage().holds(seen));
+    return new Proof(List.copyOf(sightings.values()), List.copyOf(commits.values()));
   }
 
   private void summonEveryone() {
