@@ -41,6 +41,8 @@ public final class GatewayNode implements Node {
   /** An idle gateway reads one node's clock this often, to see a leap before a write meets it. */
   private static final Duration CLOCK_ROUND = Duration.ofSeconds(5);
 
+  private static final Duration WITNESS_PATIENCE = Duration.ofMillis(500);
+
   private static final int SWEEPS_UNTIL_COMPLAINT = 10;
 
   private static final String SUPERSEDED = "a newer process has taken this gateway's id";
@@ -427,6 +429,15 @@ public final class GatewayNode implements Node {
     }
   }
 
+  private void meet(Peer node, long itsWallMillis) {
+    long nowNanos = loop.nowNanos();
+    node.met(nowNanos);
+    link.lease().ask();
+    if (itsWallMillis * 1_000_000 - link.steadyNanos() <= NodeClock.LEAP_NANOS) {
+      loop.after(WITNESS_PATIENCE, () -> node.trustWallClock(nowNanos));
+    }
+  }
+
   private void onReply(Address from, WriteMessage.Reply reply, Retransmitter retransmitter) {
     Peer peer = destinations.peer(from);
     if (peer != null && !peer.reachable) {
@@ -444,8 +455,7 @@ public final class GatewayNode implements Node {
       node.takesNumbers = reply.takesNumbers();
       node.takesInquiries = reply.takesInquiries();
       if (node.clock.isFirst(reply)) {
-        node.met(loop.nowNanos());
-        link.lease().ask();
+        meet(node, reply.wallMillis());
       }
       if (node.clock.heard(reply, loop.nowNanos())) {
         LOG.warn("the clock of {} has leapt ahead: this machine may have been suspended", from);

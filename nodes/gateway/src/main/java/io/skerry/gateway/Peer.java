@@ -62,8 +62,12 @@ final class Peer {
 
   int lastPart;
 
-  /** When its present process was first heard. Only the witnesses can vouch for the time before. */
+  /**
+   * When its present process was first heard. Its monotonic clock cannot vouch for the time before.
+   */
   private OptionalLong metNanos = OptionalLong.empty();
+
+  private boolean wallClockVouches;
 
   /** Regions that it is believed to lead, and that admit nothing until it says so itself. */
   private final Set<Integer> unconfirmed = new TreeSet<>();
@@ -102,6 +106,12 @@ final class Peer {
 
   void met(long nowNanos) {
     metNanos = OptionalLong.of(nowNanos);
+    wallClockVouches = false;
+  }
+
+  /** Lets the wall clock of the process that was met at this time stand in for silent witnesses. */
+  void trustWallClock(long nanos) {
+    wallClockVouches |= metNanos.equals(OptionalLong.of(nanos));
   }
 
   /** Whether a request may have waited through a suspension of the gateway. */
@@ -124,7 +134,8 @@ final class Peer {
   }
 
   private boolean isUnvouched(long sinceNanos) {
-    return !witnesses.ranBetween(sinceNanos, metNanos.orElseThrow());
+    return !witnesses.ranBetween(sinceNanos, metNanos.orElseThrow())
+        && !(wallClockVouches && witnesses.undisputedSince(sinceNanos));
   }
 
   private boolean wasMetSince(long nanos) {

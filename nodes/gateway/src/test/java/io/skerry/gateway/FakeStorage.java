@@ -160,7 +160,8 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             periods,
             takesNumbers,
             takesInquiries,
-            List.of()));
+            List.of(),
+            context.loop().wallMillis()));
   }
 
   private WriteMessage.Notice whoLeads(int id) {

@@ -83,6 +83,7 @@ class SuspensionTest {
     leap(3);
     witnesses.forEach(witness -> witness.silent = true);
     takeOver();
+    rig.hosts.getLast().jumpClock(ofSeconds(33));
     rig.world.runFor(ofSeconds(2));
     witnesses.forEach(witness -> witness.silent = false);
     assertNeitherIsStored();
@@ -100,6 +101,14 @@ class SuspensionTest {
   @Test
   void oneWrongClockIsNoSuspension() {
     leap(1);
+    takeOver();
+    assertThat(rig.await(admitted)).isInstanceOf(Stored.class);
+    assertThat(rig.await(waiting)).isInstanceOf(Stored.class);
+  }
+
+  @Test
+  void norIsTheWitnessesSilenceIfTheNewNodesWallClockAgrees() {
+    witnesses.forEach(witness -> witness.silent = true);
     takeOver();
     assertThat(rig.await(admitted)).isInstanceOf(Stored.class);
     assertThat(rig.await(waiting)).isInstanceOf(Stored.class);

@@ -128,6 +128,11 @@ public abstract class ControlLink {
     return settings;
   }
 
+  /** The wall clock at this process's start, plus the monotonic time since. */
+  public final long steadyNanos() {
+    return clockOriginNanos + context.loop().nowNanos();
+  }
+
   /** Only gateways and storage nodes ever hold it. */
   public final SettingsLease lease() {
     return lease;
@@ -254,7 +259,7 @@ public abstract class ControlLink {
               question.incarnation(),
               question.askedAfterNanos(),
               Optional.of(settings).filter(own -> own.version() > question.version()),
-              clockOriginNanos + context.loop().nowNanos()));
+              steadyNanos()));
     }
   }
 

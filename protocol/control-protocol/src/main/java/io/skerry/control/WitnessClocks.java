@@ -88,6 +88,11 @@ public final class WitnessClocks {
     return most(it -> it.leaptSince(nanos));
   }
 
+  /** Whether no witness has said that the clock stood still since it showed this time. */
+  public boolean undisputedSince(long nanos) {
+    return heard.values().stream().noneMatch(it -> it.leaptSince(nanos));
+  }
+
   private boolean most(Predicate<Witness> says) {
     int count = 0;
     for (Witness witness : heard.values()) {

@@ -13,7 +13,7 @@ public final class NodeClock {
   private static final int DRIFT_DIVISOR = 1000;
 
   /** A smaller gain fits in what a write's deadlines leave of its 30 s. */
-  private static final long LEAP_NANOS = 3_000_000_000L;
+  public static final long LEAP_NANOS = 3_000_000_000L;
 
   /** A request may have waited this much longer in the gateway's socket than its age says. */
   public static final long UNCOUNTED_NANOS = 1_000_000_000;

@@ -65,6 +65,7 @@ public sealed interface WriteMessage {
    *     gateway's numbers. If not, each part stands alone
    * @param takesInquiries whether the node answers an {@link Inquiry}
    * @param points how far the topics of the parts that are done have committed
+   * @param wallMillis the node's wall clock; 0 from 0.7.0
    */
   @Tag(2)
   record Reply(
@@ -77,7 +78,8 @@ public sealed interface WriteMessage {
       int periods,
       boolean takesNumbers,
       boolean takesInquiries,
-      List<CommitPoint> points)
+      List<CommitPoint> points,
+      long wallMillis)
       implements WriteMessage {}
 
   /**

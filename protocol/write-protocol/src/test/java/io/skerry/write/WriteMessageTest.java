@@ -104,7 +104,8 @@ class WriteMessageTest {
             12,
             true,
             true,
-            List.of(new CommitPoint(13, 14, 15)));
+            List.of(new CommitPoint(13, 14, 15)),
+            16);
     assertThat(overTheWire(reply)).isEqualTo(reply);
   }
 

@@ -225,7 +225,8 @@ public final class RollbackGuard implements Guard {
     if (ticksContradicted % TICKS_BETWEEN_READS_WHILE_BLOCKED == TICKS_UNTIL_COMPLAINT) {
       // Only the members in the store tell of a forced recovery.
       replica.host().directory().refresh();
-      complaint = neighbour.orElseGet(() -> BEHIND_CLIENTS + ", such as " + proof.example() + wayOut());
+      complaint =
+          neighbour.orElseGet(() -> BEHIND_CLIENTS + ", such as " + proof.example() + wayOut());
       LOG.error("topic {} serves nothing: {}", replica.log().topic(), complaint);
     }
   }

@@ -285,9 +285,8 @@ public final class Gateways {
               periods,
               true,
               true,
-              session.topicsDone.stream()
-                  .flatMap(topic -> log.lastCommit(topic).stream())
-                  .toList()));
+              session.topicsDone.stream().flatMap(topic -> log.lastCommit(topic).stream()).toList(),
+              context.loop().wallMillis()));
       session.done.reset();
       session.topicsDone.clear();
       session.notices.clear();
