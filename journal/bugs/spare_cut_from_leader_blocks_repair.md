@@ -6,7 +6,7 @@
 
 **Cause.** `TopicKeeper` gave a newcomer up only for want of room or of the store. It was not told that the leader could not reach one.
 
-**Fix.** A leader reports a learner that does not answer. After `--replace-log-after`, and at least 10 s, the controller takes another spare if there is one, and avoids that node for the topic for about 5 minutes.
+**Fix.** A leader reports a learner that does not answer. After `--replace-log-after`, and at least 10 s, the controller takes another spare if there is one, and avoids that node until the topic is whole, or for about 5 minutes.
 
 **Test.** `CutLogNodeTest.soItIsThoughOneSpareIsCutOffFromTheLeader`, which failed without the fix.
 

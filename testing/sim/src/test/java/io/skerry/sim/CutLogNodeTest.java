@@ -72,6 +72,23 @@ class CutLogNodeTest {
   }
 
   @Test
+  void aSpareThatWasCutOffIsTriedAgainOnceTheTopicIsWhole() {
+    start(6, 1);
+    String leader = topics().getFirst().leader();
+    List<String> followers = new ArrayList<>(topics().getFirst().inSync());
+    followers.remove(leader);
+    world.network().cut(leader, "l4");
+    world.network().cut("l4", leader);
+    world.host(followers.getFirst()).kill();
+    world.runFor(Duration.ofSeconds(80));
+    world.network().heal();
+
+    assertThat(call(new AdminRequest.Drain(followers.getLast()))).isEqualTo(new AdminReply.Done());
+
+    assertThat(topics().getFirst().replicas()).contains("l4");
+  }
+
+  @Test
   void aLeaderWhoseStoreHangsCanBeDrained() {
     start(4, 1);
     String leader = topics().getFirst().leader();

@@ -1,5 +1,6 @@
 package io.skerry.controller.topics;
 
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Topics;
 import io.skerry.controller.process.Surroundings;
@@ -7,6 +8,7 @@ import io.skerry.controller.process.Ticks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The log nodes that are up, but that a topic's leader has for long failed to reach. */
 final class SilentLearners {
@@ -23,7 +25,14 @@ final class SilentLearners {
     this.around = around;
   }
 
-  void review(Topics topics, List<String> usable) {
+  /** A topic that is whole, and not {@code changing} its members, may try any node again. */
+  void review(Topics topics, List<String> usable, Set<Integer> changing) {
+    givenUpAt
+        .keySet()
+        .removeIf(
+            it ->
+                !changing.contains(it.topic)
+                    && topics.inSync(it.topic).size() >= ClusterSpec.REPLICAS);
     long now = around.ticks().now();
     long patience = Math.max(PATIENCE_TICKS_MIN, Ticks.of(around.settings().replaceLogAfter()));
     Map<Learner, Long> still = new HashMap<>();

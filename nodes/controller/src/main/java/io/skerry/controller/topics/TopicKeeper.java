@@ -84,7 +84,7 @@ public final class TopicKeeper {
       }
     }
     List<Member> usable = roster.usable(Role.LOG);
-    silent.review(topics, ids(usable));
+    silent.review(topics, ids(usable), goals.keySet());
     copying.clear();
     goals.entrySet().removeIf(goal -> !stillWanted(topics, goal.getKey(), goal.getValue()));
     goals.forEach((topic, goal) -> expect(topics, topic, goal));

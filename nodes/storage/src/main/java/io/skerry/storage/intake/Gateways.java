@@ -117,7 +117,6 @@ public final class Gateways {
 
   private final NodeContext context;
   private final DeadlineClock clock;
-  private final DeadlineClock clock;
   private final MemoryBudget memory;
   private final Log log;
   private final Network.Channel<WriteMessage> channel;
@@ -140,7 +139,6 @@ public final class Gateways {
   public Gateways(
       NodeContext context, MemoryBudget memory, Log log, Network.Channel<WriteMessage> channel) {
     this.context = context;
-    clock = new DeadlineClock(context);
     clock = new DeadlineClock(context);
     this.memory = memory;
     this.log = log;
