@@ -235,9 +235,9 @@ public final class RollbackGuard implements Guard {
   private String complaintOfTopic(int topic) {
     List<String> nodes = replica.host().directory().membership(topic).voters();
     return ("it waits for topic %d, whose disks seem old, since its own may be as old. Start each"
-                + " of that topic's nodes: %s. If this lasts once they all run, their logs say what"
-                + " to do. If it last served from other directories, skerry unflushed exports their"
-                + " writes")
+            + " of that topic's nodes: %s. If this lasts once they all run, their logs say what"
+            + " to do. If it last served from other directories, skerry unflushed exports their"
+            + " writes")
         .formatted(topic, String.join(", ", nodes));
   }
 
