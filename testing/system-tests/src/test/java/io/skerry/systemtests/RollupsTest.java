@@ -161,6 +161,20 @@ class RollupsTest {
           .isZero();
       assertThat(answers(cluster)).isEqualTo(raw);
 
+      Programs.run(Programs.skerry(), "delete", "--match={meter='1'}", "--yes", url);
+      Programs.run(
+          Programs.skerry(),
+          "restore",
+          "--from",
+          backups,
+          "--match={meter='1'}",
+          cut[0],
+          cut[1],
+          url);
+      assertThat(shown(cluster, "m_v")).isEqualTo(2 * 12 * 60 + 11);
+      Programs.run(Programs.skerry(), "delete", "--match={meter='1'}", "--yes", url);
+      Programs.run(Programs.skerry(), "restore", "--from", backups, "--match={meter='1'}", url);
+
       cluster.client().post("/admin/retention?match=m_kwh&remove=true&confirm=true");
       String resent = line(0, 7, start + 7 * 60);
       assertThat(cluster.write(resent).statusCode()).isEqualTo(400);

@@ -64,6 +64,16 @@ public final class RolledUpTimes {
     return times;
   }
 
+  /** The coarsest that a series may have at a time, or zero. */
+  public long resolutionAt(SeriesKey key, long nanos) {
+    return all.stream()
+        .flatMap(
+            cutoffs -> cutoffs.levels().stream().filter(level -> nanos < cutoffs.of(key, level)))
+        .mapToLong(RollupCutoffs.Level::resolutionMillis)
+        .max()
+        .orElse(0);
+  }
+
   public boolean mayBeRolledUp(SeriesKey key, long nanos) {
     return nanos < all.getFirst().of(key) || byFormerRules(key).contains(nanos);
   }

@@ -19,7 +19,6 @@ import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Retention;
-import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.storage.backup.BackupScan;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
@@ -32,7 +31,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BiPredicate;
 
 /** Writes a backup's points into a running cluster, through its import endpoint. */
 final class PointRestore implements Closeable {
@@ -86,7 +84,8 @@ final class PointRestore implements Closeable {
       List<Selection> selections,
       ClusterSettings receiver,
       int formatLevel,
-      Importer importer)
+      Importer importer,
+      RestoredRange range)
       throws IOException {
     long intervalMillis = scan.backup().settings().get(Replicas.INTERVAL);
     if (scan.mayGiveCopies(selections) && intervalMillis > receiver.get(Replicas.INTERVAL)) {
@@ -94,17 +93,12 @@ final class PointRestore implements Closeable {
           "the backup's HA pairs poll more rarely than this cluster expects, and would count twice; run 'skerry replica-label --interval %ds' first"
               .formatted(Math.ceilDiv(intervalMillis, 1000)));
     }
-    var rolledUp = new RolledUpTimes(receiver);
-    boolean opened = selections.getFirst().use() == Selection.Use.RESTORE;
-    BiPredicate<SeriesKey, Long> dropsText =
-        (key, nanos) -> opened && rolledUp.mayBeRolledUp(key, nanos);
     long series =
         scan.run(
             selections,
             receiver.get(Retention.SETTING).visible(),
             new CopyThreads(),
-            () ->
-                new Batches(importer, ReplicaFilters.of(receiver).label(), formatLevel, dropsText));
+            () -> new Batches(importer, ReplicaFilters.of(receiver).label(), formatLevel, range));
     importer.finish();
     return series;
   }
@@ -125,19 +119,13 @@ final class PointRestore implements Closeable {
     private final Importer importer;
     private final ExactLines lines;
     private final ExactLines bucketLines;
-
-    /** Rollups keep no texts, and nothing would roll those times up again. */
-    private final BiPredicate<SeriesKey, Long> dropsText;
+    private final RestoredRange range;
 
     /** Before the finalize a gateway may refuse them. */
     private final boolean statesSpellings;
 
-    Batches(
-        Importer importer,
-        String receiversLabel,
-        int formatLevel,
-        BiPredicate<SeriesKey, Long> dropsText) {
-      this.dropsText = dropsText;
+    Batches(Importer importer, String receiversLabel, int formatLevel, RestoredRange range) {
+      this.range = range;
       statesSpellings = formatLevel >= Spelling.LEVEL;
       lines = new ExactLines(true, receiversLabel);
       lines.addressTo(receiversLabel);
@@ -150,7 +138,7 @@ final class PointRestore implements Closeable {
     public void add(SeriesKey key, Points part) throws IOException {
       Points kept = new Points();
       for (int at = 0; at < part.size(); at++) {
-        if (part.kinds()[at] != Points.STRING || !dropsText.test(key, part.timestamps()[at])) {
+        if (range.has(key, part, at)) {
           kept.addFrom(part, at);
         }
       }
@@ -163,9 +151,13 @@ final class PointRestore implements Closeable {
     @Override
     public void addBuckets(SeriesKey key, List<Bucket> buckets) throws IOException {
       Points texts = new Points();
-      buckets.forEach(each -> texts.addString(each.lastNanos(), BucketTexts.textOf(each)));
-      bucketLines.add(key, spellingOf(key), texts);
-      sendIfFull();
+      buckets.stream()
+          .filter(each -> range.has(key, each))
+          .forEach(each -> texts.addString(each.lastNanos(), BucketTexts.textOf(each)));
+      if (texts.size() > 0) {
+        bucketLines.add(key, spellingOf(key), texts);
+        sendIfFull();
+      }
     }
 
     private String spellingOf(SeriesKey key) {

@@ -141,11 +141,12 @@ public final class RestoreCommand extends AdminCommand {
       String path = withBuckets ? BucketTexts.PATH : "/api/v1/import";
       Importer importer = new Importer(client, gateway() + path + "?precision=ns");
       List<Selection> read = withBuckets ? whole : copies;
+      var range = new RestoredRange(copies.getFirst(), new RolledUpTimes(settings), withBuckets);
       long series;
       try {
         series =
             withProgress(
-                () -> PointRestore.copy(scan, read, settings, level, importer),
+                () -> PointRestore.copy(scan, read, settings, level, importer, range),
                 () -> "restored %,d points".formatted(importer.stored()));
       } catch (IOException | MalformedException failure) {
         throw new IOException(
