@@ -10,4 +10,4 @@
 
 **Test.** `SuspensionTest.norIsTheWitnessesSilenceIfTheNewNodesWallClockAgrees`.
 
-**Cost.** Without the witnesses, a new node's wrong clock and a suspension look alike. One that is ahead still holds those writes for 22 s, and one that is behind hides a suspension of that length.
+**Cost.** Without the witnesses, a new node's wrong clock and a suspension look alike. One that is ahead still holds those writes for 22 s (`skewed_move_stalls_cut_gateway`), and one that is behind hides a suspension of that length.
