@@ -13,4 +13,4 @@ With ` or absent_metric` appended, it is spilled and answered.
 
 **Cost.** Such a query is read three times.
 
-**Test.** `QueryMemoryTest.aJoinOfSeriesWithoutThePartitionLabelIsWorkedThroughInSlices`.
+**Test.** `QueryMemoryTest.aJoinOfSeriesWithoutThePartitionLabelIsWorkedThroughInSlices`, seen to fail without the fix. Its first draft, with half the steps and no `ignoring`, passed without it.

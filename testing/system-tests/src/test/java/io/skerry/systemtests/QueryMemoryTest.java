@@ -89,12 +89,15 @@ class QueryMemoryTest {
             "--storage 1 --regions 4 --controllers 1 --query-memory 32MiB --partition-by site")) {
       String lines =
           IntStream.range(0, 1000)
-              .mapToObj(id -> "disk,host=%d used=%1$d,size=1000 1700000000000000000".formatted(id))
+              .mapToObj(
+                  id ->
+                      "disk,host=%d,kind=data used=%1$d %2$s\ndisk,host=%1$d size=1000 %2$s"
+                          .formatted(id, "1700000000000000000"))
               .collect(joining("\n"));
       assertThat(cluster.write(lines).statusCode()).isEqualTo(204);
 
-      String range = "query_range?start=1700000000&end=1700900000&step=600";
-      assertThat(result(cluster, range, "disk_used / disk_size > 0.998"))
+      String range = "query_range?start=1700000000&end=1701800000&step=600";
+      assertThat(result(cluster, range, "disk_used / ignoring(kind) disk_size > 0.998"))
           .hasToString("[{\"metric\":{\"host\":\"999\"},\"values\":[[1700000000,\"0.999\"]]}]");
     }
   }
