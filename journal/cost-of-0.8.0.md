@@ -21,6 +21,15 @@ The same runs with 3ae89c06, which adds spellings in files, checksums for log en
 | Flushes | 393, 404, 377 | 449, 470, 471 |
 | GiB resident | 18.3, 17.7, 17.9 | 18.8, 18.8, 18.8 |
 
+74b5e07c also renews the settings' lease before each read, and logs every new key twice. Its median was 13% lower, though the ranges overlap. Its two slower runs cost more on gateways and storage nodes alike, and the host held up the first of them most. The cause was not traced.
+
+| | 0.7.0 | 74b5e07c |
+| --- | --- | --- |
+| M points per CPU-second | 0.693, 0.733, 0.741 | 0.706, 0.613, 0.638 |
+| Remote write's p99, ms | 96, 55, 55 | 58, 63, 59 |
+| A site's rule, median ms | 5, 5, 5 | 6, 7, 7 |
+| GiB resident | 18.1, 17.7, 17.8 | 18.7, 18.7, 18.7 |
+
 ## Remote write and history
 
 On the same kind of machine, b548eec5 and 28810886 took turns at the manual's [remote write](../docs/benchmarks.md#a-small-cluster), and at loading a year of 200 meters with `tools/bench/history warm`.
@@ -31,4 +40,12 @@ On the same kind of machine, b548eec5 and 28810886 took turns at the manual's [r
 | Its p99, ms | 29, 21, 23 | 26, 23, 22 |
 | Loading 21M points, the storage node's CPU seconds | 13.3, 12.6, 10.4 | 16.7, 11.3, 10.7 |
 
-History's queries were not measured. Each run was given 60 s, which ended it before it had printed any, on both builds.
+Those runs were given 60 s, which ended them before they had printed any query. Later, b548eec5 and 74a26fed took turns at `tools/bench/history warm DIR --meters 300 --months 13 --flush-days 10 --warmup 10s --first 5`.
+Every run passed its check of the answers. The times of first queries were cut from the record by mistake. Small reads take up to about 2 ms longer, which fits the lease's round trip.
+
+| Medians | 0.7.0 | 74a26fed |
+| --- | --- | --- |
+| The whole run, CPU seconds | 110, 111, 109 | 108, 106, 107 |
+| The fleet by zone after a correction, ms | 8.2, 7.7, 10.1 | 10.0, 8.1, 14.5 |
+| A meter alone after a correction, ms | 6.7, 7.2, 7.5 | 8.5, 7.7, 7.7 |
+| Listing metrics again, ms | 1.6, 2.4, 2.4 | 4.6, 2.8, 2.4 |
