@@ -35,12 +35,13 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 /** Addresses and signs the requests to one bucket. The SDK's rules find its address, once. */
 final class S3Bucket {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final int FIRST_THREADS = 4;
 
   /** They are few, since each that hangs may keep a process. */
   private final ThreadPoolExecutor resolvers =
       new ThreadPoolExecutor(
-          4,
-          4,
+          FIRST_THREADS,
+          FIRST_THREADS,
           1,
           TimeUnit.MINUTES,
           new LinkedBlockingQueue<>(),
@@ -50,6 +51,7 @@ final class S3Bucket {
   private final AwsCredentialsProvider credentials;
   private final SdkHttpRequest address;
   private final SigV4AuthScheme scope;
+  private long nextThreadNanos = System.nanoTime();
   private volatile Clock serviceClock = Clock.systemUTC();
 
   S3Bucket(String name, S3Store.Service service, AwsCredentialsProvider credentials) {
@@ -119,11 +121,23 @@ final class S3Bucket {
           failure);
     } catch (TimeoutException late) {
       answer.cancel(false);
-      resolvers.purge();
+      makeRoom();
       throw new IOException("cannot get credentials within " + PATIENCE.toSeconds() + " s", late);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for credentials");
+    }
+  }
+
+  /** Adds a thread if all hang, at doubling intervals, so that a source which is back is asked. */
+  private synchronized void makeRoom() {
+    resolvers.purge();
+    int threads = resolvers.getCorePoolSize();
+    long now = System.nanoTime();
+    if (resolvers.getActiveCount() == threads && now - nextThreadNanos >= 0) {
+      nextThreadNanos = now + (PATIENCE.toNanos() << (threads - FIRST_THREADS));
+      resolvers.setMaximumPoolSize(threads + 1);
+      resolvers.setCorePoolSize(threads + 1);
     }
   }
 

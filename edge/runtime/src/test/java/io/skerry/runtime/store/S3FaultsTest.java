@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -130,13 +131,14 @@ class S3FaultsTest {
     try (MockAws s3 = new MockAws(_ -> Reply.OK)) {
       var service = new S3Store.Service(s3.url(), "us-east-1", true);
       var asked = new AtomicInteger();
+      var back = new AtomicBoolean();
       ObjectStore store =
           new S3Store(
               "s3://bucket",
               service,
               () -> {
                 asked.incrementAndGet();
-                return never.join();
+                return back.get() ? AwsBasicCredentials.create("key", "secret") : never.join();
               },
               Duration.ofMillis(200));
       var puts =
@@ -150,7 +152,9 @@ class S3FaultsTest {
       for (var put : puts) {
         assertThat(put).succeedsWithin(Duration.ofSeconds(60)).isInstanceOf(IOException.class);
       }
-      assertThat(asked).hasValueBetween(1, 4);
+      assertThat(asked).hasValueBetween(1, 5);
+      back.set(true);
+      assertThat(store.get("a/key")).isPresent();
     } finally {
       never.cancel(false);
     }
