@@ -3,56 +3,91 @@
 Each note is named after the script that showed its bug. It says who found it, its cause, the fix and its cost, what was tried in vain, and what is left.
 A note describes the code of its day. The [README](../../README.md#known-issues) and the [manual](../../docs/known-issues.md) list what is open now.
 
+## The count for 0.8.0
+
+It has the 158 bugs that were known in 0.7.0, and 200 that were found since, many of them caused or left by a fix. The classes of the later ones are model-labelled.
+A bug that was fixed in part counts as fixed, and its remainder as another. "No fix" means that its note argues so, or that it ends at the finalize.
+
+| Class | Fixed | Gone with level 3 | No fix | Open |
+| --- | --: | --: | --: | --: |
+| Lost data or a wrong answer | 140 | 8 | 22 | 7 |
+| Security | 14 | 0 | 2 | 1 |
+| A crash or a hang | 26 | 0 | 0 | 0 |
+| Availability | 62 | 0 | 3 | 26 |
+| Other | 42 | 0 | 0 | 5 |
+
 ## With a script that still shows the bug
 
-- [No fix: the audit's digests can be guessed](audit_digests_are_guessable.md)
-- [A region that could not flush refused every shuffled write](closed_region_refuses_shuffled_writes.md)
-- [An export fails through a link into a folder that is not writable (open)](export_fails_through_link_into_closed_folder.md)
-- [Open: a failover lifts the limit on new series](failover_lifts_series_limit.md)
-- [Open: reads fail once a buffer overflows in a store outage](full_buffer_fails_reads_in_outage.md)
-- [Open: two full followers stop a topic whose leader restarts too](full_followers_stop_restarted_topic.md)
-- [Open: `hung_uploads_stop_shuffled_writes`](hung_uploads_stop_shuffled_writes.md)
-- [Open: a second spelling takes over an imported series](imported_series_has_no_spelling.md)
-- [Open: a few large instant queries break off an export that is read steadily](instant_queries_break_export.md)
-- [OTLP resources that differ in spelling or type share a series](known_otlp_resources_share_series.md)
-- [A split in a store outage leaves its range unreadable](known_split_unreadable_in_store_outage.md)
-- [A failover in a store outage waits for the store](known_storage_dies_in_store_outage.md)
-- [ill open. [A later record](../forced-recovery-asks.md#two-cases-that-cannot-be-mended) has what was done about it.](known_two_cloned_voters.md)
-- [Open: `large_failover_waits_for_flushes`](large_failover_waits_for_flushes.md)
-- [Open: a replica that came late to a correction cannot write that time again](late_replica_cannot_rewrite.md)
-- [Open: a write that the network delays undoes a correction](late_write_undoes_correction.md)
-- [Open: `light_writers_first_request_refused`](light_writers_first_request_refused.md)
-- [Open: `log_restart_at_the_moment_of_a_death`](log_restart_at_the_moment_of_a_death.md)
-- [Open: a second spelling takes over a series whose files are missing](missing_file_frees_its_names.md)
-- [Open: names in doubt slow a large region's listings and flushes](name_in_doubt_slows_listings.md)
-- [Open: a late node's regions do not go back if the controller restarts first](new_controller_forgets_homes.md)
-- [Open: one old disk and a late node in one topic stop the others](one_old_disk_stops_other_topics.md)
-- [Deltas of several workers replaced each other](otlp_deltas_overwrite.md)
-- [The OTLP counters `jobs` and `jobs.total` were one series](otlp_metric_names_merge.md)
-- [perseded by [one rule that goes by timestamps](../ha-pairs-by-timestamps.md).](pair_delete_hides_sample_outside.md)
-- [Open: a late scrape after a missed one counts twice](pair_late_scrape_after_miss_doubles.md)
-- [Open: a pair's newest scrape can count once too often](pair_newest_scrape_counted_twice.md)
-- [Open: daily polls count twice unless their interval is declared](pair_rare_polls_counted_twice.md)
-- [perseded by [one rule that goes by timestamps](../ha-pairs-by-timestamps.md).](pair_skew_lowers_raw_counter.md)
-- [Open: as PID 1, a node ignores an early SIGTERM](pid1_ignores_early_sigterm.md)
-- [No fix: a proxy can deliver a delete after its repeat](proxy_delays_delete_without_id.md)
-- [Open: the wait for a place uses up a read's minute, and old rows pass the limit](queued_read_frees_old_rows.md)
-- [Open: `refused_manifests_stop_shuffled_writes`](refused_manifests_stop_shuffled_writes.md)
-- [Open: a restart in a gap of one scrape is hidden](restart_in_short_gap_is_hidden.md)
-- [Open: a storage node that restarts with a later clock fails waiting writes](restart_with_later_clock_fails_writes.md)
-- [Open: `restore --match` cannot bring rollups back](restore_match_refused_for_rollups.md)
-- [Open: one topic's old disks stop sound topics that start with it](rolled_back_topic_stops_sound_ones.md)
-- [Open: under wide skew, lives of a scrape or two can count twice](skewed_crash_loop_counts_twice.md)
-- [Open: old rows pass the limit on new series after a read that failed slowly](slow_failure_frees_old_rows.md)
-- [Open: `stuttering_heir_not_set_aside`](stuttering_heir_not_set_aside.md)
-- [In a store outage a tied region fails over past its follower](tied_region_passes_over_follower.md)
-- [Open: a range join of series without the partition label is never spilled](unpartitioned_join_not_spilled.md)
-- [Open: old rows pass the limit on new series while their files cannot be read](unreadable_file_lets_old_rows_pass.md)
-- [One unreadable sector keeps a log node from starting](unreadable_sector_stops_log.md)
-- [A gateway's directory stops a cluster that is put back to a snapshot](witness_file_stops_restored_snapshot.md)
-- [No fix: a write token can learn which series exist](write_token_learns_of_series.md)
+| Script | Class | State |
+| --- | --- | --- |
+| [idle_topic_starts_first](idle_topic_on_other_log_nodes.md) | Lost data or a wrong answer | Open |
+| [influx_erasure_misses_backed_up_fields](influx_delete_misses_points_in_grace.md) | Lost data or a wrong answer | Open |
+| [late_replica_cannot_rewrite](late_replica_cannot_rewrite.md) | Lost data or a wrong answer | Open |
+| [pair_skew_lowers_raw_counter](pair_skew_lowers_raw_counter.md) | Lost data or a wrong answer | Open |
+| [restored_raw_pair_fakes_reset](restored_raw_pair_fakes_reset.md) | Lost data or a wrong answer | Open |
+| [skewed_crash_loop_counts_twice](skewed_crash_loop_counts_twice.md) | Lost data or a wrong answer | Open |
+| [two_bad_sectors_take_whole_request](forced_recovery_loses_sound_neighbours.md) | Lost data or a wrong answer | Open |
+| [audit_lost_before_finalize](damaged_audit_page_revives_erased.md) | Lost data or a wrong answer | No fix |
+| [backlog_before_finalize_undoes_correction](lagging_replica_undoes_correction.md) | Lost data or a wrong answer | No fix |
+| [entry_lost_before_finalize](before_the_finalize_from_0.7.0.md) | Lost data or a wrong answer | No fix |
+| [influx_delete_before_finalize_misses_grace](influx_delete_misses_points_in_grace.md) | Lost data or a wrong answer | No fix |
+| [known_otlp_resources_share_series](known_otlp_resources_share_series.md) | Lost data or a wrong answer | No fix |
+| [known_two_cloned_voters](known_two_cloned_voters.md) | Lost data or a wrong answer | No fix |
+| [late_write_undoes_correction](late_write_undoes_correction.md) | Lost data or a wrong answer | No fix |
+| [log_damaged_before_finalize](before_the_finalize_from_0.7.0.md) | Lost data or a wrong answer | No fix |
+| [lost_names_take_their_series](lost_entry_takes_its_series.md) | Lost data or a wrong answer | No fix |
+| [manifest_lost_with_its_proof](lost_manifest_unnoticed.md) | Lost data or a wrong answer | No fix |
+| [match_restore_before_finalize_loses_spelling](match_restore_before_finalize_loses_spelling.md) | Lost data or a wrong answer | No fix |
+| [otlp_deltas_of_one_step_overwrite](otlp_deltas_overwrite.md) | Lost data or a wrong answer | No fix |
+| [otlp_deltas_overwrite](otlp_deltas_overwrite.md) | Lost data or a wrong answer | No fix |
+| [otlp_metric_names_merge](otlp_metric_names_merge.md) | Lost data or a wrong answer | No fix |
+| [pair_delete_hides_sample_outside](pair_delete_hides_sample_outside.md) | Lost data or a wrong answer | No fix |
+| [pair_late_scrape_after_miss_doubles](pair_late_scrape_after_miss_doubles.md) | Lost data or a wrong answer | No fix |
+| [pair_newest_scrape_counted_twice](pair_newest_scrape_counted_twice.md) | Lost data or a wrong answer | No fix |
+| [pair_rare_polls_counted_twice](pair_rare_polls_counted_twice.md) | Lost data or a wrong answer | No fix |
+| [proxy_delays_delete_without_id](proxy_delays_delete_without_id.md) | Lost data or a wrong answer | No fix |
+| [restore_before_finalize_revives_expired](before_the_finalize_from_0.7.0.md) | Lost data or a wrong answer | No fix |
+| [short_rollback_with_new_gateways](short_rollback_goes_unseen.md) | Lost data or a wrong answer | No fix |
+| [table_lost_before_finalize](before_the_finalize_from_0.7.0.md) | Lost data or a wrong answer | No fix |
+| [late_put_stays_after_purge](late_put_outlives_purge.md) | Security | Open |
+| [audit_digests_are_guessable](audit_digests_are_guessable.md) | Security | No fix |
+| [write_token_learns_of_series](write_token_learns_of_series.md) | Security | No fix |
+| [closed_region_refuses_shuffled_writes](closed_region_refuses_shuffled_writes.md) | Availability | Open |
+| [cut_off_reader_loses_files](cut_off_reader_loses_files.md) | Availability | Open |
+| [followers_without_tables_stop](followers_without_tables_stop_unseen.md) | Availability | Open |
+| [full_buffer_fails_reads_in_outage](full_buffer_fails_reads_in_outage.md) | Availability | Open |
+| [full_followers_stop_restarted_topic](full_followers_stop_restarted_topic.md) | Availability | Open |
+| [huge_export_breaks_on_sigterm](known_export_breaks_on_sigterm.md) | Availability | Open |
+| [hung_uploads_stop_shuffled_writes](hung_uploads_stop_shuffled_writes.md) | Availability | Open |
+| [known_split_unreadable_in_store_outage](known_split_unreadable_in_store_outage.md) | Availability | Open |
+| [known_storage_dies_in_store_outage](known_storage_dies_in_store_outage.md) | Availability | Open |
+| [large_failover_waits_for_flushes](large_failover_waits_for_flushes.md) | Availability | Open |
+| [light_writers_first_request_refused](light_writers_first_request_refused.md) | Availability | Open |
+| [log_restart_at_the_moment_of_a_death](log_restart_at_the_moment_of_a_death.md) | Availability | Open |
+| [missing_file_stops_flush_of_name_in_doubt](missing_file_frees_its_names.md) | Availability | Open |
+| [name_in_doubt_slows_listings](name_in_doubt_slows_listings.md) | Availability | Open |
+| [purge_overrules_slow_backup](backup_fails_beside_purges.md) | Availability | Open |
+| [refused_manifests_stop_shuffled_writes](refused_manifests_stop_shuffled_writes.md) | Availability | Open |
+| [renamed_series_refused_within_retention](renamed_series_refused_within_retention.md) | Availability | Open |
+| [restore_match_refused_beside_rollups](restore_match_refused_for_rollups.md) | Availability | Open |
+| [restore_refused_beside_raw_metric](restore_refused_beside_raw_metric.md) | Availability | Open |
+| [skewed_move_stalls_cut_gateway](move_stalls_gateway_cut_from_log.md) | Availability | Open |
+| [starved_cluster_waits_for_frozen_leader](starved_cluster_waits_for_frozen_leader.md) | Availability | Open |
+| [store_outage_fails_own_two_spellings](store_outage_fails_name_in_doubt.md) | Availability | Open |
+| [stuttering_heir_not_set_aside](stuttering_heir_not_set_aside.md) | Availability | Open |
+| [tied_region_passes_over_follower](tied_region_passes_over_follower.md) | Availability | Open |
+| [unreadable_sector_stops_log](unreadable_sector_stops_log.md) | Availability | Open |
+| [witness_file_stops_restored_snapshot](witness_file_stops_restored_snapshot.md) | Availability | Open |
+| [index_takes_room_before_finalize](before_the_finalize_from_0.7.0.md) | Availability | No fix |
+| [one_old_disk_stops_other_topics](one_old_disk_stops_other_topics.md) | Availability | No fix |
+| [rolled_back_topic_stops_sound_ones](rolled_back_topic_stops_sound_ones.md) | Availability | No fix |
+| [export_fails_through_link_into_closed_folder](export_fails_through_link_into_closed_folder.md) | Other | Open |
+| [fine_panel_never_cached](fine_panel_never_cached.md) | Other | Open |
+| [metric_name_fails_promtool](faults_of_the_manual_in_0.7.0.md) | Other | Open |
+| [spellings_of_imports_pass_limit](first_spelling_refused_as_new.md) | Other | Open |
+| [unread_region_lifts_series_limit](unread_region_lifts_series_limit.md) | Other | Open |
 
-## The others, by name
+## The other notes, by name
 
 - [`absent_over_time` refuses a nested subquery that 0.5.0 answers](absent_over_nested_subquery_refused.md)
 - [A whole URL as a request's target got 404](absolute_target_gets_404.md)
@@ -97,6 +132,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [The console covered its token field, and cut off its Drain buttons](console_covers_controls.md)
 - [The console dropped its problems when the gateway failed](console_drops_problems_without_gateway.md)
 - ["Find a metric" appended to a finished query](console_finder_appends.md)
+- ["Find a metric" appended to a query that ends in its grouping](console_finder_appends_after_by.md)
 - [The console searched only the first 10,000 names](console_finder_misses_metrics.md)
 - ["Find a metric" wiped an unfinished query](console_finder_wipes_query.md)
 - [The graph showed infinities and NaN as missing data](console_hides_infinity_and_nan.md)
@@ -167,6 +203,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Dropped topics stopped log drains and repairs](dropped_topics_block_log_repairs.md)
 - [Each retry of a flush waited a whole round of the refused regions](each_retry_waits_a_round.md)
 - [A clock that was wrong at boot stopped a node for good](early_certificate_stops_node_for_good.md)
+- [An edited export went back to its renamed series](edited_export_goes_back_to_old_name.md)
 - [A listing that a replacement overtakes loses the settings](empty_listing_drops_settings.md)
 - [`backup --keep` deletes what another run's backup needs](empty_listing_prunes_other_backup.md)
 - [An empty page closed a flooded region to its light senders](empty_page_closes_region.md)
@@ -190,7 +227,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [`export -o /dev/stdout` wrote its report into the data](export_to_dev_stdout_is_garbled.md)
 - [From a folder that cannot be listed, an export or a backup went under /tmp](export_vanishes_from_write_only_folder.md)
 - [An export waited too long for a silent store](export_waits_on_silent_store.md)
-- [A query with several `extra_filters\[\]` showed half of a batch](extra_filters_two_snapshots.md)
+- [A query with several `extra_filters[]` showed half of a batch](extra_filters_two_snapshots.md)
 - [Failed credentials were not counted as failures of the store](failed_credentials_not_counted.md)
 - [A failed index left a file of runs that no purge deleted](failed_index_leaves_erased_runs.md)
 - [A failed `init` left its retention to the next](failed_init_leaves_retention.md)
@@ -198,6 +235,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A recovery that failed left labels which no purge removed](failed_recovery_keeps_erased_labels.md)
 - [A failover after a purge broke a slow export](failover_after_purge_breaks_export.md)
 - [A failover failed large listings and spilled queries](failover_fails_series_and_spilled_reads.md)
+- [A failover lifted the limit on new series](failover_lifts_series_limit.md)
 - [A `--failure-timeout` over 6 s had no effect](failure_timeout_capped_at_six_seconds.md)
 - [Open: a short query of a fast pair fails within 32 minutes of a correction](fast_pair_fails_query_beside_correction.md)
 - [A short query of a fast pair failed beside what 0.5.0 had stored](fast_pair_fails_query_in_upgrade.md)
@@ -208,6 +246,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A first flush was taken for a lost manifest](first_flush_taken_for_lost_manifest.md)
 - [Old rows passed the limit on new series if a leader was asked about them first](first_old_rows_pass_series_limit.md)
 - [The read that ended a handshake was not counted](first_read_not_counted.md)
+- [At the limit on new series, a known series was refused as new](first_spelling_refused_as_new.md)
 - [A topic's hand-over was reported as an outage](first_split_reported_as_outage.md)
 - [A cluster's first split was reported as an outage](first_split_shown_as_outage.md)
 - [A flag turned off the switch that the settings had turned on](flag_inverts_setting.md)
@@ -275,10 +314,12 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Harmless regions stayed held after a change of controller](held_for_good_after_controller_restart.md)
 - [A held region filled the log's disks](held_region_fills_log.md)
 - [A delete took a sample for the twin of a hidden leftover](hidden_leftover_voids_backfill.md)
+- [A high correction made `increase` skip a pair's sample](high_correction_skips_sample.md)
 - [A client of HTTP/1.0 got chunk sizes among its rows](http10_client_gets_chunks.md)
 - [Pipelining over HTTP/1.0 cuts an export's end](http10_pipelining_cuts_export.md)
 - [Alerts ended when one Alertmanager froze](hung_alertmanager_resolves_alerts.md)
 - [One hung cache disk stopped all writes](hung_cache_disk_stops_writes.md)
+- [A credential process that hung stopped a flush for good](hung_credential_process_stops_flushes.md)
 - [A log node whose disk hung kept its vote](hung_disk_keeps_its_vote.md)
 - [A hung link to the store stopped a log node's trimming](hung_store_link_stops_trimming.md)
 - [A controller with a storage node's id stranded that node's regions](id_of_another_role_strands_regions.md)
@@ -293,12 +334,15 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [An import lost corrections of a pair](import_reorders_pair_and_correction.md)
 - [An import turned NaNs into stale markers](import_turns_nan_run_into_markers.md)
 - [A restored pair's twin outlived a delete](imported_pair_twin_uncovered.md)
+- [A second spelling took over an imported series](imported_series_has_no_spelling.md)
+- [An InfluxDB delete spared points in their grace](influx_delete_misses_points_in_grace.md)
 - [An InfluxDB delete took a series of another spelling that began meanwhile](influx_delete_races_new_spelling.md)
 - [An InfluxDB delete took series of another measurement](influx_delete_takes_other_spelling.md)
 - [An InfluxDB delete took a spelling that it could not see](influx_delete_takes_unseen_spelling.md)
 - [info took its labels from the wrong time](info_reads_labels_at_wrong_time.md)
 - [A controller that took over beside large deletes answered nothing for minutes](inherited_deletes_stall_controller.md)
 - [Open: a region that is held by mistake can be unreadable for 20 s](innocent_region_held_for_twenty_seconds.md)
+- [A few large instant queries broke off an export that was read steadily](instant_queries_break_export.md)
 - [InfluxDB's Java client for 1.x resent a batch with one bad point at every flush](java_client_repeats_partial_write.md)
 - [A join missed partners from before the replica label](join_across_replica_label_misses_partners.md)
 - [A join with many short-lived partners held a scan's thread](join_with_churn_holds_scan_thread.md)
@@ -409,21 +453,26 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A gateway of 0.7.0 refused every restore](match_restore_refused_by_old_gateway.md)
 - [`restore --match` reported deletes that it had not undone](match_restore_reports_unrelated_deletes_undone.md)
 - [A restore undid a delete by replica, unseen and for good](match_restore_silent_on_replica_delete.md)
+- [A merge of log files made all topics flush at once](merge_gives_all_topics_turns.md)
 - [A region that always had a merge due never purged](merges_starve_purge.md)
+- [A second spelling took over a series whose files were missing](missing_file_frees_its_names.md)
 - [A locale that was not installed garbled selectors](missing_locale_garbles_selectors.md)
 - [The manual's monthly bills lost the energy of a gap](monthly_bills_lose_energy_in_gap.md)
 - [Short queries with monthly steps ended a gateway](monthly_steps_end_gateway.md)
 - [A month's last bucket showed as two](months_last_bucket_is_split.md)
 - [A move was declined beside quick flushes](move_declined_beside_quick_flushes.md)
 - [A move left a region's follower in its leader's zone](move_leaves_follower_in_leaders_zone.md)
+- [A move stopped writes for 22 s at a gateway that was cut off from the log](move_stalls_gateway_cut_from_log.md)
 - [`restore --match` brought erased points back into a moved cluster](moved_cluster_restores_erased_by_clock.md)
 - [A moved delta escaped exports, deletes and corrections](moved_delta_escapes_its_time.md)
+- [InfluxDB's Java client resent a partial write if it asked for MessagePack](msgpack_client_repeats_partial_write.md)
 - [A look-up listed the marks of replicas](nameless_label_lists_marks.md)
 - [An authority's namesake hid its expiry](namesake_authority_hides_expiry.md)
 - [A new certificate authority stopped writes, with no cause shown](new_authority_stops_writes.md)
 - [The first backup after the finalize spoilt the older ones for 0.5.0](new_backup_spoils_audit_for_last_release.md)
 - [`up` and `init` formatted a store of backups](new_cluster_overwrites_backups.md)
 - [A new controller answered 404 to the move of a split's child](new_controller_denies_split_region.md)
+- [A late node's regions did not go back if the controller restarted first](new_controller_forgets_homes.md)
 - [A follower that had just restarted showed deleted points](new_follower_shows_deleted_points.md)
 - [An expression that only the new engine takes stopped a node that was rolled back](new_regex_breaks_rollback.md)
 - [OTLP spellings made any number of series under a limit](new_spellings_pass_series_limit.md)
@@ -460,6 +509,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [One odd attribute refused a whole OTLP request in JSON](otlp_json_one_attribute_refuses_all.md)
 - [`partialSuccess` counted each bucket of a histogram](otlp_miscounts_rejected_histograms.md)
 - [A sender's own `target_info` was left out under a 200](otlp_own_target_info_not_counted.md)
+- [An OTLP histogram that retention rejected kept its count and sum](otlp_rejected_histogram_keeps_count.md)
 - [A replaced OTLP histogram counted once for each of its series](otlp_replaced_histogram_miscounted.md)
 - [An OTLP sender that became an HA pair was renamed](otlp_replica_label_renames_series.md)
 - [In one OTLP request, a replica's sample replaced its later correction](otlp_request_orders_copies_by_first_mention.md)
@@ -481,6 +531,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Open: replicas that poll over 38 hours apart are counted twice](pair_days_apart_counted_twice.md)
 - [A dead replica's last sample hid the survivor's stale marker](pair_death_hides_stale_marker.md)
 - [The second replica's last sample could stay hidden for good](pair_delete_hides_point_before.md)
+- [A delete uncovered a pair's stale marker](pair_delete_uncovers_marker.md)
 - [Deleting a pair's sample uncovered its twin](pair_delete_uncovers_twin.md)
 - [One replica's failed scrape reset an alert in Prometheus](pair_failed_scrape_resets_prometheus_alert.md)
 - [A counter that seldom rises faked a reset in a pair](pair_fakes_reset_within_skew.md)
@@ -510,6 +561,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A log node that was paused during a write was set aside for a slow disk](paused_log_node_taken_for_slow_disk.md)
 - [Listings of many files failed while a delete awaited its purge](pending_delete_fails_listings.md)
 - [Pending deletes filled a storage node's heap](pending_deletes_exhaust_heap.md)
+- [As PID 1, a node ignored an early SIGTERM](pid1_ignores_early_sigterm.md)
 - [A node dropped settings that came through a pipe](piped_config_is_dropped.md)
 - [A write that was pipelined in a paused gateway undid its correction](pipelined_in_pause_undoes_correction.md)
 - [A pipelined write undid its correction](pipelined_write_undoes_correction.md)
@@ -535,10 +587,12 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A stream of purges never let one end](purges_starve_each_other.md)
 - [A quantile beside an infinity was NaN](quantile_beside_infinity_is_nan.md)
 - [Quarter hours outlived their retention](quarter_hours_outlive_raw_retention.md)
+- [The wait for a place used up a read's minute, and old rows passed the limit](queued_read_frees_old_rows.md)
 - [An extra report hid a missed reading](quick_next_sample_hides_fill.md)
 - [A second restart in a replica's gap passed for skew](quick_restarts_in_gap_lose_reset.md)
 - [A range query listed one series twice](range_query_lists_series_twice.md)
 - [A pair whose polls were over 32 minutes apart was counted twice](rare_pair_counted_twice.md)
+- [A backup from before a rollup restored only part of a deleted bucket](raw_backup_restores_part_of_bucket.md)
 - [A gateway got ready without a route that the others had](ready_gateway_lacks_followers.md)
 - [A log node that was rebuilt from large entries ran out of heap](rebuild_exhausts_log_heap.md)
 - [A recovery's plan hid a lost table](recovery_plan_hides_lost_table.md)
@@ -577,8 +631,10 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A plan that was sent again and again held up writes](resent_plan_stops_writes.md)
 - [One NaN was taken for "no point"](reserved_nan_vanishes.md)
 - [A restart while the first replica was down failed every rate](reset_while_replica_down_fails_rate.md)
+- [A restart in a gap of one scrape was hidden](restart_in_short_gap_is_hidden.md)
 - [A restart's index file took the last room](restart_index_takes_last_room.md)
 - [An increase lacked the newest scrape just after a restart](restart_while_replica_down_loses_increase.md)
+- [A storage node that restarted with a later clock failed waiting writes](restart_with_later_clock_fails_writes.md)
 - [A new controller ended a log drain before it began](restarted_controller_ends_log_drain_early.md)
 - [A log follower that restarted on a full disk stayed full](restarted_log_follower_stays_full.md)
 - [A restore beside `backup --keep 1` skipped the cluster's erasures](restore_beside_prune_skips_erasures.md)
@@ -587,15 +643,18 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A restore deleted other programs' files under `manifests/`](restore_deletes_foreign_manifests.md)
 - [A restore forgot that a page of the audit was lost](restore_forgets_lost_audit_page.md)
 - [A restore into a copy skips the erasures of an original that it cannot read](restore_into_copy_skips_unreadable_original.md)
+- [`restore --match` could not bring rollups back](restore_match_refused_for_rollups.md)
 - [A repeated restore or import of copies undid a correction](restore_of_copies_undoes_correction.md)
 - [A restore from a store of 0.5.0 can take an older manifest](restore_of_last_release_takes_older_manifest.md)
 - [A restore printed undone deletes without their bounds](restore_prints_deletes_without_bounds.md)
 - [A restore applies an erasure of 0.5.0 with its expression's corrected meaning](restore_rereads_old_erasure.md)
 - [A repeated restore kept the first run's baselines](restore_rerun_breaks_later_split.md)
+- [A restore wrote a raw series' points outside its range](restore_revives_raw_outside_range.md)
 - [A short file failed a restore in spite of `--accept-data-loss`](restore_stops_at_short_file.md)
 - [A restored cluster placed its regions anew at each restart](restored_cluster_replaces_regions.md)
 - [A limit that was set again refused stored series](restored_limit_refuses_known_series.md)
 - [A cluster restored from an old backup counted a pair twice](restored_old_backup_counts_pair_twice.md)
+- [A pair's restored rollups faked a reset](restored_pair_rollup_fakes_reset.md)
 - [A repeated flag dropped the earlier one](retention_drops_repeated_match.md)
 - [Open: `retention_lengthened_before_finalize_shows_gaps`](retention_lengthened_before_finalize_shows_gaps.md)
 - [Open: `retention_lengthened_before_upgrade_looks_whole`](retention_lengthened_before_upgrade_looks_whole.md)
@@ -629,6 +688,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A second pause let old writes undo their corrections](second_pause_undoes_correction.md)
 - [A plain `up` could not start a second time](second_plain_up_refused.md)
 - [A second spelling's estimate had no warning](second_spelling_estimate_unwarned.md)
+- [A rollback that had been seen was forgotten at the next start](seen_rollback_is_forgotten.md)
 - [Settings were expanded as templates](settings_expand_variables.md)
 - [Full log disks were not freed after an append was shed](shed_append_leaves_log_full.md)
 - [A short rollback of every log disk went unseen](short_rollback_goes_unseen.md)
@@ -639,6 +699,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [Two restarts under skew added a counter's old value](skewed_double_restart_counts_twice.md)
 - [A delete of the bucket `grid/west` also took the db `grid/west`](slash_bucket_delete_takes_other_db.md)
 - [A token whose db has a slash got 204 for a delete of nothing](slash_db_delete_deletes_nothing.md)
+- [Old rows passed the limit on new series after a read that failed slowly](slow_failure_frees_old_rows.md)
 - [A slow gateway clock blocked takeovers](slow_gateway_clock_blocks_takeover.md)
 - [Between two nodes, a region that killed its leaders late was never held](slow_killer_never_held.md)
 - [A follower on a slow link stayed a voter](slow_log_follower_never_demoted.md)
@@ -655,6 +716,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A copy in the original's place prunes its backups](snapshot_in_originals_place_prunes_backups.md)
 - [A snapshot older than the latest backup pruned the original's backups](snapshot_prunes_originals_backups.md)
 - [Kills from outside got a harmless region held](spaced_kills_hold_harmless_region.md)
+- [A spare that was cut off from the leader blocked a topic's repair](spare_cut_from_leader_blocks_repair.md)
 - [An export of sparse fields took quadratic time, and outlived its client](sparse_fields_export_unstoppable.md)
 - [One write with many choices of fields stalled every leader of its region](sparse_fields_write_fails_over_forever.md)
 - [A sparse range query was refused](sparse_range_query_refused.md)
@@ -700,7 +762,10 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A subquery sees a renamed metric as two series](subquery_over_renamed_metric.md)
 - [A step of a range query can differ from the instant query](subquery_step_differs_from_instant.md)
 - [Subqueries with no exact metric name got 422 or timed out](subquery_without_name_refused.md)
+- [A gateway that woke from a suspension answered by old settings](suspended_gateway_keeps_lease.md)
+- [A suspended gateway's old write undid a correction at a node that was new to it](suspended_gateway_meets_new_node.md)
 - [A suspended gateway's old write undid a correction, across a storage node's restart](suspended_gateway_misses_restart.md)
+- [A suspended storage node logged an abandoned write over its correction](suspended_storage_undoes_correction.md)
 - [Short pauses under a storm of connections refuse every fresh write](sweep_refuses_fresh_writes.md)
 - [Tables broke a steady export](tables_break_steady_export.md)
 - [A takeover faked a counter reset](takeover_fakes_counter_reset.md)
@@ -718,6 +783,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A new topic without two of its founders stopped every flush and backup](unborn_topic_stops_backups.md)
 - [Request ids from before the finalize never expired](undated_ids_never_expire.md)
 - [An underscore in the S3 endpoint gave a stack trace](underscore_endpoint_crashes.md)
+- [The console said that a stopped node "takes work again"](undrained_node_said_to_work.md)
 - [Heads of many short headers stalled a gateway](unfinished_heads_end_gateway.md)
 - [A rescue doubled a pair whose label had ended](unflushed_export_doubles_former_pair.md)
 - [An old disk could not be exported after a failover](unflushed_export_fails_after_failover.md)
@@ -725,7 +791,10 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 - [A log directory on a read-only disk could not be exported](unflushed_export_needs_writable_disk.md)
 - [An export of a child's lost writes merged two spellings](unflushed_export_of_child_merges_spellings.md)
 - [An export of lost writes swapped two spellings](unflushed_export_swaps_spellings.md)
+- [An export of a log directory undid a correction](unflushed_export_undoes_correction.md)
 - [Nodes flushed into the mount point of an unmounted store](unmounted_store_taken_for_empty.md)
+- [A range join of series without the partition label was never spilled](unpartitioned_join_not_spilled.md)
+- [Old rows passed the limit on new series while their files could not be read](unreadable_file_lets_old_rows_pass.md)
 - [A rule for another metric passed for a longer period](unrelated_rule_warns_of_gaps.md)
 - [Two gateways gave lines without a timestamp one time](untimed_lines_collide_across_gateways.md)
 - [Two lines without a timestamp got one time](untimed_lines_share_a_time.md)

@@ -8,7 +8,7 @@ three days old, passed a limit of 250 uncharged. So they did once a read had tak
 **Fix.** The leader calls them new, and says that it is unsure. A gateway stores as many as would fit if they were new, and answers 503 for the rest. It counts them apart, so they take no room from series that are surely new.
 Once stored, they are known. The rules for quick and slow failures are gone.
 
-This starts at the finalize. At first it did not wait, and an independent test showed that a gateway of 0.7.0 charged such series, so that new ones that fitted got 400.
+This starts at the finalize, as `old_rows_pass_before_finalize` shows. At first it did not wait, and an independent test showed that a gateway of 0.7.0 charged such series, so that new ones that fitted got 400.
 
 **Cost.** A backlog of series that have been silent for two days gets 503 past the limit's room, until the file can be read or the limit is raised. Its sender's queue waits behind it. None of it gets 400.
 Each gateway counts for itself, so each can pass one more hour's worth during the fault.
