@@ -19,6 +19,11 @@ A test of the log and the controller found eight bugs, and no lost point in abou
 Three more tests ran on f366b10d. A second record held 50 promises and 72 in part, found 5 broken, and left 94 unchecked. It did not rerun the known bugs. None of its 7.5M acknowledged points was lost through 49 power losses, 222 other faults and two upgrades.
 It found three bugs, a test of the operator's tools five, and one of overload and the suspected bugs six. One of these was found twice. Nobody has tested Telegraf, systemd itself, or forked logs whose terms collide.
 
+Three further tests ran on fa4ed2a6, and found twelve bugs. A third record of about 82,000 requests held 83 promises and 66 in part, found 26 broken, and left 46 unchecked. Known bugs broke 24 of the 26.
+The others took the clients with variants of the input files, and the core with upgrades, full log disks, forks and a suspended storage node. Nobody could suspend a log node or a controller.
+
+The fault suite ran once on fa4ed2a6, beside other work: 422M points read back, before and after a restore. It **failed** one check of 86 on pauses, with 2.25 s against 2 in `move-freeze-leader`, while several builds ran. It kept every other promise.
+
 ## Tests of the fixes
 
 The fixes were then given to tests that had no part in them. Those found over twenty bugs that the fixes had caused, though each fix had passed its own test and script. Three ideas were undone:
@@ -31,6 +36,9 @@ Each had replaced a refusal or a visible flaw by a guess that acted on stored da
 
 Eight tests took the fixes that followed f366b10d. They found two bugs that were worse than the old ones: [a pair's rate failed](bugs/reset_while_replica_down_fails_rate.md), which was mended, and a log disk with a passing error counted as empty.
 That was the second attempt at [unreadable sectors](bugs/unreadable_sector_stops_log.md), and it was undone too.
+
+Five tests took the fixes that followed fa4ed2a6, in two turns. They found 14 bugs that those had caused, and one older one. Two ideas were undone: [keeping a gateway's testimony on its disk](bugs/seen_rollback_is_forgotten.md), and [a longer wait for a new leader's series](bugs/moves_stop_limited_token.md).
+Restoring rollups caused five of the 14.
 
 ## Tests and scripts that were changed
 
@@ -58,3 +66,12 @@ Each was judged by a test that had no part in the change, mostly by reading.
 | `PairsTest`'s model follows the new rule for late replicas | Eased at first. It now also checks that a delete changes no other copy, but accepts [an open bug](bugs/late_replica_cannot_rewrite.md) |
 | `RunbookTest` empties the gateway's directory for its unseen rollback | As strict |
 | `SmallReadsTest` begins with one more write | It allows for [a cost](bugs/lost_entry_takes_its_series.md): a new key is logged twice. Slightly eased, until further assertions bounded that cost |
+| `TrimTest` got other sizes | Eased, and undone. One case had shown [a real bug](bugs/merge_gives_all_topics_turns.md) |
+| `TrimTest.followersGiveTurnsForTheirOwnDisks` checks both followers' disks, and no longer the leader's | A wrong test was replaced, since it drops that leader's requests. Not as strict: the old check still fails |
+| `EntryPointTest` replaces the script on PID 1 | As strict |
+| `SuspensionTest` replaces `NodeClockTest`, and one case later let the new node's clock leap | Weaker. It lacks a peer of 0.7.0 that tells no clock, and a new node whose clock is behind while the witnesses are silent |
+| `SeriesCensusTest` on spellings, and on the wait for a first read | Weaker. Each remainder has its script |
+| `LimiterTest`, `JvmOptionsTest`, `TableLifeTest`, `TableTest`, `OtherTopicsTest`, and `SavedClusterTest`, which ignores `spelling` | No objection, by reading |
+| `RunbookTest` skips an exported value that a later line corrects | Sound |
+| `JsonLinesTest` wants an unfitting spelling ignored | Looser on purpose, as the rule is |
+| The two scripts on names in doubt have 2,000 stray keys | They follow a narrower bug |

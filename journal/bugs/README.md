@@ -5,16 +5,16 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 
 ## The count for 0.8.0
 
-It has the 158 bugs that were known in 0.7.0, and 200 that were found since, many of them caused or left by a fix. The classes of the later ones are model-labelled.
+It has the 158 bugs that were known in 0.7.0, and 201 that were found since, many of them caused or left by a fix. The classes of the later ones are model-labelled.
 A bug that was fixed in part counts as fixed, and its remainder as another. "No fix" means that its note argues so, or that it ends at the finalize.
 
 | Class | Fixed | Gone with level 3 | No fix | Open |
 | --- | --: | --: | --: | --: |
-| Lost data or a wrong answer | 140 | 8 | 22 | 7 |
+| Lost data or a wrong answer | 141 | 7 | 22 | 7 |
 | Security | 14 | 0 | 2 | 1 |
 | A crash or a hang | 26 | 0 | 0 | 0 |
 | Availability | 62 | 0 | 3 | 26 |
-| Other | 42 | 0 | 0 | 5 |
+| Other | 42 | 0 | 1 | 5 |
 
 ## With a script that still shows the bug
 
@@ -86,6 +86,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 | [metric_name_fails_promtool](faults_of_the_manual_in_0.7.0.md) | Other | Open |
 | [spellings_of_imports_pass_limit](first_spelling_refused_as_new.md) | Other | Open |
 | [unread_region_lifts_series_limit](unread_region_lifts_series_limit.md) | Other | Open |
+| [old_rows_pass_before_finalize](unreadable_file_lets_old_rows_pass.md) | Other | No fix |
 
 ## The other notes, by name
 
@@ -310,6 +311,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 - [A gateway that missed a finalize deleted another spelling](half_finalize_delete_takes_spelling.md)
 - [A half-written file of authorities was taken](half_written_authorities_are_reloaded.md)
 - [A harmless field with colons had its line refused](harmless_field_refuses_line.md)
+- [A topic stayed in two zones after a link had healed](healed_link_leaves_topic_in_two_zones.md)
 - [A controller blamed a healthy machine as its own cut healed](healing_cut_blames_machine.md)
 - [Harmless regions stayed held after a change of controller](held_for_good_after_controller_restart.md)
 - [A held region filled the log's disks](held_region_fills_log.md)
@@ -465,6 +467,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 - [A move stopped writes for 22 s at a gateway that was cut off from the log](move_stalls_gateway_cut_from_log.md)
 - [`restore --match` brought erased points back into a moved cluster](moved_cluster_restores_erased_by_clock.md)
 - [A moved delta escaped exports, deletes and corrections](moved_delta_escapes_its_time.md)
+- [Moves stopped a token that had a limit on new series](moves_stop_limited_token.md)
 - [InfluxDB's Java client resent a partial write if it asked for MessagePack](msgpack_client_repeats_partial_write.md)
 - [A look-up listed the marks of replicas](nameless_label_lists_marks.md)
 - [An authority's namesake hid its expiry](namesake_authority_hides_expiry.md)
@@ -485,6 +488,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 - [A disk from before a forced recovery replaced later writes](old_disk_after_forced_recovery.md)
 - [The last release's force-recovery had flushed files deleted](old_force_recovery_deletes_flushed_files.md)
 - [A disk of a history that parted over 64 terms ago replaced writes](old_fork_replaces_writes.md)
+- [A gateway of 0.7.0 charged a backlog of known series](old_gateway_charges_doubtful_backlog.md)
 - [Open: beside a new gateway, an old one answers a standby's write with one 504](old_gateway_fails_standby_beside_new.md)
 - [An old namesake held up `upgrade --finalize`](old_namesake_blocks_finalize.md)
 - [An old node that started as it was forgotten was missed by `upgrade --finalize`](old_node_starts_as_it_is_forgotten.md)
@@ -689,6 +693,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 - [A plain `up` could not start a second time](second_plain_up_refused.md)
 - [A second spelling's estimate had no warning](second_spelling_estimate_unwarned.md)
 - [A rollback that had been seen was forgotten at the next start](seen_rollback_is_forgotten.md)
+- [A gateway's buffer counted as unset if it was set to its default](set_gateway_buffer_shrinks.md)
 - [Settings were expanded as templates](settings_expand_variables.md)
 - [Full log disks were not freed after an append was shed](shed_append_leaves_log_full.md)
 - [A short rollback of every log disk went unseen](short_rollback_goes_unseen.md)
