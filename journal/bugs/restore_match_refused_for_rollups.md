@@ -11,6 +11,8 @@ Each bucket travels as one text, since the importer cuts lines anywhere, and the
 
 **Dropped on paper.** Letting each bucket's last point pass would have satisfied the script, with a sum of 3,300 for 180,300. Letting reads pass over a bucket within another would acknowledge a restore that undoes no overwrite.
 
+**Tried and undone.** Texts come back with the other raw points, though a rollup had dropped them. Leaving them out at rolled-up times silently lost texts that still showed in a rule's grace.
+
 **Test.** `RollupsTest.dashboardsOutliveTheRawPoints` deletes and restores everything, the middle of a bucket, and a range across two resolutions. It compares seven queries each time. `BucketTextsTest` and `TokenSightTest` cover malformed buckets and a writer's token.
 
 **What is left** (`restore_match_refused_beside_rollups`). One point that is left keeps all the selection's rolled-up times closed, and the command says so. Judging each series and bucket apart has not been tried.

@@ -48,7 +48,6 @@ class RollupsTest {
             minute / 10 == 9 ? "" : pair.formatted("a", 1000 + minute, start + 60 * minute));
         lines.append(pair.formatted("b", 997 + minute, start + 60 * minute + 5));
       }
-      lines.append("m,meter=text kwh=\"off\" %d000000000\n".formatted(start + HOUR + 900));
       assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
 
       List<JsonNode> raw = answers(cluster);
@@ -152,13 +151,6 @@ class RollupsTest {
           cut[1],
           url);
       cluster.client().post("/admin/flush");
-      assertThat(
-              cluster
-                  .client()
-                  .post("/admin/deletes/dry-run?match=%7Bmeter='text'%7D")
-                  .path("points")
-                  .asInt())
-          .isZero();
       assertThat(answers(cluster)).isEqualTo(raw);
 
       Programs.run(Programs.skerry(), "delete", "--match={meter='1'}", "--yes", url);

@@ -74,7 +74,7 @@ public final class RolledUpTimes {
         .orElse(0);
   }
 
-  public boolean mayBeRolledUp(SeriesKey key, long nanos) {
+  private boolean mayBeRolledUp(SeriesKey key, long nanos) {
     return nanos < all.getFirst().of(key) || byFormerRules(key).contains(nanos);
   }
 

@@ -138,7 +138,7 @@ final class PointRestore implements Closeable {
     public void add(SeriesKey key, Points part) throws IOException {
       Points kept = new Points();
       for (int at = 0; at < part.size(); at++) {
-        if (range.has(key, part, at)) {
+        if (range.has(key, part.timestamps()[at])) {
           kept.addFrom(part, at);
         }
       }

@@ -141,7 +141,7 @@ public final class RestoreCommand extends AdminCommand {
       String path = withBuckets ? BucketTexts.PATH : "/api/v1/import";
       Importer importer = new Importer(client, gateway() + path + "?precision=ns");
       List<Selection> read = withBuckets ? whole : copies;
-      var range = new RestoredRange(copies.getFirst(), new RolledUpTimes(settings), withBuckets);
+      var range = new RestoredRange(copies.getFirst(), new RolledUpTimes(settings));
       long series;
       try {
         series =
