@@ -5,12 +5,12 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 
 ## The count for 0.8.0
 
-It has the 158 bugs that were known in 0.7.0, and 201 that were found since, many of them caused or left by a fix. The classes of the later ones are model-labelled.
+It has the 158 bugs that were known in 0.7.0, and 202 that were found since, many of them caused or left by a fix. The classes of the later ones are model-labelled.
 A bug that was fixed in part counts as fixed, and its remainder as another. "No fix" means that its note argues so, or that it ends at the finalize.
 
 | Class | Fixed | Gone with level 3 | No fix | Open |
 | --- | --: | --: | --: | --: |
-| Lost data or a wrong answer | 141 | 7 | 22 | 7 |
+| Lost data or a wrong answer | 141 | 7 | 22 | 8 |
 | Security | 14 | 0 | 2 | 1 |
 | A crash or a hang | 26 | 0 | 0 | 0 |
 | Availability | 62 | 0 | 3 | 26 |
@@ -24,6 +24,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 | [influx_erasure_misses_backed_up_fields](influx_delete_misses_points_in_grace.md) | Lost data or a wrong answer | Open |
 | [late_replica_cannot_rewrite](late_replica_cannot_rewrite.md) | Lost data or a wrong answer | Open |
 | [pair_skew_lowers_raw_counter](pair_skew_lowers_raw_counter.md) | Lost data or a wrong answer | Open |
+| [restore_revives_dropped_texts](None.md) | Lost data or a wrong answer | Open |
 | [restored_raw_pair_fakes_reset](restored_raw_pair_fakes_reset.md) | Lost data or a wrong answer | Open |
 | [skewed_crash_loop_counts_twice](skewed_crash_loop_counts_twice.md) | Lost data or a wrong answer | Open |
 | [two_bad_sectors_take_whole_request](forced_recovery_loses_sound_neighbours.md) | Lost data or a wrong answer | Open |
