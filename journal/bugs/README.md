@@ -5,7 +5,7 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 
 ## The count for 0.8.0
 
-It has the 158 bugs that were known in 0.7.0, and 202 that were found since, many of them caused or left by a fix. The classes of the later ones are model-labelled.
+It has the 158 bugs that were known in 0.7.0, and 203 that were found since, many of them caused or left by a fix. The classes of the later ones are model-labelled.
 A bug that was fixed in part counts as fixed, and its remainder as another. "No fix" means that its note argues so, or that it ends at the finalize.
 
 | Class | Fixed | Gone with level 3 | No fix | Open |
@@ -13,7 +13,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 | Lost data or a wrong answer | 141 | 7 | 22 | 8 |
 | Security | 14 | 0 | 2 | 1 |
 | A crash or a hang | 26 | 0 | 0 | 0 |
-| Availability | 62 | 0 | 3 | 26 |
+| Availability | 62 | 0 | 3 | 27 |
 | Other | 42 | 0 | 1 | 5 |
 
 ## With a script that still shows the bug
@@ -24,7 +24,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 | [influx_erasure_misses_backed_up_fields](influx_delete_misses_points_in_grace.md) | Lost data or a wrong answer | Open |
 | [late_replica_cannot_rewrite](late_replica_cannot_rewrite.md) | Lost data or a wrong answer | Open |
 | [pair_skew_lowers_raw_counter](pair_skew_lowers_raw_counter.md) | Lost data or a wrong answer | Open |
-| [restore_revives_dropped_texts](None.md) | Lost data or a wrong answer | Open |
+| [restore_revives_dropped_texts](restore_drops_shown_texts.md) | Lost data or a wrong answer | Open |
 | [restored_raw_pair_fakes_reset](restored_raw_pair_fakes_reset.md) | Lost data or a wrong answer | Open |
 | [skewed_crash_loop_counts_twice](skewed_crash_loop_counts_twice.md) | Lost data or a wrong answer | Open |
 | [two_bad_sectors_take_whole_request](forced_recovery_loses_sound_neighbours.md) | Lost data or a wrong answer | Open |
@@ -72,6 +72,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 | [renamed_series_refused_within_retention](renamed_series_refused_within_retention.md) | Availability | Open |
 | [restore_match_refused_beside_rollups](restore_match_refused_for_rollups.md) | Availability | Open |
 | [restore_refused_beside_raw_metric](restore_refused_beside_raw_metric.md) | Availability | Open |
+| [restore_refused_by_other_rules_bucket](restore_refused_beside_raw_metric.md) | Availability | Open |
 | [skewed_move_stalls_cut_gateway](move_stalls_gateway_cut_from_log.md) | Availability | Open |
 | [starved_cluster_waits_for_frozen_leader](starved_cluster_waits_for_frozen_leader.md) | Availability | Open |
 | [store_outage_fails_own_two_spellings](store_outage_fails_name_in_doubt.md) | Availability | Open |
@@ -646,6 +647,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 - [A restore stores later erasures in forms that 0.5.0 cannot read](restore_breaks_its_format_level.md)
 - [A restore could not take over from one of another cluster](restore_cannot_take_over_from_another_cluster.md)
 - [A restore deleted other programs' files under `manifests/`](restore_deletes_foreign_manifests.md)
+- [A restore left out texts that still showed](restore_drops_shown_texts.md)
 - [A restore forgot that a page of the audit was lost](restore_forgets_lost_audit_page.md)
 - [A restore into a copy skips the erasures of an original that it cannot read](restore_into_copy_skips_unreadable_original.md)
 - [`restore --match` could not bring rollups back](restore_match_refused_for_rollups.md)

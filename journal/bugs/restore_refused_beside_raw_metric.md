@@ -9,3 +9,5 @@ Found by an independent test of [the fix for cut buckets](raw_backup_restores_pa
 **Test.** The script of this name.
 
 **Left to try.** Ask that of each series apart.
+
+**Wider than that.** Another independent test showed the same refusal with no raw series, where a coarser rule could match the selector: `restore_refused_by_other_rules_bucket`.
