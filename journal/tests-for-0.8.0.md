@@ -75,3 +75,8 @@ Each was judged by a test that had no part in the change, mostly by reading.
 | `RunbookTest` skips an exported value that a later line corrects | Sound |
 | `JsonLinesTest` wants an unfitting spelling ignored | Looser on purpose, as the rule is |
 | The two scripts on names in doubt have 2,000 stray keys | They follow a narrower bug |
+
+## Tests that starved
+
+On a slower machine, one full run failed `SlowClientsTest` and `LateWritesTest` with 503s for overload. The first one's gateway had used 3.5 s of CPU in 13 s. Both passed outside the full run, and neither was changed.
+The known issues' scripts ran beside them, and started each node with `setsid`. Linux's automatic grouping then gives each such node as large a share of the CPU as all other tests together. That is the likely cause, so the scripts now make only process groups.
