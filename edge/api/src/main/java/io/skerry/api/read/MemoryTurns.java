@@ -94,14 +94,10 @@ final class MemoryTurns {
 
   /** A rule that waits anywhere in the queue needs the first to get its turn. */
   private boolean freesRoomForRules(long roomBytes) {
-    if (unread.heldBytes() + roomBytes <= memory.largeQueriesBytes()) {
-      // The queries that are running will free enough.
-      return false;
-    }
     return queue.stream()
         .filter(unread::isUrgent)
         .findFirst()
-        .filter(rule -> unread.breakOffFor(rule, memory.smallQueryBytes()))
+        .filter(rule -> unread.breakOffForTurn(rule, roomBytes, memory))
         .isPresent();
   }
 

@@ -1,6 +1,7 @@
 package io.skerry.api.read;
 
 import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.protocol.ReadClient;
 import io.skerry.runtime.http.HttpExchange;
 import java.time.Duration;
@@ -49,8 +50,14 @@ final class UnreadAnswers {
     return read != null && read.rank.isUrgent();
   }
 
+  /** Frees a little for a rule that waits for room, unless the running queries will free enough. */
+  boolean breakOffForTurn(QueryBudget rule, long roomBytes, QueryMemory memory) {
+    return heldBytes() + roomBytes > memory.largeQueriesBytes()
+        && breakOffFor(rule, memory.smallQueryBytes());
+  }
+
   /** The memory that comes back only at clients' pace. */
-  long heldBytes() {
+  private long heldBytes() {
     return reads.entrySet().stream()
         .filter(each -> each.getValue().export || each.getValue().waitsForClient())
         .mapToLong(each -> each.getKey().reservedBytes())

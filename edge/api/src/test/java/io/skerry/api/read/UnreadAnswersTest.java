@@ -91,6 +91,25 @@ class UnreadAnswersTest {
   }
 
   @Test
+  void anUnreadAnswerIsSparedWhileRunningQueriesWillMakeRoom() throws Exception {
+    QueryBudget answer = stalled(Rank.LOW, 400 << 10);
+    HttpExchange exchange = begun.element();
+    memory.newBudget().reserve(300 << 10);
+    while (exchange.waitForClient().toSeconds() < 2) {
+      Thread.sleep(10);
+    }
+    QueryBudget rule = memory.newBudget();
+    unread.add(rule, exchange, Rank.RULE, false);
+
+    assertThat(memory.hasRoomFor(368 << 10)).isFalse();
+    assertThat(unread.breakOffForTurn(rule, 368 << 10, memory)).isFalse();
+    assertThat(answer.isStopped()).isFalse();
+
+    assertThat(unread.breakOffForTurn(rule, 369 << 10, memory)).isTrue();
+    assertThat(answer.isStopped()).isTrue();
+  }
+
+  @Test
   void theyLeaveTheEvaluatorOfRulesToOthers() throws Exception {
     var rules = new RulesApi(URI.create("http://127.0.0.1:" + server.port()));
     try (var gateway = new HttpServer(HttpServer.Options.local(), rules.routes())) {
