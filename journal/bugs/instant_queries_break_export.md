@@ -15,4 +15,4 @@ And a queued rule breaks off no answer if the end of the running queries will le
 
 **Cost.** Bytes in socket buffers count as read, so a stalled export can keep its memory for the 30 s after which any unread answer is closed. A large rule waits for a steady export that holds much memory, as in 0.7.0.
 
-**Test.** `UnreadAnswersTest.anExportThatKeepsThePromisedPaceKeepsItsMemory`, seen to fail without the fix. The check in `MemoryTurns` has no test of its own.
+**Test.** `UnreadAnswersTest.anExportThatKeepsThePromisedPaceKeepsItsMemory`, seen to fail without the fix. So does `anUnreadAnswerIsSparedWhileRunningQueriesWillMakeRoom` without the second half.
