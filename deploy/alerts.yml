@@ -115,12 +115,13 @@ groups:
         annotations:
           summary: Writes have ended with 504
 
-      # A new token or gateway can count before its first scrape, so all of a new counter is a rise.
+      # A new token or a restarted gateway can count before its first scrape, so all of a new counter is a rise.
       - alert: SkerryDataLeftOut
         expr: >
           sum by (token) (
-            (skerry_gateway_left_out_total unless skerry_gateway_left_out_total offset 15m)
-              and ignoring (token) (process_start_time_seconds offset 15m or time() - process_start_time_seconds < 900)
+            skerry_gateway_left_out_total > 0 and ignoring (token) time() - process_start_time_seconds < 900
+            or (skerry_gateway_left_out_total > 0 unless skerry_gateway_left_out_total offset 15m)
+              and ignoring (token) process_start_time_seconds offset 15m
             or increase(skerry_gateway_left_out_total[15m])
           ) > 0
         labels: {severity: warning}
@@ -137,8 +138,9 @@ groups:
       - alert: SkerrySeriesGrowing
         expr: >
           sum by (token) (
-            (skerry_gateway_new_series_total unless skerry_gateway_new_series_total offset 15m)
-              and ignoring (token) (process_start_time_seconds offset 15m or time() - process_start_time_seconds < 900)
+            skerry_gateway_new_series_total > 0 and ignoring (token) time() - process_start_time_seconds < 900
+            or (skerry_gateway_new_series_total > 0 unless skerry_gateway_new_series_total offset 15m)
+              and ignoring (token) process_start_time_seconds offset 15m
             or increase(skerry_gateway_new_series_total[15m])
           ) > 1e6
         labels: {severity: warning}

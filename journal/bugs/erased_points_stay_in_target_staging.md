@@ -8,6 +8,6 @@
 
 **Fix.** e0ac8349. Pruning calls `ObjectStore.clearUploads`, as a purge does. So does a restore, whose interrupted runs left the same.
 
-**Test.** `BackupTest.pruningAndRestoringClearBrokenUploads`, which was not run without the fix. `DirectoryStoreTest` covers the clearing itself.
+**Test.** `BackupTest.pruningAndRestoringClearBrokenUploads`, which fails without the fix. `DirectoryStoreTest` covers the clearing itself.
 
 **Cost.** Up to 3 s after an interrupted run. An overlapping run whose one upload outlasts those 3 s fails, and can be repeated.

@@ -8,4 +8,4 @@ Found by an independent test of the fix for [failover_lifts_series_limit](failov
 
 **Fix** (370615f0). The wait is a second again. [New series can pass](unread_region_lifts_series_limit.md) after that.
 
-**Test.** `SeriesCensusTest.writesWaitOnlyASecondForARegionsFirstRead`, which was not seen to fail without the fix.
+**Test.** `SeriesCensusTest.writesWaitOnlyASecondForARegionsFirstRead`, which fails without the fix.

@@ -6,4 +6,4 @@ Found by an independent test of the fix for [unreadable_file_lets_old_rows_pass]
 
 **Cause.** A new leader called such series new and unsure. Only a new gateway counts those apart.
 
-**Fix** (370615f0). Leaders answer so only after the finalize. That commit has its test, which was not seen to fail without it.
+**Fix** (370615f0). Leaders answer so only after the finalize. That commit has its test, which fails without it.

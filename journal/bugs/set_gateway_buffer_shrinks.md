@@ -6,4 +6,4 @@ Found by an independent test of the fix for [gateway_budgets_exceed_heap](gatewa
 
 **Cause.** The code told a set value by comparing it with the default.
 
-**Fix** (370615f0). It goes by whether the option was given. That commit has its test, which was not seen to fail without it.
+**Fix** (370615f0). It goes by whether the option was given. That commit has its test, which fails without it.

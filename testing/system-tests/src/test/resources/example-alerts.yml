@@ -56,3 +56,19 @@ tests:
         eval_time: 31m
         exp_alerts: [{exp_labels: {severity: warning, token: new}, exp_annotations: {summary: Data from the token new is not stored; skerry status says why}}]
       - {alertname: SkerryDataLeftOut, eval_time: 50m}
+
+  - name: one gateway restarts and is at its old count by the next scrape, and a young one restarts after a loss
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{instance="g1"}', values: -9000+0x29 1790+0x30}
+      - {series: 'skerry_gateway_left_out_total{instance="g1", token="again"}', values: 1+0x60}
+      - {series: 'process_start_time_seconds{instance="g2"}', values: _x25 1490+0x4 1790+0x30}
+      - {series: 'skerry_gateway_left_out_total{instance="g2", token="young"}', values: _x25 0 0 1 1 1 0+0x30}
+    alert_rule_test:
+      - {alertname: SkerryDataLeftOut, eval_time: 26m}
+      - alertname: SkerryDataLeftOut
+        eval_time: 32m
+        exp_alerts:
+          - {exp_labels: {severity: warning, token: again}, exp_annotations: {summary: Data from the token again is not stored; skerry status says why}}
+          - {exp_labels: {severity: warning, token: young}, exp_annotations: {summary: Data from the token young is not stored; skerry status says why}}
+      - {alertname: SkerryDataLeftOut, eval_time: 50m}
