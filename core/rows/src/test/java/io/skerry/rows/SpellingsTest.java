@@ -1,12 +1,15 @@
 package io.skerry.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import java.lang.management.ManagementFactory;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -88,6 +91,22 @@ class SpellingsTest {
     long before = threads.getCurrentThreadAllocatedBytes();
     flood("many", 16_000);
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(16_000 * 2000);
+  }
+
+  @Test
+  void whatIsSavedOfARivalsKeyIsTheSameForOneKeyIn256() {
+    SpelledNames first = requireNonNull(SpelledNames.of(LONG));
+    SpelledNames rival = requireNonNull(SpelledNames.of(SHORT));
+    Map<Slice, Integer> customers = new HashMap<>();
+    for (int customer = 0; customer < 25_600; customer++) {
+      Slice key = Keys.encode(Map.of("customer", Integer.toString(customer)));
+      Spellings region = new Spellings();
+      region.note(first, Spellings.dbOf(key));
+      region.note(rival, Spellings.dbOf(key));
+      region.noteRival(rival, key);
+      customers.merge(region.save(), 1, Integer::sum);
+    }
+    assertThat(customers.values()).hasSize(256).allMatch(alike -> alike >= 50);
   }
 
   private void flood(String word, int names) {
