@@ -40,12 +40,15 @@ final class JsonSchemas {
     return schema;
   }
 
-  /** One that does not is left over from an export whose metric has been given another name. */
+  /**
+   * One that does not is left over from an export whose metric has been given another name. That of
+   * a renamed series is the whole suffix, so it fits no name without that.
+   */
   private static boolean fits(String metric, String spelling) {
     String sent = NameKeptApart.asSent(metric);
-    return !spelling.isEmpty()
-        && NameKeptApart.isMeasurementOf(sent, spelling)
-        && (metric.equals(sent) || metric.equals(NameKeptApart.of(sent, spelling)));
+    return metric.equals(sent)
+        ? !spelling.isEmpty() && NameKeptApart.isMeasurementOf(sent, spelling)
+        : !NameKeptApart.spellingOf(metric).isEmpty() && metric.equals(sent + spelling);
   }
 
   private Schema literal(String metric) {
@@ -54,8 +57,9 @@ final class JsonSchemas {
         : Schema.of(metric);
   }
 
-  private Schema spelled(String metric, String spelling) throws Flaw {
+  private Schema spelled(String metric, String stated) throws Flaw {
     String sent = NameKeptApart.asSent(metric);
+    String spelling = metric.equals(sent) ? stated : NameKeptApart.spellingOf(metric);
     checkLength(NameKeptApart.of(sent, spelling));
     if (!spellsBySeries) {
       return Schema.ofLineAtLevel4(spelling, List.of(sent.substring(spelling.length() + 1)));

@@ -171,10 +171,18 @@ class JsonLinesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a_b_c", "a_b_c::a"})
-  void aLineThatStatesItsSpellingIsNamedByItsRegion(String name) {
+  @CsvSource({"a_b_c, ::a", "a_b_c::a, a", "a_other_name, ::a"})
+  void anEditedNameOverrulesTheSpellingThatWasExported(String name, String spelling) {
     String line = "{'metric':{'__name__':'%s'},'spelling':'%s','values':[1],'timestamps':[1]}";
-    assertThat(parse(line.formatted(name, "a"), RequestLabels.NONE).rows().schemas())
+    assertThat(parse(line.formatted(name, spelling), RequestLabels.NONE).rows().schemas())
+        .containsExactly(name.endsWith("::a") ? Schema.ofKeptApart(name) : Schema.of(name));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a_b_c, a", "a_b_c::a, ::a"})
+  void aLineThatStatesItsSpellingIsNamedByItsRegion(String name, String spelling) {
+    String line = "{'metric':{'__name__':'%s'},'spelling':'%s','values':[1],'timestamps':[1]}";
+    assertThat(parse(line.formatted(name, spelling), RequestLabels.NONE).rows().schemas())
         .containsExactly(
             name.endsWith("::a")
                 ? Schema.ofRenamed("a_b_c", "a")
@@ -183,7 +191,7 @@ class JsonLinesTest {
         .as("an export whose metric was given another name")
         .containsExactly(name.endsWith("::a") ? Schema.ofKeptApart(name) : Schema.of(name));
     parser.setFormatLevel(4);
-    assertThat(parse(line.formatted(name, "a"), RequestLabels.NONE).rows().schemas())
+    assertThat(parse(line.formatted(name, spelling), RequestLabels.NONE).rows().schemas())
         .containsExactly(Schema.ofLineAtLevel4("a", List.of("b_c")));
   }
 

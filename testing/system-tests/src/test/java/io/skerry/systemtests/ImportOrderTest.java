@@ -34,7 +34,7 @@ class ImportOrderTest {
             .replace('\'', '"');
     for (int name = 0; name < 100; name++) {
       lines.add(line.formatted("grid_power_max" + name, "grid_power"));
-      lines.add(line.formatted("grid_power_max" + name + "::grid", "grid"));
+      lines.add(line.formatted("grid_power_max" + name + "::grid", "::grid"));
     }
     Path file = Files.write(dir.resolve("lines.jsonl"), lines);
     try (LocalCluster cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1")) {

@@ -162,12 +162,12 @@ class RunbookTest {
           .filteredOn(line -> line.contains("spelling"))
           .satisfiesExactlyInAnyOrder(
               line -> assertThat(line).contains("\"x_y_z\"", "\"spelling\":\"x_y\""),
-              line -> assertThat(line).contains("\"x_y_z::x\"", "\"spelling\":\"x\""));
+              line -> assertThat(line).contains("\"x_y_z::x\"", "\"spelling\":\"::x\""));
       // A later line corrects a_v's 1, and a renamed series is exported without its spelling.
       assertThat(Programs.run(export))
           .contains(
               Files.readString(held)
-                  .replace(",\"spelling\":\"x\"", "")
+                  .replace(",\"spelling\":\"::x\"", "")
                   .lines()
                   .filter(line -> !line.contains("[1]"))
                   .toList())

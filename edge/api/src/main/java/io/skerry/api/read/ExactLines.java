@@ -2,6 +2,7 @@ package io.skerry.api.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.NameKeptApart;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.LabelKeys;
@@ -63,7 +64,9 @@ public final class ExactLines {
     lines.begin(
         new SeriesKey().set(stored.metric(), labels, 0, labels.length),
         goesWithoutSaying ? null : name);
-    lines.stateSpelling(spelling);
+    boolean renamed =
+        !spelling.isEmpty() && spelling.equals(NameKeptApart.spellingOf(stored.metric()));
+    lines.stateSpelling(renamed ? NameKeptApart.SEPARATOR + spelling : spelling);
     lines.endWith(points);
   }
 
