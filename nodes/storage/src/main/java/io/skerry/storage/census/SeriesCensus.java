@@ -166,7 +166,8 @@ public final class SeriesCensus {
             exampleField = field;
           }
         }
-        if (allKnown && hashes.isWhole()) {
+        // With one field the hash is a series' own, and without a spelling it frees them all.
+        if (allKnown && hashes.isWhole() && rows.fields() > 1) {
           table.add(rows.allSeries());
         } else if (!allKnown && !table.isCurrent(question.moment)) {
           unsure = true;

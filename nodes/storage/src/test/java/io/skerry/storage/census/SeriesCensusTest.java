@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A leader's counts, over regions that start out empty. */
@@ -96,6 +97,27 @@ class SeriesCensusTest {
   }
 
   @Test
+  void eachFurtherSpellingOfAStoredSeriesIsNew() {
+    start(1 << 20);
+    stored =
+        new Empty() {
+          @Override
+          public Extent seriesBeyond(Extent earlier, long sinceNanos, Consumer<SeriesKey> found) {
+            var key = new SeriesKey();
+            found.accept(key.set("a_b_c_d", new byte[0], 0, 0).spelled(Spelling.of("a_b")));
+            found.accept(key.set("a_b_c_d::a", new byte[0], 0, 0).spelled(Spelling.of("a")));
+            return Extent.NOTHING;
+          }
+        };
+    assertThat(count(line("a"))).as("renamed before").isZero();
+    assertThat(count(line("a_b"))).as("the owner of the name").isZero();
+    assertThat(count(line("a_b_c"))).isOne();
+    assertThat(count(line("a_b"))).isZero();
+    assertThat(count(line(""))).as("no line").isZero();
+    assertThat(count(line("a_b_c"))).as("after another protocol has asked").isOne();
+  }
+
+  @Test
   void aSeriesWithNoRecordedSpellingStaysKnownWhicheverSpellingComesFirst() {
     start(1 << 20);
     Points points = new Points();
@@ -107,7 +129,7 @@ class SeriesCensusTest {
                 Labels.of(Labels.METRIC_NAME, "a_b_c_d::a"), points));
     assertThat(count(line("a"))).as("renamed before").isZero();
     send(new SeriesMessage.Learn(line("a"), 0, new long[0]));
-    count(line("a_b_c"));
+    assertThat(count(line("a_b_c"))).as("the first to go on with an import").isZero();
     assertThat(count(line("a_b"))).isZero();
     assertThat(count(line(""))).as("no line").isZero();
   }
@@ -203,13 +225,15 @@ class SeriesCensusTest {
   void writesWaitOnlyASecondForARegionsFirstRead() {
     start(1 << 20);
     readable = false;
-    for (int second = 0; second < 20; second++) {
-      send(new SeriesMessage.Count(second, rows(1, 1, 1), Optional.empty()));
+    for (int tenth = 0; tenth < 200; tenth++) {
+      var count = new SeriesMessage.Count(tenth, rows(1, 1, 1), Optional.empty());
+      gateway.post(() -> channel.send(storage.info().address(), count));
+      world.runFor(Duration.ofMillis(100));
     }
     List<Integer> pending =
         answers.stream().map(answer -> ((SeriesMessage.Counted) answer).pendingSeries()).toList();
-    assertThat(pending.getFirst()).isEqualTo(2);
-    assertThat(pending.subList(2, 20)).containsOnly(0);
+    assertThat(pending.subList(0, 10)).containsOnly(2);
+    assertThat(pending.subList(11, 200)).containsOnly(0);
 
     readable = true;
     world.runFor(Duration.ofSeconds(1));
@@ -326,7 +350,7 @@ class SeriesCensusTest {
     world.runFor(Duration.ofSeconds(1));
   }
 
-  private final class Empty implements SeriesSnapshot, SeriesCursor {
+  private class Empty implements SeriesSnapshot, SeriesCursor {
     @Override
     public SeriesCursor open(Selection selection, ScanGuard guard) {
       if (selection.minNanos() < readableSinceNanos) {
