@@ -12,3 +12,8 @@
 
 **Cost, and open.** Further spellings of such a series pass the limit, as in 0.7.0. That is at most one series for each underscore in its name. The script `spellings_of_imports_pass_limit` shows it.
 To count them, the leader must be told which spelling has the plain name, and buffers do not say.
+
+**Weighed later, and not built.** The leader could take the first buffered spelling that has no renamed series for the owner. That is wrong if 0.7.0 gave the name to another, or if the renamed series is only in older files. The true owner would then get 400, and its agent would drop points.
+Nor would it count many spellings in one request.
+
+The former test demanded the guess, so it cannot come back as it was. `SeriesCensusTest.eachFurtherSpellingOfAStoredSeriesIsNew` has all its assertions, for files that record spellings.

@@ -17,3 +17,7 @@
 **A wrong guess.** We first took the leader to have given the key up, and the unit test passed. The script still failed: the S3 client had repeated the put under the same key, and the leader saw only a success.
 
 **Not built.** A purge could wait out the doubt, but then any failed put would hold it up for 15 minutes, and so would any crash. To fence the key, every upload would have to be conditional, and a crashed node's keys would still be unknown.
+
+**Whether a fix is possible.** Not with plain puts. A put that failed may still happen later, and no call cancels it or tells it from one that was lost. So whenever a purge ends, the put may land next.
+The 15 minutes bound only when S3 accepts a request, and not when it applies one. A fence would work: upload with `If-None-Match`, and keep an empty object for good under each key in doubt.
+A crashed leader's keys would have to be reserved beforehand, and sweeps, backups and the search for the newest manifest would have to pass over fences. It has not been tried.

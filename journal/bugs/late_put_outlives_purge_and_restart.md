@@ -21,4 +21,4 @@ After a crash the upload may be there at the first listing. That look takes what
 **Not chosen.** Deleting all of an earlier epoch's garbage at once would fail reads and backups at every move. Listing every region after every purge would be two million requests an hour at 12,000 regions.
 Listings have no times, and a store may date an upload by its start.
 
-**What cannot be fixed.** The object is in the store until the next look. Only a wait of 15 minutes after every crash and failed put could keep `purged` from being said before.
+**What is left.** The object is in the store until the next look. [A wait or a fence](late_put_outlives_purge.md) would be needed, and neither is built.

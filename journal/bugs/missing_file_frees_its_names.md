@@ -11,3 +11,5 @@ Found by the author of [spellings in files](../spellings-in-files.md) (15769935)
 **Not chosen.** Renaming in doubt would take new series out of their sums for good. Spellings in volumes would not cover the newest files.
 
 **Test.** `SpelledNamesTest.aFlushWaitsForAMissingFileUntilItIsBackOrGivenUp`, which failed without the fix.
+
+**Left to try.** A file could hold series whose names are undecided, for reads and merges to decide. That changes the format and every reader. Undoing the fix is worse than its cost, since two spellings would overwrite each other again.

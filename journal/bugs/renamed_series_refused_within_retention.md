@@ -7,3 +7,5 @@ Found by an independent test of the promises. 0.7.0 has it too. With a day's ret
 **Not chosen.** Taking a line if either of its names would keep it. Late lines of series that are not renamed, which is nearly all, would then get 204 and never show.
 
 **Test.** The script `renamed_series_refused_within_retention`.
+
+**Left to try.** The gateway could ask the region's leader before it refuses such a line.
