@@ -6,6 +6,6 @@ Found by an independent test of the fix for [restore_match_refused_for_rollups](
 
 **Cause.** d947548c left texts out at every time that a rule covers, though they are dropped only after the grace.
 
-**Fix** (59dbb052). That part is undone. The finder's script holds, and no Java test has its case.
+**Fix** (59dbb052). That part is undone. Texts that a rollup did drop have [another fix](restore_revives_dropped_texts.md).
 
-**What is left.** Texts that a rollup did drop come back again, as `restore_revives_dropped_texts` shows. Leaving out only those past the grace is left to try.
+**Test.** `MatchRestoreTest.textsInARollupsGraceComeBack`. It was written later, and not run on d947548c.

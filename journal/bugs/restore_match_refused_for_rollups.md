@@ -11,8 +11,8 @@ Each bucket travels as one text, since the importer cuts lines anywhere, and the
 
 **Dropped on paper.** Letting each bucket's last point pass would have satisfied the script, with a sum of 3,300 for 180,300. Letting reads pass over a bucket within another would acknowledge a restore that undoes no overwrite.
 
-**Tried and undone.** Texts come back with the other raw points, though a rollup had dropped them. Leaving them out at rolled-up times silently lost texts that still showed in a rule's grace.
+**Tried and undone.** Leaving texts out at all rolled-up times silently lost those that still showed in a rule's grace. They have [another fix](restore_revives_dropped_texts.md).
 
 **Test.** `RollupsTest.dashboardsOutliveTheRawPoints` deletes and restores everything, the middle of a bucket, and a range across two resolutions. It compares seven queries each time. `BucketTextsTest` and `TokenSightTest` cover malformed buckets and a writer's token.
 
-**What is left** (`restore_match_refused_beside_rollups`). One point that is left keeps all the selection's rolled-up times closed, and the command says so. Judging each series and bucket apart has not been tried.
+**What is left** (`restore_match_refused_beside_rollups`). One point that is left keeps all the selection's rolled-up times closed, and the command says so. Writing only the empty buckets was set aside on paper, and not built. It must find each of the backup's series in the cluster, where an import may have renamed it, and a miss could double a sum.

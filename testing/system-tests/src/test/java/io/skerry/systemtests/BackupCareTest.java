@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -39,6 +40,15 @@ class BackupCareTest {
       assertThatIOException()
           .isThrownBy(() -> skerry("backup", "--verify", to))
           .withMessageContaining(file.getFileName() + " is damaged");
+      Process restore =
+          new ProcessBuilder(
+                  Programs.skerry(),
+                  "restore",
+                  "--from=" + dir.resolve("backups"),
+                  "--store=" + dir.resolve("new"))
+              .start();
+      assertThat(restore.getErrorStream()).asString(UTF_8).contains("--accept-data-loss");
+      assertThat(restore.waitFor()).isEqualTo(1);
 
       assertThat(skerry("backup", url, to)).contains("1 of the copies replace");
       assertThat(skerry("backup", "--verify", "--backup=1", to)).contains("backup 1 is whole");

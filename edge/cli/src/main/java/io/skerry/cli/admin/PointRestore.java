@@ -136,12 +136,7 @@ final class PointRestore implements Closeable {
 
     @Override
     public void add(SeriesKey key, Points part) throws IOException {
-      Points kept = new Points();
-      for (int at = 0; at < part.size(); at++) {
-        if (range.has(key, part.timestamps()[at])) {
-          kept.addFrom(part, at);
-        }
-      }
+      Points kept = range.of(key, part);
       if (kept.size() > 0) {
         lines.add(key, spellingOf(key), kept);
         sendIfFull();

@@ -27,7 +27,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.StringJoiner;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -128,12 +127,13 @@ public final class RestoreCommand extends AdminCommand {
       erasures.learn(scan.erasures(), client, s3, receiver);
       int level = new LevelStore(receiver).level();
       List<Selection> whole = inWholeBuckets(copies, new RolledUpTimes(settings));
+      var range = new RestoredRange(copies.getFirst(), scan.backup().settings(), settings);
       boolean withBuckets =
           ClusterSpec.load(receiver)
                   .map(ClusterSpec::id)
                   .orElse("")
                   .equals(scan.backup().cluster().id())
-              && opensRolledUpTimes(client, admin, whole, settings, level);
+              && opensRolledUpTimes(client, admin, whole, range, settings, level);
       var rolledUp = new RolledUpTimes(scan.backup().settings());
       if (!withBuckets && selections.stream().anyMatch(each -> !rolledUp.within(each).isEmpty())) {
         System.err.println("Warning: in the backup, " + rolledUp.warningForPoints());
@@ -141,7 +141,6 @@ public final class RestoreCommand extends AdminCommand {
       String path = withBuckets ? BucketTexts.PATH : "/api/v1/import";
       Importer importer = new Importer(client, gateway() + path + "?precision=ns");
       List<Selection> read = withBuckets ? whole : copies;
-      var range = new RestoredRange(copies.getFirst(), new RolledUpTimes(settings));
       long series;
       try {
         series =
@@ -155,6 +154,10 @@ public final class RestoreCommand extends AdminCommand {
       String text =
           "restored %,d points of %,d series from %s"
               .formatted(importer.stored(), series, scan.backup().title());
+      if (range.textsLeftOut() > 0) {
+        System.err.printf(
+            "Warning: left out %,d texts, which rollups drop%n", range.textsLeftOut());
+      }
       if (importer.rejected() > 0) {
         throw new IOException(
             text + ", and the cluster refused %,d".formatted(importer.rejected()));
@@ -172,12 +175,13 @@ public final class RestoreCommand extends AdminCommand {
 
   /**
    * A bucket cannot take a point in, nor tell whether it holds one. So rolled-up times are open
-   * only if nothing of the selections is left there.
+   * only if no selected series has anything left in its own buckets there.
    */
   private boolean opensRolledUpTimes(
       ClusterClient client,
       String admin,
       List<Selection> asked,
+      RestoredRange range,
       ClusterSettings settings,
       int level)
       throws IOException {
@@ -199,8 +203,12 @@ public final class RestoreCommand extends AdminCommand {
             ? ""
             : "from " + Instant.EPOCH.plusNanos(asked.getFirst().minNanos()) + " ";
     Instant end = Instant.EPOCH.plusNanos(endNanos);
+    long startNanos = asked.getFirst().minNanos();
+    long shownUntilNanos = new RolledUpTimes(settings).throughBucket(endNanos);
     try {
-      return isEmpty(client, admin, asked.getFirst().minNanos(), endNanos)
+      return isEmpty(client, admin, startNanos, endNanos)
+          || !new ShownPoints(client, gateway())
+              .any(points.matches, startNanos, shownUntilNanos, range::sharesBucketWith)
           || staysClosed(
               "the cluster has some of these points "
                   + from
@@ -235,14 +243,8 @@ public final class RestoreCommand extends AdminCommand {
 
   private boolean isEmpty(ClusterClient client, String admin, long minNanos, long maxNanos)
       throws IOException {
-    StringJoiner form = new StringJoiner("&");
-    points.matches.forEach(selector -> ClusterClient.addParameter(form, "match[]", selector));
-    if (minNanos > Long.MIN_VALUE) {
-      ClusterClient.addParameter(form, "start", Instant.EPOCH.plusNanos(minNanos).toString());
-    }
-    ClusterClient.addParameter(form, "end", Instant.EPOCH.plusNanos(maxNanos).toString());
-    ClusterClient.addParameter(form, "precision", "ns");
-    return client.post(admin + "/deletes/dry-run", form.toString()).path("points").asLong() == 0;
+    String form = ShownPoints.form(points.matches, minNanos, maxNanos);
+    return client.post(admin + "/deletes/dry-run", form).path("points").asLong() == 0;
   }
 
   private static boolean staysClosed(String reason) {
@@ -273,8 +275,7 @@ public final class RestoreCommand extends AdminCommand {
               () -> restore.run(UUID.randomUUID().toString(), founders),
               () -> CopyThreads.describe(copier.progress().counts()));
     } catch (DataLossException loss) {
-      throw new StartupException(
-          loss.getMessage() + "; --accept-data-loss restores the rest", loss);
+      throw new IOException(loss.getMessage() + "; --accept-data-loss restores the rest", loss);
     }
     Progress.Counts counts = copier.progress().counts();
     ObjectNode summary =

@@ -1,0 +1,146 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.systemtests.harness.Await;
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** {@code restore --match} beside rollups and pairs. Times are seconds since ten days ago. */
+class MatchRestoreTest {
+  private static final long HOUR = 3_600;
+  private static final long END = 3 * HOUR;
+  private static final String METER = "{meter='a'}";
+
+  private final long start = (System.currentTimeMillis() / 1_000 / HOUR - 240) * HOUR;
+  private LocalCluster cluster;
+  private String backups;
+
+  @BeforeEach
+  void start(@TempDir Path dir) throws Exception {
+    backups = dir.resolve("backups").toString();
+    cluster =
+        LocalCluster.start(
+            dir, "--small --storage 1 --regions 1 --deletion-delay 1s --replica-label replica");
+    StringBuilder lines = new StringBuilder();
+    for (long at = 60; at <= END; at += 60) {
+      lines.append(line("m,meter=a v=1,fine=1,raw=1,state=\"on\"", at));
+    }
+    write(lines);
+    cluster.client().post("/admin/flush");
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void textsThatARollupDroppedStayAway() throws Exception {
+    backUp();
+    rollUp(METER, "1h", "1s");
+    Await.until("the rollups", () -> stored("m_v") == 3 && stored("m_state") == 0);
+    delete(METER, 0, END);
+    String said = restore(METER, 0, END);
+    assertThat(stored("m_state")).isZero();
+    assertThat(said).contains("left out 180 texts");
+    assertThat(value("sum_over_time(m_v[3h])", END)).isEqualTo(180);
+  }
+
+  @Test
+  void textsInARollupsGraceComeBack() throws Exception {
+    backUp();
+    rollUp(METER, "1h", "1d");
+    delete(METER, 0, END);
+    restore(METER, 0, END);
+    assertThat(stored("m_state")).isEqualTo(180);
+  }
+
+  @Test
+  void onlyASeriesOwnBucketsMustBeEmpty() throws Exception {
+    rollUp("m_v", "1h", "1s");
+    rollUp("m_fine", "5m", "1s");
+    Await.until("the rollups", () -> stored("m_v") == 3 && stored("m_fine") == 36);
+    backUp();
+    delete(METER, HOUR + 700, HOUR + 1_400);
+    restore(METER, HOUR + 700, HOUR + 1_400);
+    assertSumsAreWhole();
+
+    // The hour's bucket shows only after the range.
+    delete("m_fine", HOUR + 700, HOUR + 1_400);
+    assertThatThrownBy(() -> restore(METER, HOUR + 700, HOUR + 1_400))
+        .hasMessageContaining("select only what is gone");
+    restore("m_fine", HOUR + 700, HOUR + 1_400);
+    assertSumsAreWhole();
+  }
+
+  private void assertSumsAreWhole() throws IOException {
+    for (String metric : new String[] {"m_v", "m_fine", "m_raw"}) {
+      assertThat(value("sum_over_time(" + metric + "[3h])", END)).as(metric).isEqualTo(180);
+    }
+  }
+
+  private String line(String series, long at) {
+    return "%s %d000000000\n".formatted(series, start + at);
+  }
+
+  private void write(CharSequence lines) throws Exception {
+    assertThat(cluster.write(lines.toString()).statusCode()).isEqualTo(204);
+  }
+
+  private void rollUp(String match, String resolution, String grace) throws IOException {
+    cluster
+        .client()
+        .post(
+            "/admin/retention?period=3d&match=%s&rollup=%s:2y&grace=%s&confirm=true"
+                .formatted(escape(match), resolution, grace));
+  }
+
+  private void backUp() throws Exception {
+    Programs.run(Programs.skerry(), "backup", "--to", backups, "--url=" + cluster.url());
+  }
+
+  private void delete(String match, long from, long to) throws Exception {
+    run("delete", "--yes", match, from, to);
+  }
+
+  private String restore(String match, long from, long to) throws Exception {
+    return run("restore", "--from=" + backups, match, from, to);
+  }
+
+  private String run(String command, String option, String match, long from, long to)
+      throws Exception {
+    return Programs.run(
+        Programs.skerry(),
+        command,
+        option,
+        "--match=" + match,
+        "--start=" + (start + from),
+        "--end=" + (start + to),
+        "--url=" + cluster.url());
+  }
+
+  private int stored(String metric) throws IOException {
+    return cluster.client().post("/admin/deletes/dry-run?match=" + metric).path("points").asInt();
+  }
+
+  private double value(String query, long at) throws IOException {
+    JsonNode answer =
+        cluster.client().get("/api/v1/query?query=" + escape(query) + "&time=" + (start + at));
+    return Double.parseDouble(answer.at("/data/result/0/value/1").asString());
+  }
+
+  private static String escape(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8);
+  }
+}
