@@ -1,11 +1,8 @@
-# One point of another protocol let all spellings of a series pass the limit
+# Open: one point of another protocol lets all spellings of a series pass the limit
 
-Found while `SeriesCensusTest` was made stricter, and not shown on real processes. After a leader was asked about a series of lines without a spelling, as for an import, no further spelling of it was new.
+Found while `SeriesCensusTest` was made stricter. A line began a series, and one point of it was imported. On real processes, 30 spellings then passed a limit of 10. It is a case of the script `spellings_of_imports_pass_limit`.
 
-**Cause.** A leader remembers each known row by one hash. For a row of one field that is the series' plain hash, which [stands for every spelling](first_spelling_refused_as_new.md).
+**Cause.** The leader's table gets the series' plain hash, which [stands for every spelling](first_spelling_refused_as_new.md).
 
-**Fix.** It does not remember rows of one field. If such a row comes by another protocol than its series did, it takes three look-ups for one.
-
-**Left.** A leader also learns the plain hash if the write has new series too. That is a case of `spellings_of_imports_pass_limit`.
-
-**Test.** `SeriesCensusTest.eachFurtherSpellingOfAStoredSeriesIsNew`, which failed without the fix at "after another protocol has asked".
+**Tried and undone.** A leader remembers each known row by one hash, and for a row of one field that is the plain hash. Leaving those rows out made a unit test pass, but real processes still stored 30 series.
+By reading, the leader also takes the plain hash from the imported point in its buffer. The change went, with its assertion.

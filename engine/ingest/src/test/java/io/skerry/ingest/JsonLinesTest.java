@@ -173,8 +173,10 @@ class JsonLinesTest {
   @ParameterizedTest
   @CsvSource({"a_b_c, ::a", "a_b_c::a, a", "a_other_name, ::a"})
   void anEditedNameOverrulesTheSpellingThatWasExported(String name, String spelling) {
-    String line = "{'metric':{'__name__':'%s'},'spelling':'%s','values':[1],'timestamps':[1]}";
-    assertThat(parse(line.formatted(name, spelling), RequestLabels.NONE).rows().schemas())
+    String line =
+        "{'metric':{'__name__':'%s'},'spelling':'%s','values':[1],'timestamps':[1]}"
+            .formatted(name, spelling);
+    assertThat(parse(line, RequestLabels.NONE).rows().schemas())
         .containsExactly(name.endsWith("::a") ? Schema.ofKeptApart(name) : Schema.of(name));
   }
 

@@ -166,8 +166,7 @@ public final class SeriesCensus {
             exampleField = field;
           }
         }
-        // With one field the hash is a series' own, and without a spelling it frees them all.
-        if (allKnown && hashes.isWhole() && rows.fields() > 1) {
+        if (allKnown && hashes.isWhole()) {
           table.add(rows.allSeries());
         } else if (!allKnown && !table.isCurrent(question.moment)) {
           unsure = true;

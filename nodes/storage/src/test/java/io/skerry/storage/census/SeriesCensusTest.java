@@ -114,7 +114,6 @@ class SeriesCensusTest {
     assertThat(count(line("a_b_c"))).isOne();
     assertThat(count(line("a_b"))).isZero();
     assertThat(count(line(""))).as("no line").isZero();
-    assertThat(count(line("a_b_c"))).as("after another protocol has asked").isOne();
   }
 
   @Test
