@@ -13,3 +13,5 @@ Found by an independent test of the fixes to pairs.
 **Two histories.** a sends 1, and it is corrected to 2. Then b sends 1 and 3, which must show; or b sends only its late sample of 3, which must not. One flush of b's writes stores the same points for both.
 
 **So no read of today's files can be right.** Every flush and merge would have to compare a replica's repeats by value, and store a new kind of mark that deletes, exports and imports carry along. That was not built. A write without the label does replace the correction.
+
+The two histories hold only for today's files. A new mark at level 5 remains a fix to try, for which there was no time.

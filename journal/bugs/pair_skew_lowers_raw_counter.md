@@ -15,3 +15,5 @@ on, which was not built. One of an expression could not, since its parts may be 
 **What helps.** Clocks within two scrape intervals of each other.
 
 **Two histories.** a has 29 at 29 s and 31 at 31 s, and b has 25 at 30 s, always five less than a. Either that is a counter and b's clock is 5 s ahead, so the 25 must not show; or it is a gauge that b reads lower, and the 25 is its only sample of that scrape.
+
+**The subquery of a bare selector is still untried,** for lack of time. `Pipeline.use` can see the function in its first stage, so no message need change. But a read of counters does not delay stale markers as a read of instants does. It needs a use that does both, also for the rollups of counters.

@@ -215,7 +215,7 @@ final class Skew {
           && agreeWithoutSkew(edge, at)) {
         return byTime;
       }
-      int place = byTime + (tried % 2 == 0 ? -tried / 2 : (tried + 1) / 2);
+      int place = outwards(byTime, tried);
       if (isStepInReach(place, at) && passes(place, shown.number(edge))) {
         int strays = Math.abs(place - byTime) <= 1 ? STRAYS : 0;
         if (agree(
@@ -227,7 +227,26 @@ final class Skew {
         }
       }
     }
+    return agreeWithoutSkew(edge, at) ? -1 : seekGap(edge, byTime, at);
+  }
+
+  /** The place of a value that the copy never passes, as in a short life: a gap of its own. */
+  private int seekGap(int edge, int byTime, int at) {
+    long[] times = copy.timestamps();
+    for (int tried = 0; tried <= 2 * SAMPLES; tried++) {
+      int place = outwards(byTime, tried);
+      if (isStepInReach(place - 1, at)
+          && isStepInReach(place + 1, at)
+          && !isWatched(place)
+          && agree(edge, new Guess(times[place], times[place + 1], 1), 0, at)) {
+        return place;
+      }
+    }
     return -1;
+  }
+
+  private static int outwards(int from, int tried) {
+    return from + (tried % 2 == 0 ? -tried / 2 : (tried + 1) / 2);
   }
 
   /** Whether a shown point has this time, and all around it fit the copy with no skew. */

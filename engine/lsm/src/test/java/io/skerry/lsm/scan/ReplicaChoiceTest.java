@@ -87,6 +87,24 @@ class ReplicaChoiceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-300, -90, 0, 75, 90, 120, 300})
+  void aLifeOfOneScrapeBetweenDowntimesDoesNotAddTheCountersOldValue(int skew) {
+    IntPredicate isUp = at -> at < 457 || (496 < at && at < 516) || at > 555;
+    IntUnaryOperator counter = at -> at - (at > 555 ? 555 : at > 496 ? 496 : -1_000_000);
+    Points a = points(every(15, 0, 1800).filter(isUp), counter);
+    Points b =
+        points(
+            every(15, 6, 1500).filter(isUp).map(at -> at + skew),
+            at -> counter.applyAsInt(at - skew));
+    Points joined = join(Use.COUNTERS, new Points(), a, b);
+    assertThat(
+            IntStream.range(0, joined.size()).mapToDouble(joined::number).dropWhile(v -> v >= 1e6))
+        .filteredOn(value -> value >= 1e6)
+        .as("values of the first life after its end")
+        .isEmpty();
+  }
+
   @Test
   void aRestartInAGapOfOneScrapeShowsThoughTheCounterClimbsBackAtOnce() {
     IntUnaryOperator counter = at -> at < 592 ? 330 : Math.min(900, 20 * (at - 592));
