@@ -119,7 +119,7 @@ groups:
       - alert: SkerryDataLeftOut
         expr: >
           sum by (token) (
-            skerry_gateway_left_out_total > 0 and ignoring (token) time() - process_start_time_seconds < 900
+            skerry_gateway_left_out_total > 0 and ignoring (token) time() - process_start_time_seconds < 900 unless skerry_gateway_left_out_total < increase(skerry_gateway_left_out_total[15m])
             or (skerry_gateway_left_out_total > 0 unless skerry_gateway_left_out_total offset 15m)
               and ignoring (token) process_start_time_seconds offset 15m
             or increase(skerry_gateway_left_out_total[15m])
@@ -138,7 +138,7 @@ groups:
       - alert: SkerrySeriesGrowing
         expr: >
           sum by (token) (
-            skerry_gateway_new_series_total > 0 and ignoring (token) time() - process_start_time_seconds < 900
+            skerry_gateway_new_series_total > 0 and ignoring (token) time() - process_start_time_seconds < 900 unless skerry_gateway_new_series_total < increase(skerry_gateway_new_series_total[15m])
             or (skerry_gateway_new_series_total > 0 unless skerry_gateway_new_series_total offset 15m)
               and ignoring (token) process_start_time_seconds offset 15m
             or increase(skerry_gateway_new_series_total[15m])

@@ -8,6 +8,6 @@
 
 **Fix.** All of a counter counts if its process is under 15 minutes old, and a 0 hides nothing. `SkerrySeriesGrowing` had the same expression, and has the same fix.
 
-**Cost.** Users must take the new deploy/alerts.yml. Once a restarted gateway has counted a new series, `SkerrySeriesGrowing` forgets those that it counted before the restart.
+**Cost.** Users must take the new deploy/alerts.yml.
 
 **Test.** `ExampleAlertsTest` has a case with both faults, which fails without the fix.

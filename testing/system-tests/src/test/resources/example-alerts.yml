@@ -72,3 +72,13 @@ tests:
           - {exp_labels: {severity: warning, token: again}, exp_annotations: {summary: Data from the token again is not stored; skerry status says why}}
           - {exp_labels: {severity: warning, token: young}, exp_annotations: {summary: Data from the token young is not stored; skerry status says why}}
       - {alertname: SkerryDataLeftOut, eval_time: 50m}
+
+  - name: a gateway restarts after many new series, and counts a few more
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{instance="g1"}', values: -9000+0x29 1790+0x30}
+      - {series: 'skerry_gateway_new_series_total{instance="g1", token="t"}', values: 0+0x25 2000000+0x3 5+0x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SkerrySeriesGrowing", alertstate="firing"})
+        eval_time: 32m
+        exp_samples: [{labels: '{}', value: 1}]
