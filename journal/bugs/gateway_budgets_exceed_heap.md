@@ -33,3 +33,5 @@ Sizes that the operator sets are kept, with a warning if they cannot fit. `--sma
 **Test.** `JvmOptionsTest.aGatewayGetsAHeapForAllItsBudgetsAndThoseDoNotGrowWithIt`. `aGatewaysDefaultBudgetsFitAnyHeapThatItGets` covers the second fix. They check the sizes, and would not notice a new budget.
 
 **Cost.** A default gateway takes 1 GiB more. A smaller one refuses writes sooner in a stall, and large queries that used to fit can get 422.
+
+**Tried since, with `--small`.** Two runs with 60 unread answers, 300 writers of large bodies and a paused storage node did not end the gateway. It refused most writes, and its process peaked at 1.4 GiB. So its sizes stay as they are.
