@@ -11,6 +11,6 @@
 **Test.** `SuspensionTest.norIsTheWitnessesSilenceIfTheNewNodesWallClockAgrees`.
 
 **Cost.** Without the witnesses, a new node's wrong clock and a suspension look alike. One that is ahead still holds those writes for 22 s (`skewed_move_stalls_cut_gateway`), and one that is behind hides a suspension of that length.
-That last was [narrowed later](slow_clock_hides_suspension.md).
+That last has [its own note](slow_clock_hides_suspension.md).
 
 **Considered for the stall, and not built.** The region's old leader could vouch, since the gateway has read its clock before. But it may share the suspended machine, which is just when its regions go to a new node. That would trade a stall for a wrong answer.

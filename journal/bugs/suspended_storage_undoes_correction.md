@@ -13,4 +13,4 @@
 **Cost.** A number in each frame. If a gateway's monotonic clock leapt ahead, the other gateways would take that for their own suspension, and fail about a second's writes.
 
 **Left,** by reading. A gateway that first hears the node after it woke cannot tell it of the suspension. In one run of that case the abandoned write was logged after its 504, but before the correction.
-It was [reproduced and fixed](suspended_storage_meets_new_gateway.md) later.
+It was [reproduced](suspended_storage_meets_new_gateway.md) later.
