@@ -8,4 +8,10 @@ Found by an independent test of the restore of rollups. It is older than that fi
 
 **Test.** The script of this name.
 
-**Left to try.** Always restore the copies apart, as a matcher on the replica label does.
+**Built, and not merged.** Copies for every pair [failed before](match_restore_keeps_bad_value_in_gap.md). So a pair came back as its copies only if a read of counters got other samples of it than an export, and the cluster showed no other value at those times.
+
+- Of 72 increases of random pairs, a whole delete and restore changed none, and 60 without it.
+- Eight narrower restores then changed 12, probably since the two readings can agree within a narrow range.
+- Beside rollups a scrape showed twice. The first raw sample's twin lay in a bucket, and a restore does not copy the column that hides it.
+
+**Left to try.** The same, only for clusters without rollups. Time ran out before that was fully tested.
