@@ -5,16 +5,16 @@ A note describes the code of its day. The [README](../../README.md#known-issues)
 
 ## The count for 0.8.0
 
-It has the 158 bugs that were known in 0.7.0, and 203 that were found since, many of them caused or left by a fix. The classes of the later ones are model-labelled.
+It has the 158 bugs that were known in 0.7.0, and 212 that were found since, many of them caused or left by a fix. The classes of the later ones are model-labelled.
 A bug that was fixed in part counts as fixed, and its remainder as another. "No fix" means that its note argues so, or that it ends at the finalize.
 
 | Class | Fixed | Gone with level 3 | No fix | Open |
 | --- | --: | --: | --: | --: |
-| Lost data or a wrong answer | 141 | 7 | 22 | 8 |
+| Lost data or a wrong answer | 144 | 7 | 22 | 8 |
 | Security | 14 | 0 | 2 | 1 |
-| A crash or a hang | 26 | 0 | 0 | 0 |
-| Availability | 62 | 0 | 3 | 27 |
-| Other | 42 | 0 | 1 | 5 |
+| A crash or a hang | 26 | 0 | 0 | 1 |
+| Availability | 64 | 0 | 3 | 27 |
+| Other | 45 | 0 | 1 | 5 |
 
 ## With a script that still shows the bug
 
@@ -24,9 +24,9 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 | [influx_erasure_misses_backed_up_fields](influx_delete_misses_points_in_grace.md) | Lost data or a wrong answer | Open |
 | [late_replica_cannot_rewrite](late_replica_cannot_rewrite.md) | Lost data or a wrong answer | Open |
 | [pair_skew_lowers_raw_counter](pair_skew_lowers_raw_counter.md) | Lost data or a wrong answer | Open |
-| [restore_revives_dropped_texts](restore_drops_shown_texts.md) | Lost data or a wrong answer | Open |
 | [restored_raw_pair_fakes_reset](restored_raw_pair_fakes_reset.md) | Lost data or a wrong answer | Open |
-| [skewed_crash_loop_counts_twice](skewed_crash_loop_counts_twice.md) | Lost data or a wrong answer | Open |
+| [skewed_short_lives_count_twice](skewed_short_lives_count_twice.md) | Lost data or a wrong answer | Open |
+| [suspended_storage_meets_new_gateway](suspended_storage_meets_new_gateway.md) | Lost data or a wrong answer | Open |
 | [two_bad_sectors_take_whole_request](forced_recovery_loses_sound_neighbours.md) | Lost data or a wrong answer | Open |
 | [audit_lost_before_finalize](damaged_audit_page_revives_erased.md) | Lost data or a wrong answer | No fix |
 | [backlog_before_finalize_undoes_correction](lagging_replica_undoes_correction.md) | Lost data or a wrong answer | No fix |
@@ -53,6 +53,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 | [late_put_stays_after_purge](late_put_outlives_purge.md) | Security | Open |
 | [audit_digests_are_guessable](audit_digests_are_guessable.md) | Security | No fix |
 | [write_token_learns_of_series](write_token_learns_of_series.md) | Security | No fix |
+| [many_labels_flush_kills_storage](many_labels_flush_kills_storage.md) | A crash or a hang | Open |
 | [closed_region_refuses_shuffled_writes](closed_region_refuses_shuffled_writes.md) | Availability | Open |
 | [cut_off_reader_loses_files](cut_off_reader_loses_files.md) | Availability | Open |
 | [followers_without_tables_stop](followers_without_tables_stop_unseen.md) | Availability | Open |
@@ -71,9 +72,9 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 | [refused_manifests_stop_shuffled_writes](refused_manifests_stop_shuffled_writes.md) | Availability | Open |
 | [renamed_series_refused_within_retention](renamed_series_refused_within_retention.md) | Availability | Open |
 | [restore_match_refused_beside_rollups](restore_match_refused_for_rollups.md) | Availability | Open |
-| [restore_refused_beside_raw_metric](restore_refused_beside_raw_metric.md) | Availability | Open |
-| [restore_refused_by_other_rules_bucket](restore_refused_beside_raw_metric.md) | Availability | Open |
+| [restore_refused_before_compaction](restore_refused_beside_raw_metric.md) | Availability | Open |
 | [skewed_move_stalls_cut_gateway](move_stalls_gateway_cut_from_log.md) | Availability | Open |
+| [slow_store_fails_reads_cut_from_log](slow_store_fails_reads_cut_from_log.md) | Availability | Open |
 | [starved_cluster_waits_for_frozen_leader](starved_cluster_waits_for_frozen_leader.md) | Availability | Open |
 | [store_outage_fails_own_two_spellings](store_outage_fails_name_in_doubt.md) | Availability | Open |
 | [stuttering_heir_not_set_aside](stuttering_heir_not_set_aside.md) | Availability | Open |
@@ -207,6 +208,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 - [Each retry of a flush waited a whole round of the refused regions](each_retry_waits_a_round.md)
 - [A clock that was wrong at boot stopped a node for good](early_certificate_stops_node_for_good.md)
 - [An edited export went back to its renamed series](edited_export_goes_back_to_old_name.md)
+- [An edited export of unflushed writes went back to its renamed series](edited_unflushed_export_goes_back.md)
 - [A listing that a replacement overtakes loses the settings](empty_listing_drops_settings.md)
 - [`backup --keep` deletes what another run's backup needs](empty_listing_prunes_other_backup.md)
 - [An empty page closed a flooded region to its light senders](empty_page_closes_region.md)
@@ -506,6 +508,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 - [One line from another db took a tenant's series out of its sums](other_db_renames_metric.md)
 - [One line from another db stalled a tenant's rules](other_dbs_spelling_stalls_reads.md)
 - [Another metric's rule kept rolled-up times closed](other_metrics_rule_keeps_times_closed.md)
+- [Open: one point of another protocol lets all spellings of a series pass the limit](other_protocol_frees_spellings.md)
 - [One site's pending deletes made another's reads time out](other_regions_deletes_slow_reads.md)
 - [Eight OTLP requests of 8 KB ended a gateway](otlp_attribute_kills_gateway.md)
 - [The check for clashing names dropped a whole histogram](otlp_clash_drops_whole_histogram.md)
@@ -575,6 +578,7 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 - [Founders that died between the placing and the opening of a split's children stopped flushes](placed_children_stop_flushes.md)
 - [Rare queries had other answers than in Prometheus](promql_corners_differ.md)
 - [After a rollback to 0.4.0, purges waited for good](purge_hangs_after_rollback.md)
+- [Not a bug: a purge leaves 8 bits of a second spelling's key](purge_keeps_eight_bits_of_key.md)
 - [A purge left a hash of an erased series](purge_keeps_spelling_hash.md)
 - [A purge left a broken upload in a directory store](purge_leaves_broken_upload.md)
 - [A removed rule's labels outlived a purge](purge_leaves_labels.md)
@@ -637,25 +641,30 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 - [A plan that was sent again and again held up writes](resent_plan_stops_writes.md)
 - [One NaN was taken for "no point"](reserved_nan_vanishes.md)
 - [A restart while the first replica was down failed every rate](reset_while_replica_down_fails_rate.md)
+- [A gateway's restart ended the alert on new series](restart_ends_series_alert.md)
 - [A restart in a gap of one scrape was hidden](restart_in_short_gap_is_hidden.md)
 - [A restart's index file took the last room](restart_index_takes_last_room.md)
 - [An increase lacked the newest scrape just after a restart](restart_while_replica_down_loses_increase.md)
 - [A storage node that restarted with a later clock failed waiting writes](restart_with_later_clock_fails_writes.md)
 - [A new controller ended a log drain before it began](restarted_controller_ends_log_drain_early.md)
+- [A gateway's restart hid the data that it left out](restarted_gateway_hides_left_out_data.md)
 - [A log follower that restarted on a full disk stayed full](restarted_log_follower_stays_full.md)
 - [A restore beside `backup --keep 1` skipped the cluster's erasures](restore_beside_prune_skips_erasures.md)
 - [A restore stores later erasures in forms that 0.5.0 cannot read](restore_breaks_its_format_level.md)
 - [A restore could not take over from one of another cluster](restore_cannot_take_over_from_another_cluster.md)
 - [A restore deleted other programs' files under `manifests/`](restore_deletes_foreign_manifests.md)
 - [A restore left out texts that still showed](restore_drops_shown_texts.md)
+- [A restore exited with 2 for a damaged file](restore_exits_2_for_damage.md)
 - [A restore forgot that a page of the audit was lost](restore_forgets_lost_audit_page.md)
 - [A restore into a copy skips the erasures of an original that it cannot read](restore_into_copy_skips_unreadable_original.md)
 - [`restore --match` could not bring rollups back](restore_match_refused_for_rollups.md)
 - [A repeated restore or import of copies undid a correction](restore_of_copies_undoes_correction.md)
 - [A restore from a store of 0.5.0 can take an older manifest](restore_of_last_release_takes_older_manifest.md)
 - [A restore printed undone deletes without their bounds](restore_prints_deletes_without_bounds.md)
+- [A restore of rollups was refused beside a raw metric](restore_refused_beside_raw_metric.md)
 - [A restore applies an erasure of 0.5.0 with its expression's corrected meaning](restore_rereads_old_erasure.md)
 - [A repeated restore kept the first run's baselines](restore_rerun_breaks_later_split.md)
+- [A restore brought back texts that a rollup had dropped](restore_revives_dropped_texts.md)
 - [A restore wrote a raw series' points outside its range](restore_revives_raw_outside_range.md)
 - [A short file failed a restore in spite of `--accept-data-loss`](restore_stops_at_short_file.md)
 - [A restored cluster placed its regions anew at each restart](restored_cluster_replaces_regions.md)
@@ -704,9 +713,11 @@ A bug that was fixed in part counts as fixed, and its remainder as another. "No 
 - [The manual's alerts ended when a machine went silent](silent_machine_resolves_alerts.md)
 - [A silent store stopped reads of buffered points](silent_store_blocks_buffer_reads.md)
 - [After a forced recovery, 204 meant one copy](single_voter_acknowledges.md)
+- [Under wide skew, a life of one scrape added a counter's old value](skewed_crash_loop_counts_twice.md)
 - [Two restarts under skew added a counter's old value](skewed_double_restart_counts_twice.md)
 - [A delete of the bucket `grid/west` also took the db `grid/west`](slash_bucket_delete_takes_other_db.md)
 - [A token whose db has a slash got 204 for a delete of nothing](slash_db_delete_deletes_nothing.md)
+- [A new storage node's slow clock hid a gateway's suspension](slow_clock_hides_suspension.md)
 - [Old rows passed the limit on new series after a read that failed slowly](slow_failure_frees_old_rows.md)
 - [A slow gateway clock blocked takeovers](slow_gateway_clock_blocks_takeover.md)
 - [Between two nodes, a region that killed its leaders late was never held](slow_killer_never_held.md)

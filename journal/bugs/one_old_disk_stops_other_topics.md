@@ -11,3 +11,5 @@ Topic 0 is sound, but it and the controller serve nothing. In the one run that t
 
 **Why the wait stays.** Suppose that every log disk was copied before that flush, and topic 0 was idle afterwards. A start on those copies with the leader late has the same store and the same running nodes as this case.
 There topic 0 must wait, or its new writes are lost when the latest disks are put back. Only the late node's disk differs.
+
+**Its script can miss.** It held in one full run on a loaded machine, with no change to the log. The cause was not traced. It is now among the scripts that timing decides.

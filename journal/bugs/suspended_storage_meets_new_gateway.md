@@ -15,3 +15,5 @@
 **Cost.** Two numbers in each frame. When a gateway starts, other gateways' frames that are under way may be sent again after 20 ms. One that cannot hear the node can then not write to it.
 
 **Left.** The abandoned write can still be logged after its 504, if it comes before the correction. By reading, a first reply that was made just before the suspension, and delivered after it, defeats the fix.
+
+[The patch](suspended_storage_meets_new_gateway.patch) came too late for an independent test, and is not in the product.
