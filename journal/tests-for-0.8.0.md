@@ -80,3 +80,14 @@ Each was judged by a test that had no part in the change, mostly by reading.
 
 On a slower machine, one full run failed `SlowClientsTest` and `LateWritesTest` with 503s for overload. The first one's gateway had used 3.5 s of CPU in 13 s. Both passed outside the full run, and neither was changed.
 The known issues' scripts ran beside them, and started each node with `setsid`. Linux's automatic grouping then gives each such node as large a share of the CPU as all other tests together. That is the likely cause, so the scripts now make only process groups.
+
+## The last tests
+
+Three more tests ran on ad001b8d, and found a crash and a fault of an alert. They took forced recoveries before the finalize, suspended log nodes and controllers, a finalize beside backups, and concurrent restores.
+A fourth record, with power loss and 129 answers of 504, held 78 promises and 86 in part, found 3 broken, and left 54 unchecked. It did not rerun the known bugs.
+One of its runs stored 126 new series under a limit of 100, where its checker allows 124. That is unexplained, as are a passing false alarm of old log disks and a rollup that took over 120 s.
+
+The fault suite ran on ad001b8d beside builds and other clusters. It **failed** 4 checks of 86 on pauses: `move-freeze-leader` with 2.4 s against 2, and the three `dead-log-and-` scenarios with 6.3 to 8.9 s against 5. It kept every other promise.
+To look for the cause, those four ran on a quiet machine. They paused for 1.2 s and 2.7 to 2.9 s, against 1.1 s and 2.2 to 2.4 s on 0.7.0. That points to the load, but is no pass of the suite.
+
+`one_old_disk_stops_other_topics` joined the scripts that timing decides after it held in a full run. That eases its test.

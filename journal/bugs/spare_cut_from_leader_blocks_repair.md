@@ -11,3 +11,5 @@
 **Test.** `CutLogNodeTest.soItIsThoughOneSpareIsCutOffFromTheLeader`, which failed without the fix.
 
 **Cost.** A field in a replica's status. A demoted voter that is cut off from its leader for that long is replaced too.
+
+**A lead.** In the simulator, with a spare cut off from the other three log nodes, a restarted one led none of six topics after 80 s. Letting `TopicKeeper.settled` ignore a silent learner changed nothing. No control was run, and the cause is unknown.
