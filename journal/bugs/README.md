@@ -1,7 +1,7 @@
 # Bug notes
 
 Each note is named after the script that showed its bug. It says who found it, its cause, the fix and its cost, what was tried in vain, and what is left.
-A note describes the code of its day. The [README](../../README.md#known-issues) and the [manual](../../docs/known-issues.md) list what is open now.
+A note describes the code of its day. The [manual](../../docs/known-issues.md) lists what is open now.
 
 ## The count for 0.8.0
 

@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>skerry-known-bugs</artifactId>
-  <description>The README's known issues, each shown on real processes and expected to fail</description>
+  <description>Open bugs, fixed bugs and stated limits, each shown on real processes</description>
 
   <properties>
     <skipTests>false</skipTests>

@@ -2,11 +2,9 @@ package io.skerry.knownbugs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.skerry.knownbugs.Script.Run;
 import io.skerry.knownbugs.Script.Verdict;
-import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,8 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The tests that are expected to fail: each script must still find its bug. A fix replaces the
- * script by an ordinary test, and takes its line out of the README's known issues.
+ * The tests that are expected to fail: each script must still find its bug. A fix moves the script
+ * to {@link KeptPromisesTest}, and takes its line out of the known issues.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class KnownBugsTest {
@@ -28,30 +26,14 @@ class KnownBugsTest {
 
   @BeforeAll
   static void needsRootAndPrograms() throws Exception {
-    Installed.require(
-        "python3",
-        "unshare",
-        "ip",
-        "nft",
-        "tc",
-        "mkfs.ext4",
-        "faketime",
-        "minio",
-        "prometheus",
-        "curl",
-        "cc",
-        "openssl");
-    Process probe = new ProcessBuilder(Script.FOLDER.resolve("probe").toString()).start();
-    assumeTrue(probe.waitFor() == 0, "the scripts need root, namespaces and loop devices");
+    Script.requireMachine();
   }
 
-  /** {@code -Dskerry.only=REGEX} chooses among them. */
   static List<Script> scripts() throws IOException {
-    String only = System.getProperty("skerry.only", ".*");
-    return Script.all().stream().filter(script -> script.name().matches(only)).toList();
+    return Script.chosenIn("");
   }
 
-  @ParameterizedTest(name = "{0}")
+  @ParameterizedTest(name = "{0}", allowZeroInvocations = true)
   @MethodSource("scripts")
   void stillShows(Script script, @TempDir Path dir) throws Exception {
     Run run;

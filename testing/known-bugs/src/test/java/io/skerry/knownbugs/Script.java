@@ -1,21 +1,20 @@
 package io.skerry.knownbugs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.skerry.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** One of the scripts that show an open bug on real processes. */
+/** One of the scripts that look for a bug on real processes. */
 record Script(String name) {
   static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
   static final Path FOLDER = ROOT.resolve("testing/known-bugs/scripts");
-
-  private static final Set<String> SHARED = Set.of("lib.py");
 
   /** The longest script takes about three minutes. */
   private static final int MAX_MINUTES = 7;
@@ -29,15 +28,41 @@ record Script(String name) {
 
   record Run(Verdict verdict, String output) {}
 
-  static List<Script> all() throws IOException {
-    try (Stream<Path> files = Files.list(FOLDER)) {
+  /** The scripts of one folder. Those of open bugs are in "". */
+  static List<Script> in(String folder) throws IOException {
+    try (Stream<Path> files = Files.list(FOLDER.resolve(folder))) {
       return files
-          .map(file -> file.getFileName().toString())
-          .filter(file -> file.endsWith(".py") && !SHARED.contains(file))
+          .map(file -> FOLDER.relativize(file).toString())
+          .filter(file -> file.endsWith(".py") && !file.endsWith("lib.py"))
           .sorted()
           .map(file -> new Script(file.substring(0, file.length() - ".py".length())))
           .toList();
     }
+  }
+
+  /** {@code -Dskerry.only=REGEX} chooses among them. */
+  static List<Script> chosenIn(String folder) throws IOException {
+    String only = System.getProperty("skerry.only", ".*");
+    return in(folder).stream().filter(script -> script.name().matches(only)).toList();
+  }
+
+  /** Skips the calling test on a machine that cannot run the scripts. */
+  static void requireMachine() throws IOException, InterruptedException {
+    Installed.require(
+        "python3",
+        "unshare",
+        "ip",
+        "nft",
+        "tc",
+        "mkfs.ext4",
+        "faketime",
+        "minio",
+        "prometheus",
+        "curl",
+        "cc",
+        "openssl");
+    Process probe = new ProcessBuilder(FOLDER.resolve("probe").toString()).start();
+    assumeTrue(probe.waitFor() == 0, "the scripts need root, namespaces and loop devices");
   }
 
   /** Whether the bug shows only if a race is won, or only on a machine that is slow enough. */

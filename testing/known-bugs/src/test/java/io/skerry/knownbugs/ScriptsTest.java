@@ -17,8 +17,7 @@ class ScriptsTest {
 
   @Test
   void theKnownIssuesNameEveryScriptAndNoOther() throws IOException {
-    String readme = Files.readString(Script.ROOT.resolve("README.md"));
-    String issues = readme.substring(readme.indexOf("## Known issues"));
+    String issues = Files.readString(Script.ROOT.resolve("docs/known-issues.md"));
     assertThat(
             ISSUE
                 .matcher(issues)
@@ -42,6 +41,6 @@ class ScriptsTest {
   }
 
   private static List<String> names() throws IOException {
-    return Script.all().stream().map(Script::name).toList();
+    return Script.in("").stream().map(Script::name).toList();
   }
 }

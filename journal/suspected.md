@@ -1,0 +1,18 @@
+# Suspected faults
+
+These were found by reading, in the simulator or in a few runs, and have no script. The [bug notes](bugs/README.md) have each fix's leftovers too.
+
+- With `--small`, a gateway's budgets add up to more than its heap. No test has filled it.
+- A flush's arrays and file, indexes that a scan holds after eviction, and frozen buffers' label indexes are charged to no budget. Nor is a merge's list of the series in which an HA pair and a sender without the label overwrote each other. With millions of those in one region, a delete by replica takes minutes.
+- If a second log node fails within seconds of a zone's loss, writes wait nearly 4 s, after which a gateway may refuse them.
+- An export fails if slow reads on its storage node together hold more flushed data than `--write-buffer`.
+- A log with 150 clients and little CPU to spare [has not caught up](overloaded-log.md#on-real-processes-it-is-only-better) after a stall, under a load that never slowed down.
+- An export from a follower that lags by more than `--deletion-delay` breaks off if it meets a deleted file in the middle of a region.
+- In the simulator, a dozen regions that begin to fail their flushes at once, on a store that takes 2 s a call, have [held up a healthy one's](bugs/small_flushes_keep_busy_region_waiting.md) for 56 s.
+- The first look-ups of names after thousands of erasures hold up other reads for [about a second](neighbours-warm.md#every-run).
+- [In the simulator](stricter-checks.md#what-they-found), moves delay the verdict on a cut link, and a small log tail hides a slow disk.
+  In about 1 run of 400 on a slow store, none of a flood is stored for 20 s. A region that is [held by mistake](bugs/innocent_region_held_for_twenty_seconds.md), beside one that kills its leaders, can be unreadable for 20 s.
+- A region that stalls its leaders only later than 5 s after its replay is not held. A harmless one can be held if two storage nodes die often.
+- A storage node that wakes from a suspension trusts its old settings for up to 5 s.
+- A gateway that wakes from a suspension and hears no log nodes [may store an old write](bugs/slow_clock_hides_suspension.md) at a new storage node whose clock is behind.
+- A forced recovery may keep an entry that was never committed, if every entry that replaced it is lost.
