@@ -117,6 +117,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 
 - [The file: by metric, with shared times, read in place](file-format.md)
 - [The formats of level 4, designed together](formats-of-level-4.md)
+- [The formats of level 6, designed together](formats-of-level-6.md)
 - [Volumes, and the list of files](volumes.md)
 - [The dense coding, and why half of VictoriaMetrics is out of reach](dense-coding.md)
 - [Chunks of long strings](long-strings.md)
@@ -203,6 +204,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [An independent check of the write path](promise-check-of-the-write-path.md)
 
 ## Bugs
+
+- [Suspected faults, which have no script](suspected.md)
 
 [Each bug has a note](bugs/README.md) in a folder of its own. These records go across many of them:
 

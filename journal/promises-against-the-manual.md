@@ -1,7 +1,7 @@
 # The promises against the manual
 
 A review of 0.5.0 listed 17 places where the documents promised less than the brief, and 17 where they contradicted each other. This is what became of each in 0.6.0.
-*Known* means that it has a line in the [known issues](../README.md#known-issues). *Kept* means that it is still a limit, for the reason given.
+*Known* means that it has a line in the [known issues](../docs/known-issues.md). *Kept* means that it is still a limit, for the reason given.
 
 ## Less than the brief
 
