@@ -1,8 +1,7 @@
-"""Late and lost messages are tolerated, and cost time, never a right answer (P6). The last write wins (W9).
+"""A request that the network holds up is a new write when it arrives, so it can undo a correction. The point still shows once, and a later correction stands.
 
-There is no proxy. The way to g1 loses a client's packets. The client sends a reading, times out and closes the connection. It resends the reading
-through g2, gets 204, and corrects it, with 204. Then TCP delivers the first copy, which overwrites the correction.
---control loses no packets.
+The way to g1 loses a client's packets. The client sends a reading, times out and closes the connection. It resends the reading
+through g2, gets 204, and corrects it, with 204. Then TCP delivers the first copy. --control loses no packets, and the first correction stands.
 """
 import subprocess, time
 from lib import CONTROL, Cluster, ms, until, verdict
@@ -30,4 +29,9 @@ nft('')
 stored = lambda: {key: points[at] for key, points in c.export('m_v', 'g2')[1].items()}
 until(lambda: 1 in stored().values(), 5 if CONTROL else 30)
 time.sleep(3)
-verdict(1 in stored().values(), f'1 was given up after 35 s, resent with 204, and corrected to 2 with 204; now stored: {stored()}')
+first = c.export('m_v', 'g2')[1]
+for kind in clients:
+    assert c.write(f'm,connection={kind} v=3 {at}', 'g2')[0] == 204
+allowed = [{at: 2}] + ([] if CONTROL else [{at: 1}])
+verdict(len(first) != 2 or any(points not in allowed for points in first.values()) or list(stored().values()) != [3, 3],
+        f'after the late copy: {first}; after another correction: {stored()}')

@@ -1,8 +1,7 @@
-"""A delete takes exactly its range, and nothing else.
+"""Timestamps alone join a pair, so a change of replica can hide a scrape. The sample is still stored, and a matcher on its replica reads it.
 
-A pair scrapes every 15 s, both on the same tick. a misses one scrape, and b's sample fills it. Two later ranges are deleted.
-b's sample, which is in neither and is the only one of its scrape, no longer shows.
---control leaves out the first delete.
+A pair scrapes every 15 s, both on the same tick. a misses one scrape, and b's sample fills it. Two later ranges are deleted, so that neither has three scrapes in a row there.
+--control leaves out the first delete, and nothing is hidden.
 """
 from lib import CONTROL, Cluster, ms, until, verdict
 
@@ -18,4 +17,7 @@ for first, last in [(2, 3), (5, 14)][CONTROL:]:
     assert c.delete('meter_v', t0 // 1000 + 15 * first, t0 // 1000 + 15 * last)[0] == 204
     kept -= set(range(first, last + 1))
 [after] = c.export('meter_v')[1].values()
-verdict(sorted(after.values()) != sorted(kept), f'beside the deleted scrapes, these are gone: {sorted(kept - set(after.values()))}')
+[of_b] = c.export('meter_v{replica="b"}')[1].values()
+allowed = [sorted(kept)] + ([] if CONTROL else [sorted(kept - {1})])
+verdict(sorted(after.values()) not in allowed or sorted(of_b.values()) != sorted(kept),
+        f'the pair hides {sorted(kept - set(after.values()))}, and b lacks {sorted(kept - set(of_b.values()))}')

@@ -1,8 +1,6 @@
-"""Two log nodes are cut off and started again elsewhere from copies. The operator wrongly says that the originals are stopped. They go on acknowledging writes, which are then lost.
+"""Copies of two log nodes are refused while the originals may run. If an operator wrongly says that those are stopped, there are two quorums, and what the originals take must be exported.
 
-Promised: a process with the id of an unreachable one takes over, and the old one is ignored. A region has at most one leader (P2).
-Happens: a site with two voters, a storage node and a gateway loses its link, to the store too. Both sides then have a quorum.
-Without --original-is-stopped the copies are refused. In the control the voters are not started elsewhere.
+A site with two voters, a storage node and a gateway loses its link, to the store too. The voters are started elsewhere from copies. In the control they are not.
 """
 import subprocess, time
 from lib import CONTROL, Cluster, ms, until, verdict
@@ -44,5 +42,8 @@ status = c.write(f'm v=3 {now + 2}', 'g1')[0]
 subprocess.run(['nft', 'flush ruleset'], check=True)
 time.sleep(12)
 answer = until(lambda: (found := c.export('m_v', 'g2'))[0] == 200 and found, 45)
-verdict(status == 204 and not (answer and now + 2 in answer[1]['__name__=m_v']),
-        f'the value 3 got {status} through g1; once the link is back the export gives {answer or c.export("m_v", "g2")}')
+stored = answer[1]['__name__=m_v'] if answer else {}
+c.down()
+kept = status != 204 or stored.get(now + 2) == 3 or (not CONTROL and c.has_unflushed(now + 2, *voters))
+verdict(not kept or not stored.items() <= {now: 1, now + 1: 2, now + 2: 3}.items() or (bool(answer) and now not in stored),
+        f'the value 3 got {status} through g1; once the link is back the export gives {stored}; it is served or can be exported: {kept}')

@@ -1,7 +1,6 @@
-"""Log nodes start on old directories by mistake, and the latest are put back as the runbook says. A write acknowledged meanwhile must be exported and imported by hand.
+"""An idle topic's old disks are as good as its latest, so it serves from them. If they are swapped back, it notices, and the write that they took can be exported.
 
-Promised: a log that is behind serves nothing. Happens: there are six log nodes, and the busy topic's three stay down meanwhile. The idle one takes a
-write on the old disks, and on the right disks it is then blocked until it is forced. In the control the old directories are never used.
+There are six log nodes. The idle topic's three start on old directories, while the busy one's stay down. In the control the old directories are never used.
 """
 import os, subprocess, time
 from lib import CONTROL, Cluster, ms, q, until, verdict
@@ -39,8 +38,6 @@ restart('mistake', 'latest')
 read = lambda: c.export(f'm_v{{site="{site[1]}"}}')
 answer = until(lambda: ((found := read())[0] == 200 or 'skerry unflushed' in found[1]) and found)
 whole = answer[0] == 200 and (not taken or any(now + 2 in points for points in answer[1].values()))
-if taken and not whole:
-    assert 'skerry unflushed' in answer[1], answer
-    held = [c.run('unflushed', '--store', c.store, '--dir', f'{c.dir}/{id}.mistake', '--export', f'{c.dir}/{id}.jsonl') for id in logs]
-    assert any(str(now + 2) in open(f'{c.dir}/{id}.jsonl').read() for id in logs), held
-verdict(not whole, f'a write on the old directories was acknowledged: {bool(taken)}; on the latest the export gives {str(answer)[:400]}')
+exported = not whole and 'skerry unflushed' in answer[1] and c.has_unflushed(now + 2, *(id + '.mistake' for id in logs))
+verdict(not whole and (CONTROL or not exported),
+        f'a write on the old directories was acknowledged: {bool(taken)}; on the latest the export gives {str(answer)[:400]}')

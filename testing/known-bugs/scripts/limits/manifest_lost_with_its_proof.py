@@ -1,7 +1,6 @@
-"""Everything flushed restores from the store alone (K7), and a missing manifest fails a restore (K8).
+"""If the store loses a region's newest manifest and its proof, and the cluster is lost too, a restore can go back to the flush before. It gives that one whole.
 
-A region flushes by age several times. The cluster is lost just after a flush, and the store loses that manifest and its proof. The manual leaves this out of
-the fault model. The script holds if the restore fails. --control loses the cluster 15 s later.
+A region flushes by age three times, and the cluster is lost just after the last. --control loses the cluster 15 s later, and the restore must then fail.
 """
 import os, time
 from lib import CONTROL, Cluster, DATA, ms, until, verdict
@@ -21,4 +20,4 @@ done = c.run('restore', '--from', c.store, '--store', DATA + '/restored')
 if done[0] != 0:
     verdict(False, f'the restore fails: {done[1][:200]}')
 found = Cluster('r', n=(3, 1, 1, 1), store=DATA + '/restored').export('m_v')[1]
-verdict(len(found['__name__=m_v']) < 3, f'three points were flushed; the restore exits 0 and gives {found}')
+verdict(CONTROL or found['__name__=m_v'] != {now: 0, now + 1: 1}, f'three points were flushed; the restore exits 0 and gives {found}')

@@ -1,0 +1,23 @@
+"""A write token at its limit on new series can tell which series exist, among those that it may overwrite. It reads no value, and with `db=` it learns nothing of another db.
+
+A token of the db `meters` has used up its limit. It writes to customers of whom the db `billing` has three. --control sets no limit.
+"""
+from lib import CONTROL, Cluster, DATA, until, verdict
+
+admin, writer = 'a' * 20, 'w' * 20
+open(DATA + '/tokens', 'w').write(f'admin {admin}\nwrite {writer} name=meters db=meters\n')
+open(DATA + '/secret', 'w').write('s' * 32)
+c = Cluster(n=(3, 1, 1, 1), regions=1, opts=dict.fromkeys('lscg', f'--tokens-file {DATA}/tokens --secret-file {DATA}/secret'), start=False)
+c.headers = {'Authorization': 'Bearer ' + admin}
+c.up()
+debtors = [3, 11, 17]
+assert until(lambda: c.post('/write?db=billing', '\n'.join(f'arrears,customer={n} euros=310' for n in debtors))[0] == 204, 30)
+assert CONTROL or c.post('/admin/limits?name=meters&new_series_per_hour=10')[0] == 200
+as_writer = {'Authorization': 'Bearer ' + writer}
+write = lambda lines, db='meters': c.post('/write?db=' + db, lines, headers=as_writer)[0]
+fillers = [write(f'filler,n={n} v=1') for n in range(20)]
+assert (400 in fillers) != CONTROL, fillers
+own, other = ({write(f'arrears,customer={n} euros=0', db) for n in range(20)} for db in ('meters', 'billing'))
+read = c.post('/api/v1/query?query=filler_v', headers=as_writer)[0]
+verdict(own != {204 if CONTROL else 400} or other != {403} or read != 403,
+        f'all 20 customers get {own} in its own db and {other} in the other, and a read gets {read}')
