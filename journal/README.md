@@ -206,6 +206,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 ## Bugs
 
 - [Suspected faults, which have no script](suspected.md)
+- [Limits that have no fix](limits-without-a-fix.md)
 
 [Each bug has a note](bugs/README.md) in a folder of its own. These records go across many of them:
 

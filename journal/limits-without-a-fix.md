@@ -1,0 +1,53 @@
+# Limits that have no fix
+
+## The problem
+
+0.8.0 listed 30 scripts that show a loss or a wrong answer, and its notes called 22 bugs "No fix". Each such note gave a proof by two histories: both look the same to the cluster, and they need different answers.
+The proofs were sound, but assumed that every request must be accepted. Once an ambiguous request may be refused, six of them fell. Seven more went with format level 4.
+
+Thirteen scripts were left. As open bugs they did harm: each round tried them again, and [the attempts on pairs](bugs/README.md) made other histories worse. So each argument was checked once more, with a refusal allowed, and the rest became [stated limits](../docs/promises.md#limits).
+
+## The arguments
+
+| Script | The other history that looks the same | Could a refusal end it? |
+| --- | --- | --- |
+| `pair_newest_scrape_counted_twice` | b scrapes 6 s *before* a, began one scrape later, and a has just missed one. Then 11 is right | Only by refusing every read of a pair's last interval |
+| `pair_late_scrape_after_miss_doubles` | a's late sample is an early one of the next scrape | No. The writes are ordinary, and the read cannot know |
+| `pair_delete_hides_sample_outside` | With no three scrapes in a row left, the pair might poll at a longer interval | It would refuse a plain delete for what a later one might do |
+| `skewed_short_lives_count_twice` | The clocks agree, and the target restarted twice as often | No |
+| `late_write_undoes_correction`, `client_retry_undoes_correction` | The sender means to go back to the old value. The bytes and the moment are the same | Refusing another value for a stored point would, but then no correction could be written |
+| `short_rollback_with_new_gateways` | The write was never made. Every disk and every witness is bit for bit the same | That cluster must serve |
+| `known_two_cloned_voters` | On one side, a site is cut off. On the other, two nodes were moved | The copies are refused, until the operator says something false |
+| `idle_topic_starts_first` | The busy topics' nodes are merely down. An idle topic's old disks *are* its latest | Waiting for other topics would, against P8 |
+| `manifest_lost_with_its_proof` | The leader died before that put | That store must restore. A further proof can be lost too |
+| `lost_names_take_their_series` | None is needed: no disk has the labels | |
+| `two_bad_sectors_take_whole_request` | The bytes between the two runs are damaged too | Unchecked bytes must not be served. A third checksum only moves the limit |
+| `audit_digests_are_guessable` | A restore from the store alone must recognise the erased value, so it runs the very test that a guesser runs | A key that is held elsewhere would break P7 |
+| `write_token_learns_of_series` | Any limit on new series answers known and new series differently | Only by refusing known series too |
+
+Two senders of one series belong here too. Two OTLP workers with no id, whose counters rose by 10 each, gave an `increase` of 55,105. To the store that is one counter that often restarts. Refusing cumulative sums without an id would turn away several SDKs' defaults.
+
+**One argument is weaker than it looks.** An idle topic's old disks equal its latest only because it logs nothing. If it logged and noted an empty entry every 10 s, that case would become the short rollback. [The plan for level 6](formats-of-level-6.md) has that.
+
+## What was weighed for late writes
+
+| Way | Ends the undone correction? | Why not |
+| --- | --- | --- |
+| Order by time of arrival | No | The late copy arrives last |
+| Drop a request whose connection the client has closed | Sometimes | The close may come in a later segment, and a client's own retry has an open connection |
+| Idempotency keys, or a producer's sequence | For senders that give them | Stock agents give none |
+| "An old value never returns" | Mostly | It silently drops a deliberate return. Its form for pairs caused `late_replica_cannot_rewrite` |
+| A revision on the correction | Yes, whatever the delay | It is the defence to offer. Plain writes keep the limit |
+
+The manual used to advise sending a correction once the write that it corrects has been answered. That was false: in `late_write_undoes_correction` the *resend* had been answered.
+
+## The scripts
+
+Each script kept its trigger, and now checks what holds instead. Its control still demands the exact answer. On 0.8.0 all fifteen held, with and without the control, in one run each. They gave:
+
+| Script | With the trigger |
+| --- | --- |
+| The three on single scrapes | 11 for 10, 41 for 40, and one sample hidden. Each copy was whole |
+| `skewed_short_lives_count_twice` | 1.11 times the true gain. By replica, 0.85 and 0.86, since a scrape misses the end of each life |
+| `known_two_cloned_voters` | The topic served nothing once the link was back, and the write was exported |
+| `lost_names_take_their_series`; `two_bad_sectors_take_whole_request` | 0 of 5 and 0 of 8 entries were left. All others were whole |
