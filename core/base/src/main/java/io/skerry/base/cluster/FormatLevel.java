@@ -2,8 +2,8 @@ package io.skerry.base.cluster;
 
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.base.format.Levels;
-import io.skerry.base.format.Since;
 import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -37,10 +37,14 @@ public final class FormatLevel {
     return level;
   }
 
+  /** Whether every node has the feature, so that it may be used. */
+  public boolean has(Feature feature) {
+    return feature.isOnAt(level);
+  }
+
   /** Whether every node can read a stored record of this class. */
   public boolean allows(Class<?> record) {
-    Since since = record.getAnnotation(Since.class);
-    return since == null || since.value() <= level;
+    return Levels.of(record) <= level;
   }
 
   /** Watches the store during an upgrade, for a finalize that dies before it stores the setting. */

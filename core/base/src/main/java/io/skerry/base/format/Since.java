@@ -6,16 +6,19 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * The format level that brought this stored record. Whoever writes one asks {@code
- * FormatLevel.allows} first. A record without it is of level 1.
+ * What brought this stored record: a feature, as in {@code @Since(feature = Feature.FIXED_RANK)},
+ * or just its level, as in {@code @Since(4)}, once every cluster has it. Whoever writes one asks
+ * first whether the feature is on. A record without it is of level 1.
  *
- * <p>On a component, it is the level at which the record gained that field. The field stays zero or
- * empty below that level, so the record's bytes are then those of the earlier release.
+ * <p>On a component, it says when the record gained that field. The field stays zero or empty until
+ * then, so the record's bytes are those of the earlier release.
  *
- * <p>On an enum constant, it is the level below which the constant is neither sent nor stored.
+ * <p>On an enum constant, it says until when the constant is neither sent nor stored.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.TYPE, ElementType.RECORD_COMPONENT, ElementType.FIELD})
 public @interface Since {
-  int value();
+  int value() default 1;
+
+  Feature[] feature() default {};
 }

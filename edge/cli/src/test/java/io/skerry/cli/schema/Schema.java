@@ -3,6 +3,7 @@ package io.skerry.cli.schema;
 import static java.util.stream.Collectors.joining;
 
 import io.skerry.base.codec.RecordShape;
+import io.skerry.base.format.Levels;
 import io.skerry.base.format.Since;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
@@ -58,11 +59,8 @@ record Schema(
     }
     String name = plain.getCanonicalName().replace("io.skerry.", "");
     if (!types.containsKey(name)) {
-      Since since = plain.getAnnotation(Since.class);
       Sort sort = sealed ? Sort.KINDS : plain.isEnum() ? Sort.CONSTANTS : Sort.FIELDS;
-      Shape shape =
-          new Shape(
-              sort, since == null ? 1 : since.value(), new LinkedHashMap<>(), new TreeMap<>());
+      Shape shape = new Shape(sort, Levels.of(plain), new LinkedHashMap<>(), new TreeMap<>());
       types.put(name, shape);
       addMembers(plain, shape);
     }
@@ -94,9 +92,8 @@ record Schema(
   }
 
   private static void noteLevel(Shape shape, String member, AnnotatedElement declaration) {
-    Since since = declaration.getAnnotation(Since.class);
-    if (since != null) {
-      shape.gained.put(member, since.value());
+    if (declaration.isAnnotationPresent(Since.class)) {
+      shape.gained.put(member, Levels.of(declaration));
     }
   }
 }

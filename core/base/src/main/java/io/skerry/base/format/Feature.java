@@ -1,0 +1,59 @@
+package io.skerry.base.format;
+
+/**
+ * Everything that depends on the format level, and the level that brought it.
+ *
+ * <p>Two releases run together during an upgrade, so what the older one cannot read or would
+ * misread has to wait for the finalize. Code never compares levels. It asks one of two questions:
+ *
+ * <ul>
+ *   <li>May the cluster use this now? That is {@code context.formats().has(feature)}, or {@link
+ *       #isOnAt} where only the level is at hand. Once {@link Levels#oldest} has reached the
+ *       feature the answer is always yes, and {@code FeatureTest} fails until the question is gone.
+ *   <li>Did the release that stored this backup or store have it? That is {@link #isInDataOf}, and
+ *       stays for good.
+ * </ul>
+ *
+ * <p>Constants are neither stored nor sent, so they can be renamed and removed.
+ */
+public enum Feature {
+  /** A topic notes its checkpoints in the store, so that a restore can tell what is missing. */
+  NOTED_CHECKPOINTS(3),
+
+  /** A backup leaves a token in its cluster, by which the next one recognises it. */
+  BACKUP_TOKENS(4),
+
+  /** Each page of the audit names the one before. */
+  CHAINED_AUDIT(5),
+
+  // Level 6 is that of 0.9.0.
+
+  /** At one timestamp a point without the replica label shows, whichever was written last. */
+  FIXED_RANK(6);
+
+  private final int level;
+
+  Feature(int level) {
+    this.level = level;
+  }
+
+  public int level() {
+    return level;
+  }
+
+  /** Whether a cluster that runs at this level may use the feature. */
+  public boolean isOnAt(int clusterLevel) {
+    return clusterLevel >= level;
+  }
+
+  /** Whether the feature was on when a backup or a store of this level was written. */
+  public boolean isInDataOf(int storedLevel) {
+    return storedLevel >= level;
+  }
+
+  /** Why a request is refused while the feature is off. {@code what} is, say, "a revision". */
+  public String refusal(String what) {
+    return "%s needs format level %d. Upgrade every node, and run 'skerry upgrade --finalize'"
+        .formatted(what, level);
+  }
+}
