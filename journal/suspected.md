@@ -3,7 +3,7 @@
 These were found by reading, in the simulator or in a few runs, and have no script. The [bug notes](bugs/README.md) have each fix's leftovers too.
 
 - With `--small`, a gateway's budgets add up to more than its heap. No test has filled it.
-- A flush's arrays and file, indexes that a scan holds after eviction, and frozen buffers' label indexes are charged to no budget. Nor is a merge's list of the series in which an HA pair and a sender without the label overwrote each other. With millions of those in one region, a delete by replica takes minutes.
+- Indexes that a scan holds after eviction, and frozen buffers' label indexes are charged to no budget. Nor is a merge's list of the series in which an HA pair and a sender without the label overwrote each other. With millions of those in one region, a delete by replica takes minutes.
 - If a second log node fails within seconds of a zone's loss, writes wait nearly 4 s, after which a gateway may refuse them.
 - An export fails if slow reads on its storage node together hold more flushed data than `--write-buffer`.
 - A log with 150 clients and little CPU to spare [has not caught up](overloaded-log.md#on-real-processes-it-is-only-better) after a stall, under a load that never slowed down.

@@ -32,6 +32,7 @@ public final class NumberedTexts {
   private volatile int count;
   private int checksum;
   private long spelledBytes;
+  private long labelCount;
   private volatile boolean anyMarked;
 
   /** The hasher must be that of the rows that are looked up in it. */
@@ -107,6 +108,16 @@ public final class NumberedTexts {
     return packed.length((int) entries[number]);
   }
 
+  /** How many labels all keys have together. */
+  public long labelCount() {
+    return labelCount;
+  }
+
+  /** How many labels a key has. */
+  public int labelCount(int number) {
+    return packed.labelCount((int) entries[number]);
+  }
+
   public boolean isKnown(int number) {
     return number < count && !packed.isEqual((int) entries[number], UNKNOWN);
   }
@@ -166,6 +177,7 @@ public final class NumberedTexts {
     }
     checksum = checksumWith(checksum, text);
     spelledBytes += text.length();
+    labelCount += labelCount(count);
     if (4L * (count + 1) > 3L * slots.length) {
       slots = new int[slots.length + slots.length / 2];
       for (int number = 0; number < count; number++) {

@@ -112,6 +112,21 @@ public final class PackedTexts {
     return varIntAt(bytes, offset) >>> 1;
   }
 
+  int labelCount(int offset) {
+    byte[] array = bytes;
+    int head = varIntAt(array, offset);
+    int at = offset + Bytes.varLongSize(head);
+    int count = 0;
+    for (int left = hasLabels(offset) ? head >>> 1 : 0; left > 0; count++) {
+      int reference = varIntAt(array, at);
+      int label = reference == 0 ? at + 1 : reference;
+      int labelEnd = labelEnd(array, label);
+      left -= labelEnd - label;
+      at = reference == 0 ? labelEnd : at + Bytes.varLongSize(reference);
+    }
+    return count;
+  }
+
   boolean hasLabels(int offset) {
     return (bytes[offset] & 1) != 0;
   }

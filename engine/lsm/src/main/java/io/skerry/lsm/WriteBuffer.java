@@ -17,6 +17,16 @@ import org.jspecify.annotations.Nullable;
 public final class WriteBuffer {
   private static final long FULL_BYTES = 256L << 20;
 
+  /**
+   * A flush lists the keys of each label: a range of postings, and the label's term if it is new.
+   */
+  private static final int FLUSH_HEAP_PER_LABEL = 100;
+
+  /** A file is no larger than its rows, and is built in arrays that double and are then copied. */
+  private static final int FLUSH_HEAP_PER_BYTE = 3;
+
+  private static final int ROW_BYTES_MIN = 3;
+
   private final SeriesTable table;
   private final long paidBytes;
   private final Spellings spellings;
@@ -103,6 +113,29 @@ public final class WriteBuffer {
   /** The heap that the rows and indexes took at the last call of one of the other methods. */
   public long memoryBytes() {
     return memoryBytes;
+  }
+
+  /**
+   * Whether its flush would take so much heap just to index the labels, which the rows' size does
+   * not show. It looks at the newest rows only if they could make the difference.
+   */
+  public boolean hasLabelsFor(long heapBytes) {
+    long enough = heapBytes / FLUSH_HEAP_PER_LABEL;
+    long inTable = table.texts().labelCount();
+    if (inbox == null || inTable < enough) {
+      return false;
+    }
+    long mayWait = inbox.waitingBytes() / ROW_BYTES_MIN * inTable / table.count();
+    if (inbox.labelCount() + mayWait >= enough) {
+      inbox.tryLoad();
+    }
+    return inbox.labelCount() >= enough;
+  }
+
+  /** About the most heap that its flush takes, beside the buffer itself. It must be frozen. */
+  public long flushBytes() {
+    long labels = inbox == null ? 0 : inbox.labelCount();
+    return FLUSH_HEAP_PER_LABEL * labels + FLUSH_HEAP_PER_BYTE * memoryBytes;
   }
 
   /** The part of the {@link #memoryBytes} that is set aside for rows to come. */

@@ -94,7 +94,7 @@ public final class StorageNode implements Node {
                 settings.lsm(),
                 loop::nowNanos,
                 loop::wallMillis),
-            new MemoryBudget(settings.writeBufferBytes(), this::reviewSoon),
+            new MemoryBudget(settings, this::reviewSoon),
             new StorageMetrics(context.metrics()),
             new PartEntry(),
             new Digests(loop.random().nextLong()),

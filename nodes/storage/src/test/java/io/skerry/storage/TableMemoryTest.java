@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.storage.services.MemoryBudget;
+import io.skerry.storage.services.StorageSettings;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +33,7 @@ class TableMemoryTest {
 
   @Test
   void tablesWithinTheirLimitTakeNothingFromReaders() {
-    var memory = new MemoryBudget(1 << 20, () -> {});
+    var memory = new MemoryBudget(StorageSettings.tiny().withWriteBufferBytes(1 << 20), () -> {});
     memory.addTables(memory.tableLimit());
     memory.addPinned(memory.limit());
     assertThat(memory.readersHoldTooMuch()).isFalse();

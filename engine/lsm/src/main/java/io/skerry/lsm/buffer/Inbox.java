@@ -44,6 +44,7 @@ public final class Inbox {
   private int loaded;
   private volatile long tableBytes;
   private volatile int spareBytes;
+  private volatile long labelCount;
 
   public Inbox(TableKeys keys, Spellings spellings) {
     table = new RowTable(keys, spellings);
@@ -132,6 +133,27 @@ public final class Inbox {
     return tableBytes + array.length;
   }
 
+  /** The size of the rows that are not loaded yet, or more. */
+  public int waitingBytes() {
+    return size;
+  }
+
+  /** Loads them, unless a reader is doing so. */
+  public void tryLoad() {
+    if (lock.tryLock()) {
+      try {
+        empty();
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  /** The labels of the keys that are loaded so far. */
+  public long labelCount() {
+    return labelCount;
+  }
+
   public int spareBytes() {
     return spareBytes;
   }
@@ -155,6 +177,7 @@ public final class Inbox {
   private void measure() {
     tableBytes = table.heapBytes();
     spareBytes = table.spareBytes();
+    labelCount = table.labelCount();
   }
 
   /** Grows or empties the array, and says whether the bytes now fit. */

@@ -23,6 +23,7 @@ public final class Buffer {
 
   private long bytes;
   private long pinnedBytes;
+  private long flushBytes;
   private int readers;
   private boolean dropped;
 
@@ -58,6 +59,11 @@ public final class Buffer {
     return bytes;
   }
 
+  /** Once it is frozen. See {@link WriteBuffer#flushBytes}. */
+  public long flushBytes() {
+    return flushBytes;
+  }
+
   long spareBytes() {
     return writable == null ? 0 : writable.spareBytes();
   }
@@ -78,7 +84,7 @@ public final class Buffer {
 
   private boolean hasRoom(WriteBuffer buffer) {
     resize(buffer.memoryBytes());
-    return !buffer.isFull();
+    return !buffer.isFull() && !buffer.hasLabelsFor(memory.flushHeapBytes() / 2);
   }
 
   /** Keeps what is appended from now on out of snapshots, until {@link #showAll}. */
@@ -92,6 +98,7 @@ public final class Buffer {
 
   void freeze() {
     frozen = Objects.requireNonNull(writable).freeze();
+    flushBytes = writable.flushBytes();
     writable = null;
     resize(frozen.memoryBytes());
   }

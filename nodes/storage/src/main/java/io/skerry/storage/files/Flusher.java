@@ -65,6 +65,7 @@ public final class Flusher {
   private final Set<Turn> retrying = new LinkedHashSet<>();
   private long servedBytes;
   private int running;
+  private long heapBytes;
   private int failuresInARow;
   private int lastFailedRegion;
   private boolean severalFailed;
@@ -130,7 +131,13 @@ public final class Flusher {
       if (next == null) {
         return;
       }
-      start(next, Objects.requireNonNull(nextOf(next)));
+      RegionData.Frozen frozen = Objects.requireNonNull(nextOf(next));
+      long needed = Objects.requireNonNull(frozen.buffer()).flushBytes();
+      if (heapBytes > 0 && heapBytes + needed > services.memory().flushHeapBytes()) {
+        return;
+      }
+      heapBytes += needed;
+      start(next, frozen);
     }
   }
 
@@ -216,6 +223,7 @@ public final class Flusher {
           return services.files().flush(content, key, withSpellings).withTable(buffer.table().id());
         },
         file -> {
+          heapBytes -= buffer.flushBytes();
           buffer.unpin();
           services.metrics().flushes.increment();
           services.metrics().flushedBytes.add(file.bytes());
@@ -234,6 +242,7 @@ public final class Flusher {
           freeSlot();
         },
         failure -> {
+          heapBytes -= buffer.flushBytes();
           buffer.unpin();
           turn.running.remove(frozen.lastSequence());
           turn.failedAfterDoubts = settledAtStart;

@@ -26,6 +26,7 @@ public final class MemoryBudget {
   private static final long MAX_UNHEARD_BYTES = 2 << 20;
 
   private final long limit;
+  private final long flushHeapBytes;
   private final Runnable onDrift;
   private long bufferBytes;
   private long numberBytes;
@@ -39,13 +40,19 @@ public final class MemoryBudget {
   private long driftBytes;
 
   /** Calls {@code onDrift} each time that buffers have changed by a small part of the limit. */
-  public MemoryBudget(long limit, Runnable onDrift) {
-    this.limit = limit;
+  public MemoryBudget(StorageSettings settings, Runnable onDrift) {
+    limit = settings.writeBufferBytes();
+    flushHeapBytes = settings.lsm().mergeHeapBytes() + limit / 2;
     this.onDrift = onDrift;
   }
 
   public long limit() {
     return limit;
+  }
+
+  /** What the running flushes may take together, beside their buffers. A larger one runs alone. */
+  public long flushHeapBytes() {
+    return flushHeapBytes;
   }
 
   /**
