@@ -25,8 +25,6 @@ public final class WriteBuffer {
   /** A file is no larger than its rows, and is built in arrays that double and are then copied. */
   private static final int FLUSH_HEAP_PER_BYTE = 3;
 
-  private static final int ROW_BYTES_MIN = 3;
-
   private final SeriesTable table;
   private final long paidBytes;
   private final Spellings spellings;
@@ -125,7 +123,8 @@ public final class WriteBuffer {
     if (inbox == null || inTable < enough) {
       return false;
     }
-    long mayWait = inbox.waitingBytes() / ROW_BYTES_MIN * inTable / table.count();
+    // A row can be a single byte.
+    long mayWait = inbox.waitingBytes() * inTable / table.count();
     if (inbox.labelCount() + mayWait >= enough) {
       inbox.tryLoad();
     }
