@@ -73,7 +73,7 @@ public final class Bench {
    */
   public Report write() throws IOException, InterruptedException {
     stopped = false;
-    var shared = new Writer.Shared(client, ledger, !options.noRetry, new Writer.Listener() {});
+    var shared = new Writer.Shared(client, ledger, !options.noRetry);
     List<Writer> writers =
         IntStream.range(0, options.connections())
             .mapToObj(number -> new Writer(shared, options.newEncoder(grid), number))

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.skerry.bench.day.Day;
 import io.skerry.bench.day.DayReport;
 import io.skerry.bench.day.DayReport.Period;
+import io.skerry.bench.day.Fault;
 import io.skerry.bench.day.Plan;
 import io.skerry.bench.day.Plan.Scenario;
 import io.skerry.bench.day.Shard;
 import io.skerry.bench.store.StoreKind;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -25,7 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "day",
     description =
-        "Run a grid operator's whole day: three kinds of sender, rules, dashboards and moves.",
+        "Run a grid operator's whole day: six kinds of sender, rules, dashboards and moves.",
     mixinStandardHelpOptions = true,
     sortOptions = false)
 public final class DayCommand implements Callable<Integer> {
@@ -74,11 +77,30 @@ public final class DayCommand implements Callable<Integer> {
   private Duration duration = Duration.ofSeconds(60);
 
   @Option(
+      names = "--cold",
+      description = "Start at the full rate, without first loading the hour that boards show.")
+  private boolean cold;
+
+  @Option(
+      names = "--fault",
+      paramLabel = "WHAT@SECOND",
+      description =
+          "kill-ROLE kills one node, and stall-ROLE or stall-all freezes them all for 10 s. With"
+              + " outside, someone else acts. The time until 30 s after is reported apart.")
+  private List<String> faults = new ArrayList<>();
+
+  @Option(
+      names = "--in-flight",
+      paramLabel = "N",
+      description = "The most requests under way for each kind of sender (default: 128 to 2,048).")
+  private int inFlight;
+
+  @Option(
       names = "--check-sites",
       paramLabel = "N",
       description =
-          "Read back this many sites of each kind and sender, or 0 for all (default: 20).")
-  private int checkSites = 20;
+          "Read back this many sites of each kind and sender, or 0 for all (default: 10).")
+  private int checkSites = 10;
 
   @Option(names = "--seed", description = "Decides all values, orders and reads (default: 1).")
   private long seed = 1;
@@ -109,7 +131,7 @@ public final class DayCommand implements Callable<Integer> {
   /** Runs a day with the options of this command, and prints nothing. */
   public static DayReport run(String... arguments) throws IOException, InterruptedException {
     DayCommand command = CommandLine.populateCommand(new DayCommand(), arguments);
-    return new Day(command.plan(), command.store.open()).run(_ -> {});
+    return Day.run(command.plan(), command.store.open(), _ -> {});
   }
 
   @Override
@@ -119,11 +141,13 @@ public final class DayCommand implements Callable<Integer> {
 
   private boolean runAndPrint() throws IOException, InterruptedException {
     BenchCommand.refuseOptionsBefore(requireNonNull(spec));
-    Day day = new Day(plan(), store.open());
+    Plan plan = plan();
     if (progress) {
       System.err.println("Requests that have ended so far:\n" + Period.HEADING);
     }
-    DayReport report = day.run(progress ? period -> System.err.println(period.text()) : _ -> {});
+    DayReport report =
+        Day.run(
+            plan, store.open(), progress ? period -> System.err.println(period.text()) : _ -> {});
     if (json) {
       ObjectNode results = BenchCommand.newMapper().valueToTree(report);
       results.put("points_per_cpu_second", report.pointsPerCpuSecond());
@@ -154,6 +178,9 @@ public final class DayCommand implements Callable<Integer> {
         checkSites,
         seed + shard,
         new Shard(shard, shards, startSecond),
-        healthChecks);
+        healthChecks,
+        cold || incident,
+        inFlight,
+        faults.stream().map(Fault::parse).toList());
   }
 }

@@ -52,6 +52,7 @@ final class StoreOptions {
     ProcessMeter meter = new ProcessMeter();
     FileMeter files = new FileMeter();
     List<URI> found = List.of(DEFAULT_URL);
+    List<ClusterFile.Node> nodes = List.of();
     if (cluster != null) {
       ClusterFile file = ClusterFile.read(cluster);
       file.processes().forEach(node -> meter.watch(node.pid(), node.role()));
@@ -59,6 +60,7 @@ final class StoreOptions {
           .filter(node -> node.role().equals("storage"))
           .forEach(node -> files.watch(node.url(), token));
       found = file.urls();
+      nodes = file.processes();
     }
     pids.forEach(pid -> meter.watch(pid, "store"));
     for (URI url : urls) {
@@ -66,7 +68,8 @@ final class StoreOptions {
         throw new IllegalArgumentException(url + " is not a URL such as " + DEFAULT_URL);
       }
     }
-    return new Store(kind, new StoreClient(urls.isEmpty() ? found : urls, token), meter, files);
+    return new Store(
+        kind, new StoreClient(urls.isEmpty() ? found : urls, token), meter, files, nodes);
   }
 
   static final class Kinds implements ITypeConverter<StoreKind> {

@@ -37,7 +37,7 @@ class DayTest {
       assertThat(report.passed()).isFalse();
       assertThat(report.answers().firstWrong()).contains("is missing");
       assertThat(report.points().violations()).containsOnlyKeys(Violation.MISSING);
-      assertThat(report.writes()).hasSize(3).allMatch(sender -> sender.waits().count() > 0);
+      assertThat(report.writes()).hasSize(6).allMatch(sender -> sender.waits().count() > 0);
       assertThat(report.reads())
           .filteredOn(reads -> reads.name().equals("a whole board"))
           .singleElement()

@@ -64,6 +64,7 @@ public final class TrainCommand implements Callable<Integer> {
               "--cluster=" + options.directory,
               "--scale=0.04",
               "--slice",
+              "--cold",
               "--check-sites=2",
               "--warmup=0s",
               "--duration=" + Math.max(1, duration.duration().toSeconds()) + "s");

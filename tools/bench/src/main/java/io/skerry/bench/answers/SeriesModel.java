@@ -22,7 +22,6 @@ final class SeriesModel {
   private final Over over;
   private final AnswerCheck.Read read;
   private final int fieldIndex;
-  private final Field field;
   private final long fromMillis;
   private final long toMillis;
 
@@ -38,26 +37,31 @@ final class SeriesModel {
     this.over = query.over();
     this.read = read;
     this.fieldIndex = fields.stream().map(Field::name).toList().indexOf(query.field());
-    this.field = fields.get(fieldIndex);
     this.fromMillis = timeMillis - query.windowMinutes() * 60_000L;
     this.toMillis = timeMillis;
   }
 
   /** About how many points {@link #evaluate} looks at for each of these devices. */
   long cost(Devices devices) {
-    return over == Over.LATEST ? 2 : devices.fleet().passesBetween(fromMillis, toMillis).count();
+    Fleet fleet = devices.fleet();
+    return over == Over.LATEST
+        ? 2
+        : fleet.passesBetween(fromMillis, toMillis).count()
+            + fleet.earlierPassesBetween(devices.first(), fromMillis, toMillis).count();
   }
 
   void evaluate(Devices devices, int device, Sink sink) {
     Fleet fleet = devices.fleet();
-    Passes passes = fleet.passesBetween(fromMillis, toMillis);
-    if (passes.count() == 0) {
+    Passes live = fleet.passesBetween(fromMillis, toMillis);
+    Passes earlier = fleet.earlierPassesBetween(device, fromMillis, toMillis);
+    int count = live.count() + earlier.count();
+    if (count == 0) {
       return;
     }
-    long oldestFirmware = fleet.firmware(device, passes.get(passes.count() - 1));
-    long firmware = fleet.firmware(device, passes.newest());
-    for (int index = 0; index < passes.count(); index++) {
-      long pass = passes.get(index);
+    long oldestFirmware = fleet.firmware(device, pass(live, earlier, count - 1));
+    long firmware = fleet.firmware(device, pass(live, earlier, 0));
+    for (int index = 0; index < count; index++) {
+      long pass = pass(live, earlier, index);
       if (firmware != oldestFirmware && fleet.firmware(device, pass) != firmware) {
         finishSeries(firmware, sink);
         firmware = fleet.firmware(device, pass);
@@ -71,6 +75,10 @@ final class SeriesModel {
     finishSeries(firmware, sink);
   }
 
+  private static long pass(Passes live, Passes earlier, int index) {
+    return index < live.count() ? live.get(index) : earlier.get(index - live.count());
+  }
+
   private void addPoint(Devices devices, int device, long pass) {
     Fleet fleet = devices.fleet();
     long millis = fleet.timestampMillis(device, pass);
@@ -78,12 +86,17 @@ final class SeriesModel {
       return;
     }
     Feed feed = devices.feed();
-    long batch = feed.grid().batchOf(fleet, device, fieldIndex, pass);
-    Visible written = feed.visible(batch, false, read.settledNanos(), read.answeredNanos());
+    Visible written = Visible.YES;
+    Visible corrected = Visible.NO;
+    if (pass >= 0) {
+      long batch = feed.grid().batchOf(fleet, device, fieldIndex, pass);
+      written = feed.visible(batch, false, read.settledNanos(), read.answeredNanos());
+      corrected = feed.visible(batch, true, read.settledNanos(), read.answeredNanos());
+    }
     if (written == Visible.NO) {
       return;
     }
-    Visible corrected = feed.visible(batch, true, read.settledNanos(), read.answeredNanos());
+    Field field = feed.grid().fields().get(fieldIndex);
     long key = fleet.seriesKey(device, fieldIndex);
     // The peer keeps a corrected value beside its correction.
     double low = field.toDouble(field.scaled(key, pass, corrected == Visible.YES && !read.peer()));

@@ -27,9 +27,14 @@ public final class Checker {
   private final byte[] outcomes;
 
   public Checker(StoreClient client, StoreKind store, Ledger ledger) {
+    this(client, store, ledger, new Grid(ledger.workload()));
+  }
+
+  /** For a grid that has an earlier hour beside the ledger's batches. */
+  public Checker(StoreClient client, StoreKind store, Ledger ledger, Grid grid) {
     this.client = client;
     this.store = store;
-    this.grid = new Grid(ledger.workload());
+    this.grid = grid;
     this.outcomes = ledger.outcomes();
   }
 

@@ -29,10 +29,14 @@ final class ZoneCheck {
   private final List<String> examples = new ArrayList<>();
   private long points;
 
-  /** A device, and which versions were seen of each of its fields in each pass. */
+  /**
+   * A device, and which versions were seen of each of its fields in each pass, the earlier hour
+   * first.
+   */
   private static final class Device {
     final Fleet fleet;
     final int number;
+    final int earlier;
     final int passes;
     final byte[][] seen;
 
@@ -40,7 +44,8 @@ final class ZoneCheck {
       this.fleet = fleet;
       this.number = number;
       this.passes = passes;
-      this.seen = new byte[fields][passes];
+      this.earlier = fleet.earlierPasses(number);
+      this.seen = new byte[fields][earlier + passes];
     }
   }
 
@@ -83,12 +88,14 @@ final class ZoneCheck {
 
   private boolean labelsFit(Map<String, String> labels, Device device, int field) {
     for (ExtraLabel extra : grid.extraLabels()) {
-      String value = extra.prefix() + extra.number(device.fleet, device.number);
+      String value = extra.prefix() + extra.number(device.fleet, device.number, field);
       if (!value.equals(labels.get(extra.name()))) {
         return false;
       }
     }
-    return labels.size() == Workload.BASE_LABELS + grid.extraLabels().size()
+    Map<String, String> fromUrl = grid.workload().population().source().labelsFromUrl();
+    return labels.size() == Workload.BASE_LABELS + grid.extraLabels().size() + fromUrl.size()
+        && labels.entrySet().containsAll(fromUrl.entrySet())
         && metricName(device.fleet, field).equals(labels.get("__name__"))
         && label(device.fleet, device.fleet.site(device.number)).equals(labels.get("site"))
         && grid.workload().name().equals(labels.get("grid"))
@@ -105,7 +112,7 @@ final class ZoneCheck {
       long pass = device.fleet.passAt(device.number, export.timestamp(point));
       double value = export.value(point);
       int version = 0;
-      if (pass >= 0
+      if (pass != Fleet.NO_PASS
           && pass < device.passes
           && device.fleet.firmware(device.number, pass) == firmware) {
         if (value == field.toDouble(field.scaled(key, pass, false))) {
@@ -119,22 +126,23 @@ final class ZoneCheck {
         report(Violation.NEVER_WRITTEN, 1, what);
         continue;
       }
-      if (seen[(int) pass] != 0 && !keepsDuplicates) {
+      int slot = device.earlier + (int) pass;
+      if (seen[slot] != 0 && !keepsDuplicates) {
         report(Violation.DOUBLED, device, index, pass);
       }
-      seen[(int) pass] |= (byte) version;
+      seen[slot] |= (byte) version;
     }
   }
 
   private void compareWithLedger(Device device) {
-    for (int pass = 0; pass < device.passes; pass++) {
-      int outcome = 0;
+    for (int pass = -device.earlier; pass < device.passes; pass++) {
+      int outcome = Ledger.WRITTEN;
       for (int field = 0; field < device.seen.length; field++) {
-        if (field == 0 || grid.workload().scattered()) {
+        if (pass >= 0 && (field == 0 || grid.workload().scattered())) {
           long batch = grid.batchOf(device.fleet, device.number, field, pass);
           outcome = batch < outcomes.length ? outcomes[(int) batch] : 0;
         }
-        Violation violation = judge(outcome, device.seen[field][pass]);
+        Violation violation = judge(outcome, device.seen[field][device.earlier + pass]);
         if (violation != null) {
           report(violation, device, field, pass);
         }
@@ -160,12 +168,14 @@ final class ZoneCheck {
     String what =
         examples.size() == Verdict.MAX_EXAMPLES
             ? ""
-            : "%s{device=\"%s\"} at %d, from batch %d"
+            : "%s{device=\"%s\"} at %d, from %s"
                 .formatted(
                     metricName(device.fleet, field),
                     label(device.fleet, device.number),
                     device.fleet.timestampMillis(device.number, pass),
-                    grid.batchOf(device.fleet, device.number, field, pass));
+                    pass < 0
+                        ? "the earlier hour"
+                        : "batch " + grid.batchOf(device.fleet, device.number, field, pass));
     report(violation, 1, what);
   }
 

@@ -53,9 +53,19 @@ final class Catalogue {
         draw == 0 ? Fleet.Kind.BUSY_FEEDER : draw <= 5 ? Fleet.Kind.METER : Fleet.Kind.FEEDER;
     List<Source> ofKind = sources.stream().filter(s -> s.fleet.kind() == kind).toList();
     List<Source> choices = ofKind.isEmpty() ? sources : ofKind;
-    Source source = choices.get(Mix.below(Mix.of(random, 1), choices.size()));
-    int device = Mix.below(Mix.of(random, 2), source.fleet.devices());
+    int device =
+        Mix.below(Mix.of(random, 1), choices.stream().mapToInt(s -> s.fleet.devices()).sum());
+    int index = 0;
+    for (; device >= choices.get(index).fleet.devices(); index++) {
+      device -= choices.get(index).fleet.devices();
+    }
+    Source source = choices.get(index);
     return Selection.around(label, source.feed, source.fleet, device);
+  }
+
+  /** The labels, other than a site, that readers select by. */
+  static Label wide(int number) {
+    return number % 2 == 0 ? ZONE : DEVICE;
   }
 
   /** Three are alerts, which fire for some devices, and two are recorded. */
@@ -73,12 +83,18 @@ final class Catalogue {
   }
 
   Query fleetRule(int number) {
-    return switch (number % 4) {
+    return switch (number % 10) {
       case 0 -> Query.of(allSubstations, "power").across(SUM, NONE);
       case 1 ->
           Query.of(allSubstations, "voltage").over(MIN_OVER_TIME, 1).across(MIN, ZONE).below(227.1);
       case 2 -> Query.of(allMeters, "status").across(COUNT, NONE);
-      default -> Query.of(allSubstations, "reactive_power").across(SUM, ZONE);
+      case 3 -> Query.of(allSubstations, "reactive_power").across(SUM, ZONE);
+      case 4 -> Query.of(allSubstations, "frequency").across(MIN, ZONE).below(49.965);
+      case 5 -> Query.of(allSubstations, "temperature").over(MAX_OVER_TIME, 1).across(MAX, ZONE);
+      case 6 -> Query.of(allMeters, "power").across(SUM, ZONE);
+      case 7 -> Query.of(allSubstations, "status").across(COUNT, ZONE);
+      case 8 -> Query.of(allSubstations, "energy").over(RATE, 1).across(SUM, ZONE);
+      default -> Query.of(allSubstations, "power_factor").across(AVG, NONE);
     };
   }
 
@@ -98,9 +114,16 @@ final class Catalogue {
         new Panel(Query.of(selection, "status").across(COUNT, NONE), 0));
   }
 
-  List<Panel> fleetBoard() {
+  /** Engineers share three boards, which differ in their graph. */
+  List<Panel> fleetBoard(int number) {
+    Query graph =
+        switch (number % 3) {
+          case 0 -> Query.of(allSubstations, "power").across(SUM, NONE);
+          case 1 -> Query.of(allSubstations, "frequency").across(AVG, NONE);
+          default -> Query.of(allSubstations, "current").across(MAX, NONE);
+        };
     return List.of(
-        new Panel(Query.of(allSubstations, "power").across(SUM, NONE), 15),
+        new Panel(graph, 60),
         new Panel(Query.of(allSubstations, "voltage").across(MIN, ZONE), 0),
         new Panel(Query.of(allSubstations, "status").across(COUNT, NONE), 0),
         new Panel(Query.of(allMeters, "power").across(SUM, NONE), 0));

@@ -5,9 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.skerry.bench.check.Checker;
 import io.skerry.bench.check.Verdict;
 import io.skerry.bench.day.DayReport.Cost;
+import io.skerry.bench.day.DayReport.FaultSpan;
 import io.skerry.bench.day.DayReport.Period;
+import io.skerry.bench.day.DayReport.Preload;
+import io.skerry.bench.day.Waits.Summary;
 import io.skerry.bench.load.Mover;
 import io.skerry.bench.load.Pacer;
+import io.skerry.bench.load.Tally;
+import io.skerry.bench.store.ConnectionPool;
 import io.skerry.bench.store.HealthChecks;
 import io.skerry.bench.store.ProcessMeter;
 import io.skerry.bench.store.Store;
@@ -19,8 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,81 +37,111 @@ public final class Day {
   private static final int PERIOD_SECONDS = 5;
   private static final int CHECK_THREADS = 4;
   private static final Duration LONGEST_LEAD = Duration.ofHours(1);
+  private static final Duration SHORTEST_LEAD = Duration.ofSeconds(1);
 
   /** VictoriaMetrics shows its newest points and series only some seconds after a flush. */
   private static final Duration PEER_SETTLING = Duration.ofSeconds(15);
 
-  /** The running totals at the start of a second. */
-  private record Totals(
-      long nanos, long points, Map<String, Double> cpuSeconds, double generatorCpu, long moves) {}
-
   private final Plan plan;
   private final Store store;
   private final Start start;
-  private final List<Sender> senders;
+  private final Waits lateness;
+  private final List<Sender> senders = new ArrayList<>();
   private final AnswerTally answers;
   private final Readers readers;
   private final Mover mover;
-  private final Map<Integer, Totals> totals = new TreeMap<>();
 
-  public Day(Plan plan, Store store) {
+  /** The running totals at the start of some seconds. */
+  private final Map<Integer, Cost> totals = new TreeMap<>();
+
+  /** Runs the day, and tells {@code progress} of each period's requests that have ended so far. */
+  public static DayReport run(Plan plan, Store store, Consumer<Period> progress)
+      throws IOException, InterruptedException {
+    if (IntStream.range(0, plan.seconds()).noneMatch(plan::isCalm)) {
+      throw new IllegalArgumentException("the measured time needs a second that no fault spans");
+    }
+    plan.faults().forEach(fault -> fault.victims(store.nodes()));
+    // A store that is not there is found now, and not after minutes of retries.
+    store.client().get("/api/v1/query?query=1");
+    try (var proxy = new ConnectionPool(store.client());
+        var _ =
+            new HealthChecks(
+                plan.healthChecks() ? store.client().urls() : List.of(),
+                store.client()::setReady)) {
+      List<String> grids = plan.shard().grids();
+      long beganNanos = System.nanoTime();
+      var hour = new HourLoader(plan, grids.get(plan.shard().number()));
+      hour.load(store, proxy);
+      if (!plan.cold()) {
+        settlePeer(store);
+      }
+      var preload = new Preload(hour.points(), (System.nanoTime() - beganNanos) / 1e9);
+      store.files().takeCounts();
+      return new Day(plan, store, proxy, grids, hour).run(preload, progress);
+    }
+  }
+
+  private Day(Plan plan, Store store, ConnectionPool proxy, List<String> grids, HourLoader hour) {
     this.plan = plan;
     this.store = store;
-    // Each of the writers renders its first request meanwhile.
-    Start earliest = Start.after(Duration.ofMillis(500 + plan.pointsPerSecond(5000)));
+    System.gc();
+    Start earliest = Start.after(SHORTEST_LEAD);
     this.start = plan.shard().startSecond() == 0 ? earliest : Start.at(plan.shard().startSecond());
     long spareMillis = start.millis() - earliest.millis();
     if (spareMillis < 0 || spareMillis > LONGEST_LEAD.toMillis()) {
       throw new IllegalArgumentException(
-          "--start must be in the hour from second " + earliest.millis() / 1000);
+          "--start must be in the hour from second %d, when this generator was ready"
+              .formatted(earliest.millis() / 1000));
     }
-    this.senders =
-        IntStream.range(0, Sender.Traffic.of(plan).size())
-            .mapToObj(number -> new Sender(plan, number, start, store.client()))
-            .toList();
+    this.lateness = new Waits("lateness", 0, start.nanos(), plan.seconds());
+    String name = grids.get(plan.shard().number());
+    for (Traffic traffic : Traffic.of(plan)) {
+      var grid = traffic.grid(plan, name, start.millis(), hour.hourOf(traffic));
+      senders.add(new Sender(plan, traffic, grid, start, proxy, lateness));
+    }
     this.answers = new AnswerTally(start, store.kind() == StoreKind.VICTORIA_METRICS);
-    var catalogue =
-        new Catalogue(
-            senders.stream().map(sender -> sender.feed).toList(), plan.shard().grids(start));
-    this.readers = new Readers(plan, start, catalogue, store.client(), answers);
-    this.mover = new Mover(store.client(), senders.getFirst().tally, plan.seed(), false);
+    var catalogue = new Catalogue(senders.stream().map(sender -> sender.feed).toList(), grids);
+    var reads = new ReadClient(store.client(), proxy, answers, plan.healthChecks());
+    this.readers = new Readers(plan, start, catalogue, reads);
+    this.mover = new Mover(store.client(), new Tally(), plan.seed(), false);
   }
 
-  /** Runs the load, and tells {@code progress} of each period's requests that have ended so far. */
-  public DayReport run(Consumer<Period> progress) throws IOException, InterruptedException {
-    // A store that is not there is found now, and not after minutes of retries.
-    store.client().get("/api/v1/query?query=1");
-    store.files().takeCounts();
+  private DayReport run(Preload preload, Consumer<Period> progress)
+      throws IOException, InterruptedException {
+    List<Long> topicsLed;
     try (answers;
-        readers;
-        var _ = checkHealth()) {
-      drive(progress);
+        readers) {
+      topicsLed = drive(progress);
     }
     Map<String, Long> files = store.files().takeCounts();
-    Cost cost = cost(plan.measuredFromSecond(), plan.measuredToSecond());
     Map<String, Long> residentBytes = store.meter().peakBytesByRole();
     Map<String, String> firstErrors = new TreeMap<>();
-    senders.forEach(sender -> sender.tally.firstErrors().forEach(firstErrors::putIfAbsent));
+    senders.forEach(sender -> sender.firstErrors.forEach(firstErrors::putIfAbsent));
     double flushCpuSeconds = 0;
     Verdict points = new Verdict(0, Map.of(), List.of(), 0);
     String unchecked = "";
     try {
       flushCpuSeconds = flush();
-      if (store.kind() == StoreKind.VICTORIA_METRICS) {
-        Thread.sleep(PEER_SETTLING);
-      }
+      settlePeer(store);
       points = checkPoints();
     } catch (IOException failure) {
       unchecked = String.valueOf(failure.getMessage());
     }
+    Cost cost = cost(plan::isCalm);
+    List<Waits> all = Stream.concat(writeClasses().stream(), readers.classes().stream()).toList();
     return new DayReport(
         plan,
+        preload,
         cost,
-        flushCpuSeconds * plan.duration().toSeconds() / plan.seconds(),
+        flushCpuSeconds * cost.seconds() / plan.seconds(),
         residentBytes,
         files,
-        summaries(writeClasses(), plan.measuredFromSecond(), plan.measuredToSecond()),
-        summaries(readers.classes(), plan.measuredFromSecond(), plan.measuredToSecond()),
+        topicsLed,
+        summaries(writeClasses(), plan::isCalm),
+        summaries(readers.classes(), plan::isCalm),
+        summaries(all, second -> !plan.inFault(second)),
+        lateness.summary(seconds(plan::isCalm)).waits(),
+        plan.faults().stream().map(this::span).toList(),
         firstErrors,
         mover.result(),
         answers.result(),
@@ -115,127 +150,137 @@ public final class Day {
         timeline());
   }
 
-  private HealthChecks checkHealth() {
-    return new HealthChecks(
-        plan.healthChecks() ? store.client().urls() : List.of(),
-        (url, ready) -> {
-          store.client().setReady(url, ready);
-          senders.forEach(Sender::abortIfUnready);
-          readers.abortIfUnready();
-        });
+  private static void settlePeer(Store store) throws InterruptedException {
+    if (store.kind() == StoreKind.VICTORIA_METRICS) {
+      Thread.sleep(PEER_SETTLING);
+    }
   }
 
-  private void drive(Consumer<Period> progress) {
+  /** Returns how many topics each log node led at the end, while the load still ran. */
+  private List<Long> drive(Consumer<Period> progress) throws IOException {
     CompletableFuture<Void> all =
         CompletableFuture.allOf(
             Stream.concat(senders.stream().map(Sender::start), Stream.of(readers.start()))
                 .toArray(CompletableFuture<?>[]::new));
-    // The writers' buffers leave the young generation now, while no request is waiting.
-    Start.sleepUntil(start.nanos() - plan.pointsPerSecond(1_500_000_000));
-    System.gc();
     Start.sleepUntil(start.nanos());
     double movesPerSecond = store.kind() == StoreKind.SKERRY ? plan.movesPerSecond() : 0;
+    List<Long> topicsLed;
     try (var _ = new Pacer(movesPerSecond, _ -> mover.moveOne())) {
       int last = 0;
       for (int second : marks()) {
         Start.sleepUntil(start.nanosAt(second));
         totals.put(second, takeTotals());
+        for (Fault fault : plan.faults()) {
+          if (fault.second() == second) {
+            fault.strike(store.nodes());
+          }
+        }
         if (second > 0) {
           progress.accept(period(last, second));
         }
         last = second;
       }
-    }
-    while (!all.isDone()) {
-      senders.forEach(Sender::abortIfOverdue);
-      all.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+      topicsLed =
+          store.nodes().stream()
+              .filter(node -> node.role().equals("log"))
+              .map(node -> store.client().metricsOf(node.url()).topicsLed())
+              .toList();
     }
     all.join();
+    return topicsLed;
   }
 
-  /** The seconds at which totals are taken. */
+  /** The seconds at which totals are taken, or a fault strikes. */
   private int[] marks() {
     return IntStream.rangeClosed(0, plan.seconds())
         .filter(
             second ->
                 second % PERIOD_SECONDS == 0
-                    || second == plan.measuredFromSecond()
-                    || second == plan.measuredToSecond()
+                    || plan.isCalm(second) != plan.isCalm(second - 1)
+                    || plan.faults().stream().anyMatch(fault -> fault.second() == second)
                     || second == plan.seconds())
         .toArray();
   }
 
-  private Totals takeTotals() {
-    long nanos = System.nanoTime();
-    long points = senders.stream().mapToLong(sender -> sender.tally.points()).sum();
+  private Cost takeTotals() {
+    double seconds = (System.nanoTime() - start.nanos()) / 1e9;
+    long points = senders.stream().mapToLong(sender -> sender.points.sum()).sum();
     store.meter().sample();
-    return new Totals(
-        nanos,
+    return new Cost(
+        seconds,
         points,
         store.meter().cpuSecondsByRole(),
         ProcessMeter.ownCpuSeconds(),
+        ProcessMeter.stolenCpuSeconds(),
         mover.result().completed());
   }
 
   private Cost cost(int fromSecond, int toSecond) {
-    Totals before = requireNonNull(totals.get(fromSecond));
-    Totals after = requireNonNull(totals.get(toSecond));
-    Map<String, Double> cpuSeconds = new TreeMap<>(after.cpuSeconds);
-    before.cpuSeconds.forEach((role, used) -> cpuSeconds.merge(role, -used, Double::sum));
-    return new Cost(
-        (after.nanos - before.nanos) / 1e9,
-        after.points - before.points,
-        cpuSeconds,
-        after.generatorCpu - before.generatorCpu,
-        after.moves - before.moves);
+    return requireNonNull(totals.get(toSecond)).plus(-1, requireNonNull(totals.get(fromSecond)));
+  }
+
+  /** The cost of the periods that begin at such seconds. */
+  private Cost cost(IntPredicate chosen) {
+    int[] marks = marks();
+    return IntStream.range(1, marks.length)
+        .filter(index -> chosen.test(marks[index - 1]))
+        .mapToObj(index -> cost(marks[index - 1], marks[index]))
+        .reduce((sum, next) -> sum.plus(1, next))
+        .orElseThrow();
   }
 
   private Period period(int fromSecond, int toSecond) {
     return new Period(
         fromSecond,
         cost(fromSecond, toSecond),
-        summaries(writeClasses(), fromSecond, toSecond),
+        writeClasses().stream().map(waits -> waits.summary(fromSecond, toSecond)).toList(),
         readers.siteRules.summary(fromSecond, toSecond),
         readers.otherRules.summary(fromSecond, toSecond),
+        readers.fleetRules.summary(fromSecond, toSecond),
         readers.panels.summary(fromSecond, toSecond));
   }
 
   private List<Period> timeline() {
     int[] marks = marks();
-    List<Period> periods = new ArrayList<>();
-    for (int index = 1; index < marks.length; index++) {
-      periods.add(period(marks[index - 1], marks[index]));
-    }
-    return periods;
+    return IntStream.range(1, marks.length).mapToObj(n -> period(marks[n - 1], marks[n])).toList();
+  }
+
+  private FaultSpan span(Fault fault) {
+    return new FaultSpan(
+        fault,
+        summaries(writeClasses(), fault::spans),
+        summaries(List.of(readers.siteRules, readers.otherRules, readers.fleetRules), fault::spans),
+        summaries(List.of(readers.boards, readers.fleetBoards), fault::spans),
+        Recovery.secondsAfter(fault, writeClasses(), plan.seconds()));
   }
 
   private List<Waits> writeClasses() {
     return senders.stream().map(sender -> sender.waits).toList();
   }
 
-  private static List<Waits.Summary> summaries(List<Waits> classes, int fromSecond, int toSecond) {
+  private IntStream seconds(IntPredicate chosen) {
+    return IntStream.range(0, plan.seconds()).filter(chosen);
+  }
+
+  private List<Summary> summaries(List<Waits> classes, IntPredicate chosen) {
     return classes.stream()
-        .map(waits -> waits.summary(fromSecond, toSecond))
+        .map(waits -> waits.summary(seconds(chosen)))
         .filter(summary -> summary.due() > 0)
         .toList();
   }
 
   /** Returns the CPU time that the store takes to write out what it still holds in memory. */
   private double flush() throws IOException {
-    double before = cpuSecondsSoFar();
+    double before = takeTotals().totalCpuSeconds();
     store.kind().flush(store.client());
-    return cpuSecondsSoFar() - before;
-  }
-
-  private double cpuSecondsSoFar() {
-    return takeTotals().cpuSeconds.values().stream().mapToDouble(Double::doubleValue).sum();
+    return takeTotals().totalCpuSeconds() - before;
   }
 
   private Verdict checkPoints() throws IOException, InterruptedException {
     Verdict total = new Verdict(0, Map.of(), List.of(), 0);
     for (Sender sender : senders) {
       Verdict verdict =
-          new Checker(store.client(), store.kind(), sender.ledger)
+          new Checker(store.client(), store.kind(), sender.ledger, sender.feed.grid())
               .check(CHECK_THREADS, plan.checkedSites());
       total = total.plus(verdict, total.seconds() + verdict.seconds());
     }

@@ -1,6 +1,7 @@
 package io.skerry.bench.day;
 
 import java.time.Duration;
+import java.util.List;
 
 /**
  * What a run of the day does.
@@ -14,6 +15,8 @@ import java.time.Duration;
  * @param checkedSites how many sites of each kind and sender are read back afterwards
  * @param shard this generator's part of it all
  * @param healthChecks whether clients leave a gateway that is not ready, as behind a load balancer
+ * @param cold whether the load meets the store as it is, with no earlier hour loaded first
+ * @param inFlight the most requests that each kind of sender has under way, or 0 for its own limit
  */
 public record Plan(
     Scenario scenario,
@@ -26,10 +29,13 @@ public record Plan(
     int checkedSites,
     long seed,
     Shard shard,
-    boolean healthChecks) {
+    boolean healthChecks,
+    boolean cold,
+    int inFlight,
+    List<Fault> faults) {
   /** What happens in a run. */
   public enum Scenario {
-    /** Three kinds of sender, rules and dashboards. */
+    /** Six kinds of sender, rules and dashboards. */
     DAY,
     /** Grouped lines, and then many small reads, a quarter of them by zone or device. */
     INCIDENT,
@@ -51,6 +57,9 @@ public record Plan(
     if (!(stormFactor >= 1 && stormFactor <= 1000) || checkedSites < 0) {
       throw new IllegalArgumentException(
           "a storm's factor is from 1 to 1000, and --check-sites cannot be negative");
+    }
+    if (inFlight < 0) {
+      throw new IllegalArgumentException("--in-flight cannot be negative");
     }
   }
 
@@ -82,6 +91,20 @@ public record Plan(
     return 10 * share();
   }
 
+  /** The share of reads that name no site. */
+  double wideShare() {
+    return scenario == Scenario.INCIDENT ? 1 / 4.0 : 1 / 8.0;
+  }
+
+  /** Whether a second is measured, and in no fault's span. */
+  boolean isCalm(int second) {
+    return second >= measuredFromSecond() && second < measuredToSecond() && !inFault(second);
+  }
+
+  boolean inFault(int second) {
+    return faults.stream().anyMatch(fault -> fault.spans(second));
+  }
+
   int firstReadSecond() {
     return scenario == Scenario.INCIDENT ? (int) QUIET_BEFORE_INCIDENT.toSeconds() : 0;
   }
@@ -94,8 +117,11 @@ public record Plan(
     return measuredFromSecond() + (int) duration.toSeconds();
   }
 
+  /** A run goes on past its measured time until each fault's span has ended. */
   int seconds() {
-    return measuredToSecond()
-        + (scenario == Scenario.STORM ? (int) CALM_AFTER_STORM.toSeconds() : 0);
+    int calm = scenario == Scenario.STORM ? (int) CALM_AFTER_STORM.toSeconds() : 0;
+    return faults.stream()
+        .mapToInt(Fault::spanToSecond)
+        .reduce(measuredToSecond() + calm, Math::max);
   }
 }

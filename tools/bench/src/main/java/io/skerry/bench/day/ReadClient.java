@@ -11,11 +11,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
-/**
- * Sends reads as vmalert 1.79 and Grafana 11 do, to each gateway in turn. Like them it opens
- * another connection whenever none is idle.
- */
-final class ReadClient implements AutoCloseable {
+/** Sends reads as vmalert 1.79 and Grafana 11 do, through the proxy that the senders use. */
+final class ReadClient {
   /** Keeps a storm within the machine's ports and descriptors. A further read fails unsent. */
   private static final int MAX_OPEN_READS = 8192;
 
@@ -81,9 +78,9 @@ final class ReadClient implements AutoCloseable {
   private final int attempts;
 
   /** If {@code balanced}, a read that got no answer goes to another gateway, as nginx sends it. */
-  ReadClient(StoreClient client, AnswerTally answers, boolean balanced) {
+  ReadClient(StoreClient client, ConnectionPool proxy, AnswerTally answers, boolean balanced) {
     this.attempts = balanced ? client.urls().size() : 1;
-    this.connections = new ConnectionPool(client);
+    this.connections = proxy;
     this.answers = answers;
   }
 
@@ -123,14 +120,5 @@ final class ReadClient implements AutoCloseable {
         }
       }
     }
-  }
-
-  void abortIfUnready() {
-    connections.abortIfUnready();
-  }
-
-  @Override
-  public void close() {
-    connections.close();
   }
 }

@@ -3,162 +3,194 @@ package io.skerry.bench.day;
 import io.skerry.bench.answers.Feed;
 import io.skerry.bench.check.Ledger;
 import io.skerry.bench.grid.Grid;
-import io.skerry.bench.grid.Population;
-import io.skerry.bench.grid.Workload;
+import io.skerry.bench.load.Attempt;
 import io.skerry.bench.load.Schedule;
-import io.skerry.bench.load.Tally;
+import io.skerry.bench.load.Schedule.Ticket;
 import io.skerry.bench.load.Tempo;
-import io.skerry.bench.load.Writer;
-import io.skerry.bench.store.StoreClient;
+import io.skerry.bench.store.ConnectionPool;
+import io.skerry.bench.wire.Body;
+import io.skerry.bench.wire.Connection;
 import io.skerry.bench.wire.Encoder;
-import io.skerry.bench.wire.GzipEncoder;
-import io.skerry.bench.wire.LineProtocolEncoder;
-import io.skerry.bench.wire.RemoteWriteEncoder;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 
-/** One kind of sender, with sites of its own. */
-final class Sender implements Writer.Listener {
-  private static final int FIELDS = 10;
-  private static final int LATE_PERCENT = 3;
+/**
+ * All the senders of one kind. A sender that waited for its last answer would slow down with the
+ * store, and hide the very waits in question. So each request leaves when it is due, and is retried
+ * as its agent would. If every agent is busy the rest queue, and their waits still count from when
+ * they were due.
+ */
+final class Sender {
   private static final int TARGET_MILLIS = 100;
+  private static final int FEWEST_AGENTS = 8;
+  private static final Duration RETRIES_AFTER_END = Duration.ofSeconds(15);
 
-  /** How a sender packs its points. */
-  enum Protocol {
-    /** Neighbouring substations in a request, as Telegraf sends them. */
-    LINES("grouped lines", 100),
-    /** Meters from all over the grid in a request, as a head-end system sends them. */
-    GZIP("shuffled gzip", 1000),
-    /** One sample of each of 2,000 series, as a shard of Prometheus sends them. */
-    REMOTE_WRITE("remote write", 2000);
+  /** A body of this many points takes long enough to render that it is rendered ahead of time. */
+  private static final int LARGE_POINTS = 1000;
 
-    private final String label;
-    private final int linesPerBatch;
+  private static final Duration LARGE_LEAD = Duration.ofMillis(30);
 
-    Protocol(String label, int linesPerBatch) {
-      this.label = label;
-      this.linesPerBatch = linesPerBatch;
-    }
-  }
-
-  /** What a sender's devices are. */
-  enum Devices {
-    METERS,
-    SUBSTATIONS,
-    BOTH
-  }
-
-  /** A sender's traffic at Tidewire's size. A burst takes 2 s of every 10. */
-  record Traffic(
-      Protocol protocol, Devices devices, long series, long rate, long burstRate, int connections) {
-    static List<Traffic> of(Plan plan) {
-      if (plan.scenario() == Plan.Scenario.INCIDENT) {
-        return List.of(
-            new Traffic(Protocol.LINES, Devices.BOTH, 30_000_000, 3_000_000, 3_000_000, 1024));
-      }
-      return List.of(
-          new Traffic(Protocol.LINES, Devices.SUBSTATIONS, 5_000_000, 2_000_000, 2_000_000, 640),
-          new Traffic(Protocol.GZIP, Devices.METERS, 20_000_000, 1_000_000, 2_400_000, 96),
-          new Traffic(
-              Protocol.REMOTE_WRITE, Devices.SUBSTATIONS, 5_000_000, 2_000_000, 2_000_000, 320));
-    }
-  }
+  /** Requests that fall due within one of these leave together, which spares wake-ups. */
+  private static final long BEAT_NANOS = 1_000_000;
 
   final Ledger ledger;
   final Feed feed;
-  final Tally tally = new Tally();
   final Waits waits;
-  private final Schedule schedule;
-  private final List<Writer> writers;
+  final LongAdder points = new LongAdder();
+  final Map<String, String> firstErrors = new ConcurrentHashMap<>();
 
-  Sender(Plan plan, int number, Start start, StoreClient client) {
-    Traffic traffic = Traffic.of(plan).get(number);
-    Workload workload = workload(plan, number, start);
-    Grid grid = new Grid(workload);
-    double pointsPerBatch = (double) workload.pointsPerBatch();
+  private final Agent agent;
+  private final ConnectionPool proxy;
+  private final Waits lateness;
+  private final Schedule schedule;
+  private final String headers;
+  private final int agents;
+  private final Semaphore idleAgents;
+  private final Semaphore connections;
+  private final Deque<Encoder> encoders = new ConcurrentLinkedDeque<>();
+  private final AtomicReference<Throwable> crash = new AtomicReference<>();
+
+  /** Adds to {@code lateness} how long each request waited for the generator itself. */
+  Sender(Plan plan, Traffic traffic, Grid grid, Start start, ConnectionPool proxy, Waits lateness) {
+    this.agent = traffic.agent();
+    this.proxy = proxy;
+    this.lateness = lateness;
+    double pointsPerBatch = (double) grid.workload().pointsPerBatch();
     Tempo tempo =
         new Tempo(
-            plan.pointsPerSecond(traffic.rate) / pointsPerBatch,
-            plan.pointsPerSecond(traffic.burstRate) / pointsPerBatch);
-    ledger = new Ledger(workload);
+            plan.pointsPerSecond(traffic.rate()) / pointsPerBatch,
+            plan.pointsPerSecond(traffic.burstRate()) / pointsPerBatch);
+    ledger = new Ledger(grid.workload());
     // A burst may run ahead of the mean, but by less than ten seconds of it.
     feed = new Feed(grid, (int) (tempo.meanPerSecond() * (plan.seconds() + 10)) + 1);
-    waits = new Waits(traffic.protocol.label, TARGET_MILLIS, start.nanos(), plan.seconds());
+    waits = new Waits(agent.label, TARGET_MILLIS, start.nanos(), plan.seconds());
     schedule =
         new Schedule(
             ledger, tempo, start.nanos(), Duration.ofSeconds(plan.seconds()), Long.MAX_VALUE);
-    var shared = new Writer.Shared(client, ledger, true, this);
-    writers =
-        IntStream.range(0, (int) Math.max(8, plan.pointsPerSecond(traffic.connections)))
-            .mapToObj(writer -> new Writer(shared, encoder(traffic.protocol, grid), writer))
-            .toList();
+    headers = agent.headers(agent.encoder(grid));
+    agents = limit(plan, traffic.agents());
+    idleAgents = new Semaphore(agents);
+    connections = new Semaphore(limit(plan, traffic.connections()), true);
   }
 
-  private static Workload workload(Plan plan, int number, Start start) {
-    List<Traffic> all = Traffic.of(plan);
-    Traffic traffic = all.get(number);
-    return new Workload(
-        plan.shard().grids(start).get(plan.shard().number()),
-        plan.seed(),
-        plan.series(traffic.series),
-        FIELDS,
-        traffic.protocol.linesPerBatch,
-        /* shuffled= */ traffic.protocol != Protocol.LINES,
-        /* scattered= */ traffic.protocol == Protocol.REMOTE_WRITE,
-        /* even= */ traffic.devices == Devices.METERS,
-        /* orderly= */ false,
-        /* hotPercent= */ 0,
-        plan.shard().number() * all.size() + number,
-        plan.shard().count() * all.size(),
-        start.millis(),
-        Schedule.newPointsOf(plan.pointsPerSecond(traffic.rate)),
-        /* extraLabels= */ 0,
-        new Population(
-            traffic.devices == Devices.SUBSTATIONS, LATE_PERCENT, plan.devicesPerZone()));
+  private static int limit(Plan plan, int atTidewire) {
+    return plan.inFlight() > 0
+        ? plan.inFlight()
+        : (int) Math.max(FEWEST_AGENTS, plan.pointsPerSecond(atTidewire));
   }
 
-  private static Encoder encoder(Protocol protocol, Grid grid) {
-    return switch (protocol) {
-      case LINES -> new LineProtocolEncoder(grid);
-      case GZIP -> new GzipEncoder(new LineProtocolEncoder(grid));
-      case REMOTE_WRITE -> new RemoteWriteEncoder(grid);
-    };
-  }
-
-  /** Sends until the run's end. A request that was never sent has failed, and waited until now. */
+  /** Sends until the run's end. A request that was never sent has failed, and waited until then. */
   CompletableFuture<Void> start() {
-    return Writer.startAll(writers, schedule, tally)
-        .thenRun(
-            () -> {
-              writers.forEach(Writer::disconnect);
-              for (long dueNanos : schedule.unsentDueNanos()) {
-                waits.waited(dueNanos, 0, 1);
-              }
-            });
+    return CompletableFuture.runAsync(
+        this::release, task -> Thread.ofPlatform().daemon().name("sender").start(task));
   }
 
-  void abortIfOverdue() {
-    writers.forEach(writer -> writer.abortIfOverdue(schedule));
+  private void release() {
+    long leadNanos = ledger.workload().pointsPerBatch() >= LARGE_POINTS ? LARGE_LEAD.toNanos() : 0;
+    long heldUntilNanos = System.nanoTime();
+    for (Ticket next = schedule.next(); next != null; next = schedule.next()) {
+      Ticket ticket = next;
+      Start.sleepUntil(Math.ceilDiv(ticket.dueNanos() - leadNanos, BEAT_NANOS) * BEAT_NANOS);
+      if (!idleAgents.tryAcquire()) {
+        idleAgents.acquireUninterruptibly();
+        heldUntilNanos = System.nanoTime();
+      }
+      long freeNanos = Math.max(ticket.dueNanos(), heldUntilNanos);
+      Thread.ofVirtual()
+          .uncaughtExceptionHandler((_, bug) -> crash.set(bug))
+          .start(() -> deliver(ticket, freeNanos));
+    }
+    for (long dueNanos : schedule.unsentDueNanos()) {
+      // The last beat's requests were held up by the generator alone.
+      if (dueNanos < heldUntilNanos) {
+        waits.waited(dueNanos, 0, 1);
+      }
+    }
+    idleAgents.acquireUninterruptibly(agents);
+    if (crash.get() != null) {
+      throw new IllegalStateException("a sender broke down", crash.get());
+    }
   }
 
-  void abortIfUnready() {
-    writers.forEach(Writer::abortIfUnready);
+  private void deliver(Ticket ticket, long freeNanos) {
+    try {
+      byte[] body = render(ticket);
+      Start.sleepUntil(ticket.dueNanos());
+      lateness.read(ticket.dueNanos(), freeNanos, Outcome.ANSWERED);
+      feed.sending(ticket.batch(), ticket.correction());
+      sendAndRetry(ticket, body);
+    } finally {
+      idleAgents.release();
+    }
   }
 
-  @Override
-  public void sending(int batch, boolean correction) {
-    feed.sending(batch, correction);
+  private byte[] render(Ticket ticket) {
+    Encoder idle = encoders.pollFirst();
+    Encoder encoder = idle != null ? idle : agent.encoder(feed.grid());
+    Body body = encoder.encode(ticket.batch(), ticket.correction());
+    byte[] bytes = Arrays.copyOf(body.array(), body.length());
+    encoders.addFirst(encoder);
+    return bytes;
   }
 
-  @Override
-  public void acknowledged(int batch, boolean correction) {
-    feed.acknowledged(batch, correction);
+  private void sendAndRetry(Ticket ticket, byte[] body) {
+    int refusals = 0;
+    int failures = 0;
+    boolean doubted = false;
+    Result last;
+    do {
+      last = attempt(body);
+      refusals += last.attempt == Attempt.REFUSED ? 1 : 0;
+      failures += last.attempt.leavesDoubt() ? 1 : 0;
+      doubted |= last.attempt.leavesDoubt();
+    } while (pauseForRetry(last, refusals + failures));
+    boolean acknowledged = last.attempt == Attempt.ACKNOWLEDGED;
+    if (acknowledged) {
+      feed.acknowledged(ticket.batch(), ticket.correction());
+      points.add(ledger.workload().pointsPerBatch());
+    }
+    waits.waited(ticket.dueNanos(), refusals, failures);
+    schedule.ended(ticket, acknowledged, doubted);
   }
 
-  @Override
-  public void ended(long dueNanos, boolean acknowledged, int refusals, int failures) {
-    waits.waited(dueNanos, refusals, failures);
+  private record Result(Attempt attempt, int retryAfterSeconds) {}
+
+  private Result attempt(byte[] body) {
+    connections.acquireUninterruptibly();
+    try {
+      if (schedule.nanosPastEnd() > RETRIES_AFTER_END.toNanos()) {
+        throw new IOException("the run ended before a connection was free");
+      }
+      Connection.Reply reply =
+          proxy.post(agent.path, headers, body, body.length, agent.retries.timeout());
+      if (reply.status() >= 300) {
+        firstErrors.putIfAbsent(Integer.toString(reply.status()), reply.text());
+      }
+      return new Result(Attempt.ofStatus(reply.status()), reply.retryAfterSeconds());
+    } catch (IOException e) {
+      firstErrors.putIfAbsent("broken", e.toString());
+      return new Result(Attempt.IN_DOUBT, 0);
+    } finally {
+      connections.release();
+    }
+  }
+
+  private boolean pauseForRetry(Result last, int failedAttempts) {
+    if (!last.attempt.mayYetSucceed()) {
+      return false;
+    }
+    long pauseNanos = agent.retries.pause(failedAttempts, last.retryAfterSeconds).toNanos();
+    long leftNanos = RETRIES_AFTER_END.toNanos() - schedule.nanosPastEnd();
+    Start.sleepUntil(System.nanoTime() + Math.min(pauseNanos, leftNanos));
+    return pauseNanos < leftNanos;
   }
 }

@@ -19,9 +19,10 @@ public record Shard(int number, int count, long startSecond) {
     }
   }
 
-  /** Each generator's value of the {@code grid} label. */
-  List<String> grids(Start start) {
-    String run = Long.toString(start.millis() / 1000, Character.MAX_RADIX);
+  /** Each generator's value of the {@code grid} label. A lone one's tells when it was asked. */
+  List<String> grids() {
+    long second = startSecond > 0 ? startSecond : System.currentTimeMillis() / 1000;
+    String run = Long.toString(second, Character.MAX_RADIX);
     return count == 1
         ? List.of(run)
         : IntStream.range(0, count).mapToObj(other -> run + "-" + other).toList();

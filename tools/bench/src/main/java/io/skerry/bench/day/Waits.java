@@ -2,6 +2,7 @@ package io.skerry.bench.day;
 
 import io.skerry.bench.load.Percentiles;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -21,7 +22,11 @@ public final class Waits {
   public record Summary(
       String name, long due, Percentiles waits, long refused, long failed, int targetMillis) {
     public boolean meetsTarget() {
-      return refused + failed == 0 && waits.p99() <= targetMillis;
+      return errors() == 0 && waits.p99() <= targetMillis;
+    }
+
+    long errors() {
+      return refused + failed;
     }
   }
 
@@ -81,12 +86,16 @@ public final class Waits {
     return second;
   }
 
-  synchronized Summary summary(int fromSecond, int toSecond) {
+  Summary summary(int fromSecond, int toSecond) {
+    return summary(IntStream.range(fromSecond, toSecond));
+  }
+
+  synchronized Summary summary(IntStream ofSeconds) {
     Histogram waits = new Histogram(3);
     long due = 0;
     long refused = 0;
     long failed = 0;
-    for (Second second : Arrays.copyOfRange(seconds, fromSecond, toSecond)) {
+    for (Second second : ofSeconds.mapToObj(number -> seconds[number]).toList()) {
       Arrays.stream(second.waitMicros, 0, second.waited).forEach(waits::recordValue);
       due += second.due;
       refused += second.refused;

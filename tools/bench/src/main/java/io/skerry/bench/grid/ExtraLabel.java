@@ -9,25 +9,39 @@ import java.util.List;
  *
  * @param name which sorts before {@code device}, or between {@code grid} and {@code site}
  * @param values how many different values it has at most
- * @param perDevice whether the devices of one site differ in it
  */
-public record ExtraLabel(String name, String prefix, int values, boolean perDevice) {
+public record ExtraLabel(String name, String prefix, int values, Scope scope) {
+  /** What shares one value. */
+  public enum Scope {
+    SITE,
+    DEVICE,
+    SERIES
+  }
+
+  /** A target's labels, and the address of the measurement, as an exporter of SCADA gives it. */
+  static final List<ExtraLabel> OF_A_SCRAPE =
+      List.of(
+          new ExtraLabel("instance", "rtu.grid.internal:", 60_000, Scope.SITE),
+          new ExtraLabel("job", "scada-", 12, Scope.SITE),
+          new ExtraLabel("point", "", 16_000, Scope.SERIES));
+
   private static final List<ExtraLabel> ALL =
       List.of(
-          new ExtraLabel("instance", "collector.grid.internal:", 60_000, true),
-          new ExtraLabel("job", "telemetry-", 12, false),
-          new ExtraLabel("cluster", "prod-eu-west-", 4, false),
-          new ExtraLabel("namespace", "metering-", 40, false),
-          new ExtraLabel("pod", "head-end-7d9c6b5f4-", 1_000_000_000, true),
-          new ExtraLabel("container", "reader-", 3, true),
-          new ExtraLabel("node", "ip-10-42-17-", 250, false),
-          new ExtraLabel("service", "collector-", 25, false),
-          new ExtraLabel("prometheus_replica", "prometheus-k8s-", 1, false),
-          new ExtraLabel("app_kubernetes_io_name", "head-end-", 30, false),
-          new ExtraLabel("app_kubernetes_io_version", "2.14.", 20, true),
-          new ExtraLabel("image", "registry.grid.internal/metering/reader:build-", 900, true),
-          new ExtraLabel("rack", "r", 500, false),
-          new ExtraLabel("serial", "SN", 1_000_000_000, true));
+          new ExtraLabel("instance", "collector.grid.internal:", 60_000, Scope.DEVICE),
+          new ExtraLabel("job", "telemetry-", 12, Scope.SITE),
+          new ExtraLabel("cluster", "prod-eu-west-", 4, Scope.SITE),
+          new ExtraLabel("namespace", "metering-", 40, Scope.SITE),
+          new ExtraLabel("pod", "head-end-7d9c6b5f4-", 1_000_000_000, Scope.DEVICE),
+          new ExtraLabel("container", "reader-", 3, Scope.DEVICE),
+          new ExtraLabel("node", "ip-10-42-17-", 250, Scope.SITE),
+          new ExtraLabel("service", "collector-", 25, Scope.SITE),
+          new ExtraLabel("prometheus_replica", "prometheus-k8s-", 1, Scope.SITE),
+          new ExtraLabel("app_kubernetes_io_name", "head-end-", 30, Scope.SITE),
+          new ExtraLabel("app_kubernetes_io_version", "2.14.", 20, Scope.DEVICE),
+          new ExtraLabel(
+              "image", "registry.grid.internal/metering/reader:build-", 900, Scope.DEVICE),
+          new ExtraLabel("rack", "r", 500, Scope.SITE),
+          new ExtraLabel("serial", "SN", 1_000_000_000, Scope.DEVICE));
 
   public static final int MAX_COUNT = ALL.size();
 
@@ -44,7 +58,8 @@ public record ExtraLabel(String name, String prefix, int values, boolean perDevi
   }
 
   /** The number that follows the prefix. */
-  public int number(Fleet fleet, int device) {
-    return Mix.below(Mix.of(name.hashCode(), perDevice ? device : fleet.site(device)), values);
+  public int number(Fleet fleet, int device, int field) {
+    int owner = scope == Scope.SITE ? fleet.site(device) : device;
+    return Mix.below(Mix.of(name.hashCode(), owner), values) + (scope == Scope.SERIES ? field : 0);
   }
 }

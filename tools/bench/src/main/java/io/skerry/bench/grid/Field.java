@@ -1,7 +1,9 @@
 package io.skerry.bench.grid;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * One quantity that devices measure. A reading is a short decimal, held as a scaled integer: a
@@ -11,11 +13,25 @@ import java.util.stream.IntStream;
  * @param spread how far the levels of two devices can differ
  * @param swing the height of the slow wave
  * @param noise the range of the random part; for a counter, of its growth in one reading
+ * @param finerDigits random digits that follow those, as a calculation leaves them
  */
 public record Field(
-    String name, int decimals, int level, int spread, int swing, int noise, boolean counter) {
+    String name,
+    int decimals,
+    int level,
+    int spread,
+    int swing,
+    int noise,
+    boolean counter,
+    int finerDigits) {
 
-  private static final double[] POWERS_OF_TEN = {1, 10, 100, 1000};
+  /** What a double's text needs at most. */
+  private static final int FULL_DIGITS = 17;
+
+  private static final Set<String> COMPUTED =
+      Set.of("current", "power", "power_factor", "reactive_power");
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(FULL_DIGITS + 1).toArray();
   private static final int HALF_WAVE = 256;
 
   private static final List<Field> QUANTITIES =
@@ -30,6 +46,19 @@ public record Field(
           new Field("temperature", 1, 120, 250, 80, 2, false),
           new Field("energy_exported", 3, 0, 5_000_000, 0, 25, true),
           new Field("status", 0, 0, 3, 1, 1, false));
+
+  private Field(
+      String name, int decimals, int level, int spread, int swing, int noise, boolean counter) {
+    this(name, decimals, level, spread, swing, noise, counter, 0);
+  }
+
+  /** A quantity that devices work out from others fills a double, as in 0.91387460211956742. */
+  Field inFullIfComputed() {
+    int finer = FULL_DIGITS - Integer.toString(level + spread + swing + noise).length();
+    return COMPUTED.contains(name)
+        ? new Field(name, decimals + finer, level, spread, swing, noise, counter, finer)
+        : this;
+  }
 
   /** Returns {@code count} fields. Past ten, the quantities repeat with a number in their names. */
   static List<Field> first(int count) {
@@ -53,11 +82,24 @@ public record Field(
       return value + pass * growth + Mix.below(random, growth);
     }
     long wave = Math.abs(((pass + (seriesKey >>> 40)) & (2 * HALF_WAVE - 1)) - HALF_WAVE);
-    return value + wave * swing / HALF_WAVE + Mix.below(random, noise);
+    value += wave * swing / HALF_WAVE + Mix.below(random, noise);
+    if (finerDigits == 0) {
+      return value;
+    }
+    long unit = POWERS_OF_TEN[finerDigits];
+    return value * unit + Math.multiplyHigh(Mix.of(random, 0), 2 * unit);
   }
 
   /** Returns the double nearest to a scaled reading, which is also what parsing its text gives. */
   public double toDouble(long scaled) {
-    return scaled / POWERS_OF_TEN[decimals];
+    double power = (double) POWERS_OF_TEN[decimals];
+    double rounded = (double) scaled;
+    double quotient = rounded / power;
+    if (finerDigits == 0) {
+      return quotient;
+    }
+    // A double cannot hold 17 digits, so what both roundings lost is divided too.
+    double lost = Math.fma(-quotient, power, rounded) + (double) (scaled - (long) rounded);
+    return quotient + lost / power;
   }
 }

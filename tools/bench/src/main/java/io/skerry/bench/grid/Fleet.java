@@ -35,11 +35,14 @@ public final class Fleet {
     }
   }
 
+  public static final long NO_PASS = Long.MIN_VALUE;
+
   private static final long LATENESS_MILLIS = 3 * 3_600_000L;
   private static final int OUTAGE_PASSES = 8;
   private static final int ONE_UPGRADING_DEVICE_IN = 100;
   private static final int PASSES_PER_UPGRADE = 16;
   private static final int JITTER_MILLIS = 8;
+  private static final int OWN_CLOCK_MILLIS = 100;
 
   private final Kind kind;
   private final int devices;
@@ -49,8 +52,11 @@ public final class Fleet {
   private final int oneOutageIn;
   private final long key;
   private final Shuffle shuffle;
+  private final EarlierHour hour;
 
-  Fleet(Kind kind, int devices, int zones, double shareOfLines, Workload workload) {
+  Fleet(
+      Kind kind, int devices, int zones, double shareOfLines, Workload workload, EarlierHour hour) {
+    this.hour = hour;
     this.kind = kind;
     this.devices = devices;
     this.zones = zones;
@@ -68,6 +74,10 @@ public final class Fleet {
 
   public int devices() {
     return devices;
+  }
+
+  long intervalMillis() {
+    return intervalMillis;
   }
 
   public int sites() {
@@ -89,7 +99,7 @@ public final class Fleet {
 
   /** Returns the {@code firmware} label. An upgrade ends a device's series and starts new ones. */
   public long firmware(int device, long pass) {
-    if (workload.orderly() || kind == Kind.BUSY_FEEDER || kind == Kind.HOT_DEVICE) {
+    if (pass < 0 || workload.orderly() || kind == Kind.BUSY_FEEDER || kind == Kind.HOT_DEVICE) {
       return 1;
     }
     long random = Mix.of(key + 1, device);
@@ -98,28 +108,68 @@ public final class Fleet {
   }
 
   /**
-   * Returns a row's time. Meters report on the clock. Each substation has its own phase, and every
-   * fourth jitters. Now and then a whole site sends readings that are hours old instead.
+   * Returns a row's time. Now and then a whole site sends readings that are hours old instead. A
+   * negative pass is of the {@link EarlierHour}.
    */
   public long timestampMillis(int device, long pass) {
-    long onTheClock = workload.startMillis() + pass * intervalMillis;
     long siteKey = Mix.of(key + 2, site(device));
+    if (pass < 0) {
+      long interval = hour.intervalMillis(this, site(device));
+      return hour.endMillis() + pass * interval + offTheClock(siteKey, device, pass, interval);
+    }
     if (oneOutageIn > 0 && Mix.below(Mix.of(siteKey, pass / OUTAGE_PASSES), oneOutageIn) == 0) {
       return workload.startMillis() - LATENESS_MILLIS - pass * intervalMillis;
     }
-    if (kind == Kind.METER) {
-      return onTheClock;
-    }
-    int half = (int) Math.min(Integer.MAX_VALUE, intervalMillis / 2);
-    int jitter = (siteKey >>> 40) % 4 == 0 ? Math.min(half, JITTER_MILLIS) : 0;
-    return onTheClock + Mix.below(siteKey, half) + Mix.below(Mix.of(siteKey, pass), jitter);
+    long onTheClock = workload.startMillis() + pass * intervalMillis;
+    return onTheClock + offTheClock(siteKey, device, pass, intervalMillis);
   }
 
-  /** Returns the pass in which the device's row has this time, or -1 if there is none. */
+  /** Meters that are collected report on the clock. Other sites have a phase, and may jitter. */
+  private long offTheClock(long siteKey, int device, long pass, long interval) {
+    Source source = workload.population().source();
+    if (kind == Kind.METER && source != Source.PUSHED) {
+      return 0;
+    }
+    int half = (int) Math.min(Integer.MAX_VALUE, interval / 2);
+    int jitter =
+        switch (source) {
+          case TIDY, COLLECTED -> (siteKey >>> 40) % 4 == 0 ? JITTER_MILLIS : 0;
+          case SCRAPED -> JITTER_MILLIS;
+          case PUSHED -> OWN_CLOCK_MILLIS;
+        };
+    long clock = source == Source.PUSHED ? Mix.of(siteKey, device) : siteKey;
+    return Mix.below(siteKey, half) + Mix.below(Mix.of(clock, pass), Math.min(half, jitter));
+  }
+
+  /** How many rows the device has in the earlier hour. */
+  public int earlierPasses(int device) {
+    return (int) (hour.spanMillis() / hour.intervalMillis(this, site(device)));
+  }
+
+  /** Returns every pass of the earlier hour that may have the device's row in a window. */
+  public Passes earlierPassesBetween(int device, long fromMillis, long toMillis) {
+    if (fromMillis >= hour.endMillis()) {
+      return new Passes(-1, 0, -1);
+    }
+    long interval = hour.intervalMillis(this, site(device));
+    long newest = Math.min(-1, Math.floorDiv(toMillis - hour.endMillis(), interval));
+    long oldest =
+        Math.max(
+            -hour.spanMillis() / interval, Math.floorDiv(fromMillis - hour.endMillis(), interval));
+    return new Passes(newest, (int) Math.max(0, newest - oldest + 1), -1);
+  }
+
+  /** Returns the pass in which the device's row has this time, or {@link #NO_PASS}. */
   public long passAt(int device, long timestampMillis) {
     long sinceStart = timestampMillis - workload.startMillis();
+    Passes earlier = earlierPassesBetween(device, timestampMillis, timestampMillis);
     long pass = (sinceStart >= 0 ? sinceStart : -sinceStart - LATENESS_MILLIS) / intervalMillis;
-    return pass >= 0 && timestampMillis(device, pass) == timestampMillis ? pass : -1;
+    if (earlier.count() > 0) {
+      pass = earlier.newest();
+    } else if (pass < 0) {
+      return NO_PASS;
+    }
+    return timestampMillis(device, pass) == timestampMillis ? pass : NO_PASS;
   }
 
   /** Passes in the order of their times, from the newest to the oldest. */
@@ -151,10 +201,7 @@ public final class Fleet {
     long pass = number / linesPerPass();
     int position = (int) (number - pass * linesPerPass());
     int source = workload.shuffled() ? shuffle.itemAt(position, pass) : position;
-    line.fleet = this;
-    line.pass = pass;
-    line.device = source / workload.linesPerRow();
-    line.firstField = source % workload.linesPerRow();
+    line.pointAt(this, source / workload.linesPerRow(), source % workload.linesPerRow(), pass);
   }
 
   /** The inverse of {@link #fill}. */

@@ -31,9 +31,13 @@ public final class Grid {
   private record Share(Kind kind, int devices, double weight) {}
 
   public Grid(Workload workload) {
+    this(workload, EarlierHour.NONE);
+  }
+
+  public Grid(Workload workload, EarlierHour hour) {
     this.workload = workload;
-    this.fields = Field.first(workload.fields());
-    this.extraLabels = ExtraLabel.first(workload.extraLabels());
+    this.fields = workload.population().source().fields(workload.fields());
+    this.extraLabels = workload.population().source().extraLabels(workload.extraLabels());
     int devices = (int) (workload.series() / workload.fields());
     this.zones = Math.ceilDiv(devices, workload.population().devicesPerZone());
     this.linesPerTurn = workload.shuffled() ? 1 : workload.linesPerBatch();
@@ -46,7 +50,7 @@ public final class Grid {
           IntStream.range(0, TURNS_PER_CYCLE).filter(turn -> fleetOfTurn[turn] == fleet).toArray();
       double shareOfLines = (double) turnsOfFleet[fleet].length / TURNS_PER_CYCLE;
       Share share = shares.get(fleet);
-      fleets.add(new Fleet(share.kind, share.devices, zones, shareOfLines, workload));
+      fleets.add(new Fleet(share.kind, share.devices, zones, shareOfLines, workload, hour));
     }
   }
 

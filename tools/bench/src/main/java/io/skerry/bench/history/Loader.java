@@ -6,10 +6,8 @@ import io.skerry.bench.store.ConnectionPool;
 import io.skerry.bench.store.Store;
 import io.skerry.bench.store.StoreKind;
 import io.skerry.bench.wire.Body;
-import io.skerry.bench.wire.Connection;
 import io.skerry.bench.wire.HistoryFormat;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,8 +22,6 @@ import java.util.function.IntConsumer;
 public final class Loader {
   private static final int WRITERS = 12;
   private static final int DAYS_A_REQUEST = 80;
-  private static final int MAX_ATTEMPTS = 300;
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final History history;
   private final Store store;
@@ -107,15 +103,7 @@ public final class Loader {
       format.append(delivery.meter, history.site(delivery.meter), readings, body);
       rows += readings.count();
     }
-    for (int attempt = 1; ; attempt++) {
-      Connection.Reply reply = connections.post(format.path, "", body.array(), body.length());
-      if (reply.status() / 100 == 2) {
-        return rows * MeterDay.Quantity.values().length;
-      }
-      if (reply.status() < 503 || attempt == MAX_ATTEMPTS) {
-        throw new IOException("a write got " + reply.status() + ": " + reply.text().strip());
-      }
-      Thread.sleep(RETRY_DELAY);
-    }
+    connections.postUntilStored(format.path, "", body);
+    return rows * MeterDay.Quantity.values().length;
   }
 }

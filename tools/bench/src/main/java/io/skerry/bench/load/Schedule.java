@@ -20,7 +20,7 @@ public final class Schedule {
   private static final int REPEAT_AFTER_REQUESTS = 50;
 
   /** One request to send. Only the first sending of a batch may lead to a repeat. */
-  record Ticket(int batch, boolean correction, boolean first, long dueNanos) {}
+  public record Ticket(int batch, boolean correction, boolean first, long dueNanos) {}
 
   private record Repeat(int batch, boolean correction, long afterRequests) {}
 
@@ -41,7 +41,8 @@ public final class Schedule {
     this.endNanos = startNanos + duration.toNanos();
   }
 
-  synchronized @Nullable Ticket next() {
+  /** Returns nothing once the phase has no more requests, or has ended. */
+  public synchronized @Nullable Ticket next() {
     long due = startNanos + tempo.nanosUntil(issued);
     if (issued == maxRequests || due >= endNanos || isOver()) {
       return null;
@@ -76,11 +77,23 @@ public final class Schedule {
     return ticket.dueNanos >= endNanos;
   }
 
+  /** Records a request's end, and whether any of its attempts was left in doubt. */
+  public void ended(Ticket ticket, boolean acknowledged, boolean doubted) {
+    if (acknowledged) {
+      ledger.acknowledged(ticket.batch, ticket.correction);
+    }
+    if (doubted) {
+      ledger.inDoubt(ticket.batch, ticket.correction);
+    } else if (acknowledged) {
+      settled(ticket);
+    }
+  }
+
   /**
    * Notes a batch that was acknowledged with no attempt left in doubt. No other is ever corrected,
    * since an attempt in doubt may still land after the correction, and rightly win.
    */
-  synchronized void settled(Ticket ticket) {
+  private synchronized void settled(Ticket ticket) {
     long draw = Mix.of(ledger.workload().seed(), ticket.batch) % REPEAT_ODDS;
     if (ticket.first && draw < 2 && !ledger.workload().orderly()) {
       repeats.add(new Repeat(ticket.batch, draw == 0, issued + REPEAT_AFTER_REQUESTS));
@@ -95,7 +108,7 @@ public final class Schedule {
     return nanosPastEnd() >= 0;
   }
 
-  long nanosPastEnd() {
+  public long nanosPastEnd() {
     return System.nanoTime() - endNanos;
   }
 

@@ -25,24 +25,7 @@ public final class Writer {
   private static final Duration PATIENCE_AFTER_END = Duration.ofSeconds(45);
 
   /** What all the writers of a run have in common. */
-  public record Shared(StoreClient client, Ledger ledger, boolean retry, Listener listener) {}
-
-  /** Follows each request, on its writer's thread. */
-  public interface Listener {
-    default void sending(int batch, boolean correction) {}
-
-    default void acknowledged(int batch, boolean correction) {}
-
-    /** Comes after any retries, with how many attempts got 503, and how many failed otherwise. */
-    default void ended(long dueNanos, boolean acknowledged, int refusals, int failures) {}
-  }
-
-  private enum Outcome {
-    ACKNOWLEDGED,
-    REFUSED,
-    IN_DOUBT,
-    REJECTED
-  }
+  public record Shared(StoreClient client, Ledger ledger, boolean retry) {}
 
   private final Shared shared;
   private final Encoder encoder;
@@ -97,34 +80,24 @@ public final class Writer {
     if (schedule.isCancelled(ticket)) {
       return;
     }
-    shared.listener.sending(ticket.batch(), ticket.correction());
     refusals = 0;
     failures = 0;
     boolean doubted = false;
-    Outcome outcome;
+    Attempt outcome;
     do {
       outcome = attempt(body, tally);
-      doubted |= outcome == Outcome.IN_DOUBT || outcome == Outcome.REJECTED;
+      doubted |= outcome.leavesDoubt();
     } while (pauseForRetry(outcome, schedule));
-    boolean acknowledged = outcome == Outcome.ACKNOWLEDGED;
+    boolean acknowledged = outcome == Attempt.ACKNOWLEDGED;
     long points = acknowledged ? shared.ledger.workload().pointsPerBatch() : 0;
     tally.ended((System.nanoTime() - startNanos) / 1000, points, body.length(), refusals, failures);
-    shared.listener.ended(startNanos, acknowledged, refusals, failures);
-    if (acknowledged) {
-      shared.listener.acknowledged(ticket.batch(), ticket.correction());
-      shared.ledger.acknowledged(ticket.batch(), ticket.correction());
-    }
-    if (doubted) {
-      shared.ledger.inDoubt(ticket.batch(), ticket.correction());
-    } else if (acknowledged) {
-      schedule.settled(ticket);
-    }
+    schedule.ended(ticket, acknowledged, doubted);
   }
 
-  private boolean pauseForRetry(Outcome outcome, Schedule schedule) {
+  private boolean pauseForRetry(Attempt outcome, Schedule schedule) {
     boolean again =
         shared.retry
-            && (outcome == Outcome.REFUSED || outcome == Outcome.IN_DOUBT)
+            && outcome.mayYetSucceed()
             && schedule.nanosPastEnd() < RETRIES_AFTER_END.toNanos();
     if (again) {
       LockSupport.parkNanos(RETRY_DELAY.toNanos());
@@ -132,7 +105,7 @@ public final class Writer {
     return again;
   }
 
-  private Outcome attempt(Body body, Tally tally) {
+  private Attempt attempt(Body body, Tally tally) {
     long sentNanos = System.nanoTime();
     Connection open = null;
     try {
@@ -144,11 +117,7 @@ public final class Writer {
       }
       refusals += reply.status() == 503 ? 1 : 0;
       failures += reply.status() >= 300 && reply.status() != 503 ? 1 : 0;
-      return switch (reply.status()) {
-        case 200, 204 -> Outcome.ACKNOWLEDGED;
-        case 503 -> Outcome.REFUSED;
-        default -> reply.status() >= 500 ? Outcome.IN_DOUBT : Outcome.REJECTED;
-      };
+      return Attempt.ofStatus(reply.status());
     } catch (IOException e) {
       tally.attempt(
           open == null ? "unreachable" : "broken", e.toString(), System.nanoTime() - sentNanos);
@@ -158,7 +127,7 @@ public final class Writer {
       if (failed != null && shared.client.urls().contains(failed)) {
         urlIndex++;
       }
-      return open == null ? Outcome.REFUSED : Outcome.IN_DOUBT;
+      return open == null ? Attempt.REFUSED : Attempt.IN_DOUBT;
     }
   }
 

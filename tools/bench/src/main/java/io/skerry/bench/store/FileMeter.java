@@ -1,11 +1,7 @@
 package io.skerry.bench.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,23 +12,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the files that storage nodes write, to show how much of that work a run has paid for. */
 public final class FileMeter {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Pattern COUNTER =
       Pattern.compile("(?m)^skerry_files_written_total\\{by=\"(\\w+)\"} (\\S+)$");
 
   private final List<Node> nodes = new ArrayList<>();
 
-  private record Node(StoreClient client, Map<String, Long> lastCounts) {}
+  private record Node(NodeMetrics metrics, Map<String, Long> lastCounts) {}
 
   public void watch(URI storageNode, @Nullable String token) {
-    nodes.add(new Node(new StoreClient(List.of(storageNode), token, TIMEOUT), new TreeMap<>()));
+    nodes.add(new Node(new NodeMetrics(storageNode, token), new TreeMap<>()));
   }
 
   /** The files since the last call, by flush and by compaction. A silent node adds none. */
   public Map<String, Long> takeCounts() {
     Map<String, Long> totals = new TreeMap<>();
     for (Node node : nodes) {
-      for (Matcher line = COUNTER.matcher(metrics(node)); line.find(); ) {
+      for (Matcher line = COUNTER.matcher(node.metrics.text()); line.find(); ) {
         long count = (long) Double.parseDouble(line.group(2));
         long added = count - node.lastCounts.getOrDefault(line.group(1), 0L);
         node.lastCounts.put(line.group(1), count);
@@ -41,13 +36,5 @@ public final class FileMeter {
       }
     }
     return totals;
-  }
-
-  private static String metrics(Node node) {
-    try (InputStream body = node.client.open("GET", "/metrics")) {
-      return new String(body.readAllBytes(), UTF_8);
-    } catch (IOException silent) {
-      return "";
-    }
   }
 }

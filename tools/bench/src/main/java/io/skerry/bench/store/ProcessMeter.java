@@ -17,6 +17,8 @@ public final class ProcessMeter {
   private static final Duration SETTLE_LIMIT = Duration.ofSeconds(30);
   private static final double IDLE_CORES = 0.25;
   private static final double IDLE_CORES_PER_PROCESS = 0.03;
+  private static final int STOLEN_COLUMN = 8;
+  private static final double TICKS_PER_SECOND = 100;
 
   private final Map<Long, String> roles = new HashMap<>();
   private final Map<Long, Double> cpuSeconds = new HashMap<>();
@@ -85,6 +87,16 @@ public final class ProcessMeter {
   /** The CPU time of the generator itself. */
   public static double ownCpuSeconds() {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
+  }
+
+  /** The time that a virtual machine's cores have waited for its host, or 0 if that is unknown. */
+  public static double stolenCpuSeconds() {
+    try {
+      String totals = Files.readAllLines(Path.of("/proc/stat")).getFirst();
+      return Long.parseLong(totals.split(" +", -1)[STOLEN_COLUMN]) / TICKS_PER_SECOND;
+    } catch (IOException notLinux) {
+      return 0;
+    }
   }
 
   private static long peakResidentBytes(long pid) {

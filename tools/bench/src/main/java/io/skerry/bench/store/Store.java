@@ -1,4 +1,13 @@
 package io.skerry.bench.store;
 
-/** The store under test, and the meters on its processes. */
-public record Store(StoreKind kind, StoreClient client, ProcessMeter meter, FileMeter files) {}
+import java.util.List;
+
+/**
+ * The store under test, and the meters on its processes. Only a local cluster's nodes are known.
+ */
+public record Store(
+    StoreKind kind,
+    StoreClient client,
+    ProcessMeter meter,
+    FileMeter files,
+    List<ClusterFile.Node> nodes) {}

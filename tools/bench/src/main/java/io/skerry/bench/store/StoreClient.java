@@ -72,6 +72,10 @@ public final class StoreClient {
     return choices.get(Math.floorMod(turn.getAndIncrement(), choices.size())).resolve(path);
   }
 
+  public NodeMetrics metricsOf(URI node) {
+    return new NodeMetrics(node, token);
+  }
+
   /** Returns the header line that carries the token, or nothing. */
   public String authorizationHeader() {
     return token == null ? "" : "Authorization: Bearer " + token + "\r\n";

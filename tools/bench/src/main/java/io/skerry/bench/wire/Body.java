@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** A reusable request body. Callers {@link #reserve} room for a line, then append unchecked. */
 public final class Body {
@@ -12,6 +13,9 @@ public final class Body {
   private static final int EIGHT_DIGITS = 100_000_000;
   private static final long ASCII_ZEROS = 0x3030303030303030L;
   private static final int[] FOUR_DIGITS = new int[10_000];
+
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
 
   static {
     for (int n = 0; n < FOUR_DIGITS.length; n++) {
@@ -68,10 +72,10 @@ public final class Body {
     put((int) rest);
   }
 
-  /** Appends a number that is not negative, with at least {@code minimum} (1 to 8) digits. */
+  /** Appends a number that is not negative, with at least {@code minimum} digits. */
   void putDigits(long value, int minimum) {
-    if (value >= EIGHT_DIGITS) {
-      putDigits(value / EIGHT_DIGITS, 1);
+    if (value >= EIGHT_DIGITS || minimum > 8) {
+      putDigits(value / EIGHT_DIGITS, Math.max(1, minimum - 8));
       putDigits(value % EIGHT_DIGITS, 8);
       return;
     }
@@ -87,12 +91,11 @@ public final class Body {
     if (scaled < 0) {
       put('-');
     }
-    putDigits(Math.abs(scaled), decimals + 1);
+    long whole = Math.abs(scaled) / POWERS_OF_TEN[decimals];
+    putDigits(whole, 1);
     if (decimals > 0) {
-      for (int index = length; index > length - decimals; index--) {
-        bytes[index] = bytes[index - 1];
-      }
-      bytes[length++ - decimals] = '.';
+      put('.');
+      putDigits(Math.abs(scaled) - whole * POWERS_OF_TEN[decimals], decimals);
     }
   }
 }

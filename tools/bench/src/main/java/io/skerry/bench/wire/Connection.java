@@ -37,10 +37,15 @@ public final class Connection implements AutoCloseable {
   private final InputStream in;
   private final OutputStream out;
   private final String host;
+  private int requests;
   private long lastUsedNanos = System.nanoTime();
 
-  /** A status, and the body that came with it, a character to a byte. */
-  public record Reply(int status, String text, boolean gzipped, boolean keepAlive) {
+  /**
+   * A status, and the body that came with it, a character to a byte. With no Retry-After, that is
+   * zero.
+   */
+  public record Reply(
+      int status, String text, boolean gzipped, boolean keepAlive, int retryAfterSeconds) {
     /** Returns the body as it was before any compression. */
     public InputStream content() throws IOException {
       InputStream bytes = new ByteArrayInputStream(text.getBytes(ISO_8859_1));
@@ -64,6 +69,16 @@ public final class Connection implements AutoCloseable {
       throw e;
     }
     host = " HTTP/1.1\r\nHost: " + url.getAuthority() + "\r\n";
+  }
+
+  /** For a caller that closes the connection itself when an answer is overdue. */
+  public void waitForever() throws IOException {
+    socket.setSoTimeout(0);
+  }
+
+  /** How many requests it has carried. */
+  public int requests() {
+    return requests;
   }
 
   private Socket withTls(String host, int port) throws IOException {
@@ -96,6 +111,7 @@ public final class Connection implements AutoCloseable {
    * in CRLF.
    */
   public Reply post(String path, String headers, byte[] body, int length) throws IOException {
+    requests++;
     String head = "POST " + path + host + headers + "Content-Length: " + length + "\r\n\r\n";
     out.write(head.getBytes(ISO_8859_1));
     out.write(body, 0, length);
@@ -110,6 +126,7 @@ public final class Connection implements AutoCloseable {
   private Reply readReply() throws IOException {
     int status = Integer.parseInt(readLine(), "HTTP/1.1 ".length(), "HTTP/1.1 204".length(), 10);
     int contentLength = 0;
+    int retryAfterSeconds = 0;
     boolean chunked = false;
     boolean gzipped = false;
     boolean keepAlive = true;
@@ -117,6 +134,8 @@ public final class Connection implements AutoCloseable {
       String header = line.toLowerCase(Locale.ROOT);
       if (header.startsWith("content-length:")) {
         contentLength = Integer.parseInt(header.substring(header.indexOf(':') + 1).trim());
+      } else if (header.startsWith("retry-after:") && header.matches(".*: *\\d{1,6}")) {
+        retryAfterSeconds = Integer.parseInt(header.substring(header.indexOf(':') + 1).trim());
       }
       chunked |= header.equals("transfer-encoding: chunked");
       gzipped |= header.equals("content-encoding: gzip");
@@ -124,7 +143,7 @@ public final class Connection implements AutoCloseable {
     }
     String text = chunked && status != 204 ? readChunks() : readText(contentLength);
     lastUsedNanos = System.nanoTime();
-    return new Reply(status, text, gzipped, keepAlive);
+    return new Reply(status, text, gzipped, keepAlive, retryAfterSeconds);
   }
 
   private String readChunks() throws IOException {

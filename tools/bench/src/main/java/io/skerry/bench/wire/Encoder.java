@@ -1,5 +1,7 @@
 package io.skerry.bench.wire;
 
+import io.skerry.bench.grid.Fleet;
+
 /** Renders batches in one protocol. An encoder belongs to one thread. */
 public interface Encoder {
   /** Returns the path and query to post to. */
@@ -10,4 +12,10 @@ public interface Encoder {
 
   /** Returns a batch's body, which is valid until the next call. */
   Body encode(long batch, boolean corrected);
+
+  /**
+   * As {@link #encode}, for the earlier hour of the devices from {@code first} to before {@code
+   * end}.
+   */
+  Body encodeEarlierHour(Fleet fleet, int first, int end);
 }

@@ -18,6 +18,6 @@ record ExtraLabelWriter(ExtraLabel label, byte[] name, byte[] prefix) {
 
   void putValue(Line line, Body out) {
     out.put(prefix);
-    out.putDigits(label.number(line.fleet(), line.device()), 1);
+    out.putDigits(label.number(line.fleet(), line.device(), line.firstField()), 1);
   }
 }

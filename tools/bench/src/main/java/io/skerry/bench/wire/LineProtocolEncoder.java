@@ -8,7 +8,7 @@ import io.skerry.bench.grid.Fleet;
 import io.skerry.bench.grid.Grid;
 import io.skerry.bench.grid.Line;
 
-/** InfluxDB line protocol, with sorted tags and nanosecond timestamps, as Telegraf sends it. */
+/** InfluxDB line protocol, with sorted tags. */
 public final class LineProtocolEncoder implements Encoder {
   private static final byte[] METER = "meter".getBytes(UTF_8);
   private static final byte[] SUBSTATION = "substation".getBytes(UTF_8);
@@ -16,7 +16,6 @@ public final class LineProtocolEncoder implements Encoder {
   private static final byte[] SITE = ",site=".getBytes(UTF_8);
   private static final byte[] FIRMWARE = ",firmware=v".getBytes(UTF_8);
   private static final byte[] ZONE = ",zone=z".getBytes(UTF_8);
-  private static final byte[] MILLIS_TO_NANOS = "000000\n".getBytes(UTF_8);
   private static final int MAX_FIELD_BYTES = 64;
 
   private final Grid grid;
@@ -25,10 +24,22 @@ public final class LineProtocolEncoder implements Encoder {
   private final byte[] gridTag;
   private final ExtraLabelWriter[] beforeDevice;
   private final ExtraLabelWriter[] beforeSite;
+  private final byte[] afterMillis;
   private final Line line;
   private final Body body = new Body();
 
+  /** Writes nanoseconds, which need no parameter. */
   public LineProtocolEncoder(Grid grid) {
+    this(grid, "000000\n");
+  }
+
+  /** For a URL with {@code precision=ms}. */
+  public static LineProtocolEncoder inMillis(Grid grid) {
+    return new LineProtocolEncoder(grid, "\n");
+  }
+
+  private LineProtocolEncoder(Grid grid, String afterMillis) {
+    this.afterMillis = afterMillis.getBytes(UTF_8);
     this.grid = grid;
     this.fields = grid.fields().toArray(Field[]::new);
     this.fieldNames =
@@ -54,18 +65,34 @@ public final class LineProtocolEncoder implements Encoder {
     body.setLength(0);
     for (int index = 0; index < grid.workload().linesPerBatch(); index++) {
       grid.fill(batch, index, line);
-      body.reserve(
-          256
-              + gridTag.length
-              + ExtraLabel.MAX_COUNT * ExtraLabel.MAX_BYTES
-              + fields.length * MAX_FIELD_BYTES);
-      putTags(line.fleet(), line.device());
-      putFields(corrected);
-      body.put(' ');
-      body.putDigits(line.fleet().timestampMillis(line.device(), line.pass()), 1);
-      body.put(MILLIS_TO_NANOS);
+      putLine(grid.workload().fieldsPerLine(), corrected);
     }
     return body;
+  }
+
+  @Override
+  public Body encodeEarlierHour(Fleet fleet, int first, int end) {
+    body.setLength(0);
+    for (int device = first; device < end; device++) {
+      for (long pass = -fleet.earlierPasses(device); pass < 0; pass++) {
+        line.pointAt(fleet, device, 0, pass);
+        putLine(fields.length, false);
+      }
+    }
+    return body;
+  }
+
+  private void putLine(int fieldCount, boolean corrected) {
+    body.reserve(
+        256
+            + gridTag.length
+            + ExtraLabel.MAX_COUNT * ExtraLabel.MAX_BYTES
+            + fields.length * MAX_FIELD_BYTES);
+    putTags(line.fleet(), line.device());
+    putFields(fieldCount, corrected);
+    body.put(' ');
+    body.putDigits(line.fleet().timestampMillis(line.device(), line.pass()), 1);
+    body.put(afterMillis);
   }
 
   private void putTags(Fleet fleet, int device) {
@@ -94,9 +121,9 @@ public final class LineProtocolEncoder implements Encoder {
     }
   }
 
-  private void putFields(boolean corrected) {
+  private void putFields(int count, boolean corrected) {
     int first = line.firstField();
-    for (int index = first; index < first + grid.workload().fieldsPerLine(); index++) {
+    for (int index = first; index < first + count; index++) {
       Field field = fields[index];
       long key = line.fleet().seriesKey(line.device(), index);
       body.put(index == first ? ' ' : ',');

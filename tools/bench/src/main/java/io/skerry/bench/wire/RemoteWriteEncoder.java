@@ -33,6 +33,7 @@ public final class RemoteWriteEncoder implements Encoder {
   private final Body message = new Body();
   private final Body body = new Body();
   private final SnappyCompressor snappy = SnappyCompressor.create();
+  private long[] timestamps = new long[1];
 
   public RemoteWriteEncoder(Grid grid) {
     this.grid = grid;
@@ -84,11 +85,33 @@ public final class RemoteWriteEncoder implements Encoder {
     for (int index = 0; index < grid.workload().linesPerBatch(); index++) {
       grid.fill(batch, index, line);
       encodeLabels(line.fleet(), line.device());
-      long timestamp = line.fleet().timestampMillis(line.device(), line.pass());
+      timestamps[0] = line.fleet().timestampMillis(line.device(), line.pass());
       for (int offset = 0; offset < grid.workload().fieldsPerLine(); offset++) {
-        putSeries(line.firstField() + offset, timestamp, corrected);
+        putSeries(line.firstField() + offset, 1, corrected);
       }
     }
+    return compress();
+  }
+
+  @Override
+  public Body encodeEarlierHour(Fleet fleet, int first, int end) {
+    message.setLength(0);
+    for (int device = first; device < end; device++) {
+      int samples = fleet.earlierPasses(device);
+      timestamps = timestamps.length < samples ? new long[samples] : timestamps;
+      for (int sample = 0; sample < samples; sample++) {
+        timestamps[sample] = fleet.timestampMillis(device, sample - samples);
+      }
+      for (int field = 0; field < grid.fields().size(); field++) {
+        line.pointAt(fleet, device, field, -samples);
+        encodeLabels(fleet, device);
+        putSeries(field, samples, false);
+      }
+    }
+    return compress();
+  }
+
+  private Body compress() {
     int room = snappy.maxCompressedLength(message.length());
     body.setLength(0);
     body.reserve(room);
@@ -134,24 +157,29 @@ public final class RemoteWriteEncoder implements Encoder {
     return label;
   }
 
-  private void putSeries(int index, long timestamp, boolean corrected) {
+  /** Writes a series with its samples of this many passes, from the line's on. */
+  private void putSeries(int index, int samples, boolean corrected) {
     Field field = grid.fields().get(index);
     Body name = (line.fleet().kind() == Fleet.Kind.METER ? meterNames : substationNames)[index];
-    long scaled =
-        field.scaled(line.fleet().seriesKey(line.device(), index), line.pass(), corrected);
-    int timestampBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(timestamp | 1), 7);
-    int size = name.length() + labels.length() + 12 + timestampBytes;
+    long key = line.fleet().seriesKey(line.device(), index);
+    int size = name.length() + labels.length();
+    for (int sample = 0; sample < samples; sample++) {
+      size += 12 + Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(timestamps[sample] | 1), 7);
+    }
     message.reserve(size + 8);
     message.put(FIRST_MESSAGE);
     message.putVarint(size);
     message.put(name.array(), 0, name.length());
     message.put(labels.array(), 0, labels.length());
-    int sample = open(message, SECOND_MESSAGE);
-    message.put(SAMPLE_VALUE);
-    message.putFixed64(Double.doubleToRawLongBits(field.toDouble(scaled)));
-    message.put(SAMPLE_TIMESTAMP);
-    message.putVarint(timestamp);
-    close(message, sample);
+    for (int sample = 0; sample < samples; sample++) {
+      double value = field.toDouble(field.scaled(key, line.pass() + sample, corrected));
+      int start = open(message, SECOND_MESSAGE);
+      message.put(SAMPLE_VALUE);
+      message.putFixed64(Double.doubleToRawLongBits(value));
+      message.put(SAMPLE_TIMESTAMP);
+      message.putVarint(timestamps[sample]);
+      close(message, start);
+    }
   }
 
   /** Starts a length-delimited field of under 128 bytes, whose length {@link #close} fills in. */

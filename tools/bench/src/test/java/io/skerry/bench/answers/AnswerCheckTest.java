@@ -10,6 +10,7 @@ import io.skerry.bench.answers.Query.Over;
 import io.skerry.bench.answers.Selection.Label;
 import io.skerry.bench.grid.Grid;
 import io.skerry.bench.grid.Population;
+import io.skerry.bench.grid.Source;
 import io.skerry.bench.grid.Workload;
 import io.skerry.bench.wire.Body;
 import io.skerry.bench.wire.LineProtocolEncoder;
@@ -52,7 +53,7 @@ class AnswerCheckTest {
               START,
               60,
               0,
-              new Population(false, 10, 2000)));
+              new Population(false, 10, 2000, Source.TIDY)));
 
   private final Feed feed = new Feed(grid, PASSES + 1);
   private final Query voltage =

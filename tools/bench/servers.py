@@ -1,0 +1,73 @@
+"""Starts the other servers that the scripts beside this file need: a peer, and a slow object store."""
+import asyncio
+import contextlib
+import os
+import re
+import socket
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+
+
+class SlowStore:
+    """Relays connections to a port. It holds back each request for `delay` seconds, and counts GETs and bytes received."""
+
+    def __init__(self, target):
+        self.target, self.port, self.delay, self.gets, self.bytes = target, free_port(), 0, 0, 0
+        loop = asyncio.new_event_loop()
+        loop.run_until_complete(asyncio.start_server(self.relay, "127.0.0.1", self.port, backlog=1024))
+        threading.Thread(target=loop.run_forever, daemon=True).start()
+
+    async def relay(self, from_client, to_client):
+        with contextlib.suppress(ConnectionError), contextlib.closing(to_client):
+            from_store, to_store = await asyncio.open_connection("127.0.0.1", self.target)
+            await asyncio.gather(self.copy(from_client, to_store, True), self.copy(from_store, to_client, False))
+
+    async def copy(self, source, sink, requests):
+        with contextlib.closing(sink):
+            while data := await source.read(1 << 18):
+                if not requests:
+                    self.bytes += len(data)
+                elif re.match(rb"[A-Z]+ /\S* HTTP/1.1\r\n", data):
+                    self.gets += bool(re.match(rb"GET /\S*/regions/", data))
+                    await asyncio.sleep(self.delay)
+                sink.write(data)
+                await sink.drain()
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]
+
+
+@contextlib.contextmanager
+def running(process):
+    try:
+        yield process
+    finally:
+        process.terminate()
+        process.wait()
+
+
+def server(command, health_url, log):
+    process = subprocess.Popen(command, stdout=log.open("w"), stderr=subprocess.STDOUT)
+    while process.poll() is None:
+        with contextlib.suppress(OSError), urllib.request.urlopen(health_url):
+            return running(process)
+        time.sleep(0.2)
+    sys.exit(log.read_text()[-1500:])
+
+
+@contextlib.contextmanager
+def slow_store(work, bucket):
+    """Yields the relay in front of a MinIO in WORK. Clusters that start meanwhile find it as s3://BUCKET."""
+    (work / "s3" / bucket).mkdir(parents=True, exist_ok=True)
+    store = SlowStore(free_port())
+    keys = dict.fromkeys(["MINIO_ROOT_USER", "MINIO_ROOT_PASSWORD", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"], "benchmark")
+    os.environ.update(keys, MINIO_UPDATE="off", MINIO_BROWSER="off", MINIO_CALLHOME_ENABLE="off",
+                      AWS_EC2_METADATA_DISABLED="true", AWS_ENDPOINT_URL_S3=f"http://127.0.0.1:{store.port}")
+    with server(["minio", "server", f"--certs-dir={work}/certs", f"--address=127.0.0.1:{store.target}", work / "s3"],
+                f"http://127.0.0.1:{store.target}/minio/health/cluster", work / "minio.log"):
+        yield store
