@@ -2,6 +2,8 @@ package io.skerry.rows;
 
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -201,6 +203,16 @@ public final class RoutedRows {
   /** The size of a row with its schema spelled out. It takes no more in a frame or an entry. */
   public int spelledBytes(int row) {
     return FRAMING_BYTES + bytes(row) + schema(row).bytes().length();
+  }
+
+  /** A copy in which some rows have other times. */
+  public RoutedRows withNanos(BitSet rows, IntToLongFunction nanosOfRow) {
+    long[] changed = words.clone();
+    for (int row = -1; (row = rows.nextSetBit(row + 1)) >= 0; ) {
+      changed[WORDS * row + NANOS] = nanosOfRow.applyAsLong(row);
+    }
+    return new RoutedRows(
+        bodies, changed, schemaIndexes, schemas, points, bytes, partitioner, keyOfSent);
   }
 
   /** A copy of some rows, by ascending index. It keeps the whole request's points and bytes. */

@@ -38,6 +38,9 @@ final class FieldParser {
   /** After a timestamp is read. */
   long timestamp;
 
+  /** Whether nanoseconds are only the default, and not what the sender has said. */
+  boolean presumesUnit;
+
   /** After a failure. */
   String cause = "";
 
@@ -127,6 +130,11 @@ final class FieldParser {
     }
     if (unitNanos == 0) {
       unitNanos = Precision.guessNanos(number);
+    } else if (presumesUnit && !negative && !overflowed) {
+      String objection = Precision.objectionToNanos(number);
+      if (objection != null) {
+        return fail(objection);
+      }
     }
     long nanos = number * unitNanos;
     if (overflowed

@@ -173,6 +173,7 @@ final class JsonLinesParser {
     if (valueCount != timestampCount) {
       throw new Flaw("it has " + valueCount + " values and " + timestampCount + " timestamps");
     }
+    RepeatedTimes.check(timestamps, values);
   }
 
   private void readLabels(JsonParser json) throws Flaw {

@@ -32,6 +32,7 @@ final class LineParser {
   private final Output output;
   private final TokenTree tokens = new TokenTree();
   private final FieldParser fields = new FieldParser();
+  private final UntimedLines untimed = new UntimedLines();
   private final ValueReader values = new ValueReader();
   private final int[] tagOffsets = new int[Limits.LABELS + Limits.REQUEST_LABELS];
   private final int[] tagLengths = new int[Limits.LABELS + Limits.REQUEST_LABELS];
@@ -56,10 +57,12 @@ final class LineParser {
     this.output = output;
   }
 
-  void parse(Precision precision, long nowNanos, boolean bySeries) {
+  Parsed parse(Precision precision, LineClock clock, boolean bySeries) {
     text = input.array();
     unitNanos = precision.nanos();
-    defaultNanos = nowNanos;
+    fields.presumesUnit = precision == Precision.PRESUMED_NANOSECONDS;
+    defaultNanos = clock.nowNanos();
+    untimed.reset();
     countedLine = 1;
     countedTo = 0;
     input.checkIsText();
@@ -81,6 +84,8 @@ final class LineParser {
       }
       position = next;
     }
+    Parsed parsed = output.build();
+    return parsed.withTimes(untimed.timed(parsed.rows(), clock), untimed.lastNanos());
   }
 
   /** Steps over a blank, line end, comment or byte-order mark, if one is at a position. */
@@ -177,7 +182,7 @@ final class LineParser {
     position = LineText.skipBlanks(text, position);
     if (LineText.isLineEnd(text, position)) {
       fields.timestamp = defaultNanos;
-      output.noteUntimedLine();
+      untimed.mark(output.rowCount(), true);
       return position;
     }
     int next = fields.readTimestamp(text, position, unitNanos);
@@ -430,6 +435,7 @@ final class LineParser {
 
   /** Reports the line that starts at an offset, and returns its end. */
   private int rejectLine(int start) {
+    untimed.mark(output.rowCount(), false);
     if (output.reject()) {
       for (; countedTo < start; countedTo++) {
         if (text[countedTo] == '\n') {

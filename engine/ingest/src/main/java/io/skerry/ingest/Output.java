@@ -42,7 +42,6 @@ final class Output {
   private int causesMax = CAUSES_KEPT;
   private int rowCount;
   private int rejected;
-  private boolean hasUntimedLines;
   private String replicaLabel = "";
   private SeriesCutoffs cutoffs = new SeriesCutoffs(Expiry.NONE);
   private long latestCutoff = Long.MIN_VALUE;
@@ -190,8 +189,8 @@ final class Output {
         cut ? cause.substring(0, cause.offsetByCodePoints(BRIEF_CAUSE_CHARACTERS + 1, -1)) : cause);
   }
 
-  void noteUntimedLine() {
-    hasUntimedLines = true;
+  int rowCount() {
+    return rowCount;
   }
 
   Parsed build() {
@@ -204,7 +203,7 @@ final class Output {
     if (rows.batchBytes() > Limits.ROWS_BYTES) {
       RegionShares.check(built, partitioner);
     }
-    return new Parsed(built, rejected, List.copyOf(causes), hasUntimedLines, DataPoints.EACH_VALUE);
+    return new Parsed(built, rejected, List.copyOf(causes));
   }
 
   void reset() {
@@ -215,6 +214,5 @@ final class Output {
     causes.clear();
     rowCount = 0;
     rejected = 0;
-    hasUntimedLines = false;
   }
 }

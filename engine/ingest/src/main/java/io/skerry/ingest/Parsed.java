@@ -8,26 +8,32 @@ import java.util.List;
  *
  * @param rejected how many lines or series were left out, in whole or in part
  * @param causes where and why, for the first few
- * @param hasUntimedLines whether a line had no timestamp, so that resending it makes a new point
+ * @param lastGivenNanos the latest time that a line without a timestamp got
  * @param warning for an OTLP sender, or an empty text
  */
 public record Parsed(
     RoutedRows rows,
     int rejected,
     List<String> causes,
-    boolean hasUntimedLines,
+    long lastGivenNanos,
     DataPoints dataPoints,
     String warning) {
-  Parsed(
-      RoutedRows rows,
-      int rejected,
-      List<String> causes,
-      boolean hasUntimedLines,
-      DataPoints points) {
-    this(rows, rejected, causes, hasUntimedLines, points, "");
+  static final long NO_TIME_GIVEN = Long.MIN_VALUE;
+
+  Parsed(RoutedRows rows, int rejected, List<String> causes) {
+    this(rows, rejected, causes, NO_TIME_GIVEN, DataPoints.EACH_VALUE, "");
+  }
+
+  /** Whether a line had no timestamp, so that resending it makes a new point. */
+  public boolean hasUntimedLines() {
+    return lastGivenNanos != NO_TIME_GIVEN;
+  }
+
+  Parsed withTimes(RoutedRows timed, long lastNanos) {
+    return new Parsed(timed, rejected, causes, lastNanos, dataPoints, warning);
   }
 
   Parsed with(DataPoints points, String newWarning) {
-    return new Parsed(rows, rejected, causes, hasUntimedLines, points, newWarning);
+    return new Parsed(rows, rejected, causes, lastGivenNanos, points, newWarning);
   }
 }

@@ -1,6 +1,9 @@
 package io.skerry.ingest;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The unit of line protocol timestamps. */
 public enum Precision {
@@ -11,6 +14,9 @@ public enum Precision {
   MINUTES(60_000_000_000L),
   HOURS(3_600_000_000_000L),
 
+  /** The default for lines. It refuses what looks like a coarser unit, which would be in 1970. */
+  PRESUMED_NANOSECONDS(1),
+
   /** An import's default. It refuses what looks like seconds, rather than store it in 1970. */
   PRESUMED_MILLISECONDS(1_000_000),
 
@@ -19,6 +25,17 @@ public enum Precision {
 
   /** In seconds this is the year 2128. A larger number is taken to be in a finer unit. */
   private static final long AUTO_BOUND = 5_000_000_000L;
+
+  /** In seconds this is the year 1973. A smaller number is no clock's reading in any unit. */
+  private static final long EARLIEST_SECONDS = 100_000_000;
+
+  private static final List<String> COARSER_UNITS =
+      Stream.of("s", "ms", "us")
+          .map(
+              unit ->
+                  "with no precision the timestamp is in nanoseconds, and so in 1970; add precision=%s to the URL, or precision=ns if 1970 is meant"
+                      .formatted(unit))
+          .toList();
 
   private final long nanos;
 
@@ -49,6 +66,16 @@ public enum Precision {
   /** Whether a timestamp would be from 2001 to 2128 in seconds. */
   public static boolean looksLikeSeconds(long time) {
     return time >= 1_000_000_000 && time < AUTO_BOUND;
+  }
+
+  /** Why a timestamp is not taken as nanoseconds: in a coarser unit it is from 1973 to 2128. */
+  static @Nullable String objectionToNanos(long time) {
+    for (int unit = 0; unit < COARSER_UNITS.size(); unit++, time /= 1000) {
+      if (time >= EARLIEST_SECONDS && time < AUTO_BOUND) {
+        return COARSER_UNITS.get(unit);
+      }
+    }
+    return null;
   }
 
   /** The length of the unit that {@link #AUTO} takes a timestamp of this size to be in. */

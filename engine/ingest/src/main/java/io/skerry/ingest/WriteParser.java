@@ -72,12 +72,17 @@ public final class WriteParser {
     repeatingRowsBytes = bytes;
   }
 
-  /** Parses InfluxDB line protocol. A line with no timestamp gets {@code nowNanos}. */
+  /** Parses InfluxDB line protocol. */
+  public Parsed lineProtocol(
+      Slice body, boolean gzip, Precision precision, RequestLabels labels, LineClock clock) {
+    load(body, gzip, labels);
+    return lines.parse(precision, clock, spellsBySeries);
+  }
+
+  /** The same, with a clock that stands still. */
   public Parsed lineProtocol(
       Slice body, boolean gzip, Precision precision, RequestLabels labels, long nowNanos) {
-    load(body, gzip, labels);
-    lines.parse(precision, nowNanos, spellsBySeries);
-    return output.build();
+    return lineProtocol(body, gzip, precision, labels, LineClock.at(nowNanos));
   }
 
   /** Parses a snappy-compressed Prometheus remote write request. */

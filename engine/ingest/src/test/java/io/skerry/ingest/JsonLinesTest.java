@@ -203,6 +203,24 @@ class JsonLinesTest {
         .hasMessageContaining("not JSON");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1,2,3 | 5,5,6 | 0",
+        "1,2,3 | 6,5,6 | 0",
+        "1,2,1.0 | 6,5,6 | 3",
+        "1,2,3 | 7,6,5 | 3"
+      })
+  void aLineWithTwoValuesForOneTimestampIsRefused(String values, String times, int stored) {
+    String line = "{'metric':{'__name__':'m'},'values':[%s],'timestamps':[%s]}";
+    Parsed parsed = parse(line.formatted(values, times), RequestLabels.NONE);
+    assertThat(parsed.rows().points()).isEqualTo(stored);
+    assertThat(parsed.causes())
+        .hasSize(stored == 0 ? 1 : 0)
+        .allMatch(cause -> cause.contains("two values for 1970-01-01T00:00:00.00"));
+  }
+
   private Parsed parse(String body, RequestLabels labels) {
     Slice bytes = Slice.of(body.replace('\'', '"').getBytes(UTF_8));
     return parser.jsonLines(bytes, false, Precision.PRESUMED_MILLISECONDS, labels);

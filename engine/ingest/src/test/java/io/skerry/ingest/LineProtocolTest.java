@@ -16,8 +16,10 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -405,6 +407,54 @@ class LineProtocolTest {
     Parsed parsed = parse(body);
     assertThat(parsed.causes()).isEmpty();
     return Point.all(parsed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1800000000, s", "946684800, s", "1800000000123, ms", "1800000000123456, us"})
+  void aCoarserTimestampIsRefusedUnlessThePrecisionIsGiven(long time, String unit) {
+    String body = "m v=1 " + time + "\nm v=2 1800000000123456789\nm v=3 7\nm v=4 -" + time;
+    Parsed presumed = parse(body, Precision.PRESUMED_NANOSECONDS, RequestLabels.NONE);
+    assertThat(presumed.causes())
+        .singleElement()
+        .asString()
+        .contains("line 1", "precision=" + unit);
+    assertThat(Point.all(presumed)).extracting(Point::value).containsExactly(2.0, 3.0, 4.0);
+    assertThat(points(body).getFirst().nanos()).isEqualTo(time);
+  }
+
+  @Test
+  void untimedLinesOfOneSeriesTakeTurns() {
+    String body =
+        """
+        door,id=1 open=1
+        door,id=2 open=2
+        door,id=1 lock=3
+        door,id=1 open=4,a_b::door=0
+        door,id=1 open=5 7
+        door,id=1 open=6,age=7
+        door,id=1 age=8
+        door,id=2 open=9
+        """;
+    assertThat(Point.all(parse(body)))
+        .extracting(Point::nanos)
+        .containsExactly(NOW, NOW, NOW, 7L, NOW + 1, NOW + 1, NOW + 2, NOW + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void noUntimedLineReplacesOrOvertakesAnother(int seed) {
+    var random = new Random(seed);
+    var body = new StringBuilder();
+    for (int line = 0; line < 3000; line++) {
+      body.append(
+          "m%d,k=%d a%d=%di,b%d=%4$di\n"
+              .formatted(random.nextInt(2), random.nextInt(40), random.nextInt(3), line, line % 5));
+    }
+    Map<String, Long> latest = new HashMap<>();
+    for (Point point : points(body.toString())) {
+      assertThat(latest.put(point.metric() + point.labels(), point.nanos()))
+          .matches(earlier -> earlier == null || earlier < point.nanos());
+    }
   }
 
   private Parsed parse(String body) {

@@ -198,7 +198,7 @@ class ArgumentsTest {
             "many," + longName + "=own" + tags + " v=1"));
     String export = "skerry export '{db=\"odd\"}'";
     succeeds(
-        "curl -sSf --data-binary @odd.lp \"$SKERRY_URL/write?db=odd&extra_label=%s=x\" && %s -o odd"
+        "curl -sSf --data-binary @odd.lp \"$SKERRY_URL/write?db=odd&precision=ns&extra_label=%s=x\" && %s -o odd"
             .formatted(longName, export));
     succeeds("skerry delete --yes --match '{db=\"odd\"}' && skerry import odd");
     succeeds(export + " -o copy");

@@ -1,6 +1,7 @@
 package io.skerry.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
@@ -43,6 +44,27 @@ class ImportOrderTest {
       Path back = dir.resolve("back.jsonl");
       Programs.run(Programs.skerry(), "export", url, "{k='v'}", "-o", back.toString());
       assertThat(Files.readAllLines(back)).hasSize(200).noneMatch(each -> each.contains("::grid_"));
+    }
+  }
+
+  /** Long labels make the import cut its requests every 200 points, and so within some line. */
+  @Test
+  void twoValuesForOneTimestampAreRefusedWhereverARequestEnds(@TempDir Path dir) throws Exception {
+    String line =
+        "{'metric':{'__name__':'m','pad':'%s'},'values':[1,2%s],'timestamps':[%d,%3$d%s]}"
+            .replace('\'', '"');
+    List<String> lines = new ArrayList<>();
+    for (int time = 0; time < 600; time++) {
+      boolean longer = time % 50 == 0;
+      lines.add(
+          line.formatted("x".repeat(15_000), longer ? ",3" : "", time, longer ? "," + time : ""));
+    }
+    String file = Files.write(dir.resolve("lines.jsonl"), lines).toString();
+    try (LocalCluster cluster = LocalCluster.start(dir, "--small --storage 1 --controllers 1")) {
+      String url = "--url=" + cluster.url();
+      assertThatThrownBy(() -> Programs.run(Programs.skerry(), "import", url, file))
+          .hasMessageContaining("line 600: it has two values");
+      assertThat(cluster.client().open("GET", "/api/v1/export?match=m")).isEmpty();
     }
   }
 

@@ -295,7 +295,8 @@ class RemovalScopeTest {
   }
 
   private static void write(String parameters, String... lines) throws Exception {
-    assertThat(post("/api/v2/write?" + parameters, String.join("\n", lines)).statusCode())
+    assertThat(
+            post("/api/v2/write?precision=ns&" + parameters, String.join("\n", lines)).statusCode())
         .isEqualTo(204);
   }
 

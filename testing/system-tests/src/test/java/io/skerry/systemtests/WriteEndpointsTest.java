@@ -76,6 +76,49 @@ class WriteEndpointsTest {
   }
 
   @Test
+  void untimedLinesOfOneSeriesKeepTheirOrderAndTheirOwnMilliseconds() throws Exception {
+    for (int request = 0; request < 3; request++) {
+      String lines = numberedLines("door opened=", 100 * request, 100);
+      var post = request("/write?precision=h").POST(BodyPublishers.ofString(lines));
+      assertThat(send(post.build()).statusCode()).isEqualTo(204);
+    }
+    long answered = System.currentTimeMillis();
+    JsonNode series = export("door_opened").getFirst();
+    assertThat(series.get("values").valueStream().map(JsonNode::asInt))
+        .isEqualTo(IntStream.range(0, 300).boxed().toList());
+    assertThat(series.get("timestamps").valueStream().map(nanos -> nanos.asLong() / 1_000_000))
+        .doesNotHaveDuplicates()
+        .allMatch(millis -> millis <= answered);
+  }
+
+  @Test
+  void veryManyUntimedLinesOfOneSeriesAreAllKeptInOrder() throws Exception {
+    var post = request("/write").POST(BodyPublishers.ofString(numberedLines("many v=", 0, 30_000)));
+    assertThat(send(post.build()).statusCode()).isEqualTo(204);
+    assertThat(export("many_v").stream().flatMap(line -> line.get("values").valueStream()))
+        .map(JsonNode::asInt)
+        .isEqualTo(IntStream.range(0, 30_000).boxed().toList());
+  }
+
+  private static String numberedLines(String start, int first, int count) {
+    return String.join(
+        "\n", IntStream.range(first, first + count).mapToObj(n -> start + n).toList());
+  }
+
+  @Test
+  void secondsWithoutAPrecisionAreRefusedWhereNanosecondsAreTheDefault() throws Exception {
+    var line = BodyPublishers.ofString("coarse v=1 1700000000");
+    for (String path : List.of("/write", "/api/v2/write?bucket=b", "/write?precision=")) {
+      assertProblem(send(request(path).POST(line).build()), 400, 0, "precision=s");
+    }
+    assertThat(export("coarse_v")).isEmpty();
+    assertThat(send(request("/api/v3/write_lp").POST(line).build()).statusCode()).isEqualTo(204);
+    assertThat(send(request("/write?precision=ns").POST(line).build()).statusCode()).isEqualTo(204);
+    assertThat(export("coarse_v").getFirst().get("timestamps"))
+        .hasToString("[1700000000,1700000000000000000]");
+  }
+
+  @Test
   void nothingIsRounded() throws Exception {
     String line =
         "exact,k=é i=9223372036854775807i,f=0.30000000000000004,b=t,s=\"a\\\"b\" 1700000001";

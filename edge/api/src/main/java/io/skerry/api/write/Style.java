@@ -1,7 +1,9 @@
 package io.skerry.api.write;
 
+import io.skerry.base.env.Loop;
 import io.skerry.ingest.OtlpEncoding;
 import io.skerry.runtime.http.HttpExchange;
+import java.time.Duration;
 import tools.jackson.databind.json.JsonMapper;
 
 /** How a protocol words the outcome of a write. */
@@ -107,6 +109,24 @@ sealed interface Style {
       } else if (status == 504) {
         outcomes.inDoubt.increment();
       }
+      words.failed(exchange, status, cause);
+    }
+  }
+
+  /** Tells of success, on the loop, no sooner than at a time of the loop's clock. */
+  record Delayed(Style words, Loop loop, long dueNanos) implements Style {
+    @Override
+    public void stored(HttpExchange exchange, int points, int rejected, String causes) {
+      long waitNanos = dueNanos - loop.nowNanos();
+      if (waitNanos > 0) {
+        loop.after(Duration.ofNanos(waitNanos), () -> stored(exchange, points, rejected, causes));
+      } else {
+        words.stored(exchange, points, rejected, causes);
+      }
+    }
+
+    @Override
+    public void failed(HttpExchange exchange, int status, String cause) {
       words.failed(exchange, status, cause);
     }
   }

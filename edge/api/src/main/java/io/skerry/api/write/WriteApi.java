@@ -21,6 +21,7 @@ import io.skerry.ingest.BodyException;
 import io.skerry.ingest.BodyFormat;
 import io.skerry.ingest.KnownLabels;
 import io.skerry.ingest.Limits;
+import io.skerry.ingest.LineClock;
 import io.skerry.ingest.OtlpEncoding;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
@@ -38,6 +39,7 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.IntToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,12 +55,14 @@ public final class WriteApi {
   private static final String REMOTE_WRITE = "/api/v1/write";
   private static final String OTLP = "/v1/metrics";
   private static final String IMPORT = "/api/v1/import";
+  private static final long NANOS_PER_MILLI = 1_000_000;
   private static final int TYPICAL_SNAPPY_RATIO = 4;
 
   /** Notes of refused requests that may wait for the loop. */
   private static final int NOTES_MAX = 1024;
 
   private final ArrivalTimes arrivalTimes = new ArrivalTimes(InstantSource.system());
+  private final LineClock lineClock = new GatewayClock();
   private final Semaphore notes = new Semaphore(NOTES_MAX);
   private final Loop loop;
   private final Limiter limiter;
@@ -127,7 +131,7 @@ public final class WriteApi {
   }
 
   public List<Route> routes() {
-    HttpHandler lines = lines(Precision.NANOSECONDS);
+    HttpHandler lines = lines(Precision.PRESUMED_NANOSECONDS);
     List<Route> routes = new ArrayList<>(InfluxHandshake.routes());
     routes.add(route("/write", lines, _ -> Style.LINES));
     routes.add(route("/api/v2/write", lines, _ -> Style.LINES));
@@ -175,20 +179,13 @@ public final class WriteApi {
 
   private HttpHandler lines(Precision byDefault) {
     Decoder decoder =
-        (parser, parameters, body) -> {
-          GatewayIdentity self = link.identity();
-          Parsed parsed =
-              parser.lineProtocol(
-                  body,
-                  parameters.isGzip(),
-                  parameters.precision(byDefault),
-                  parameters.labels(),
-                  self == null ? 0 : arrivalTimes.nextNanos(self));
-          if (self == null && parsed.hasUntimedLines()) {
-            throw new HttpException(503, link.explain("the gateway is starting"));
-          }
-          return parsed;
-        };
+        (parser, parameters, body) ->
+            parser.lineProtocol(
+                body,
+                parameters.isGzip(),
+                parameters.precision(byDefault),
+                parameters.labels(),
+                lineClock);
     return exchange -> write(InfluxHandshake.announce(exchange), decoder, Style.LINES);
   }
 
@@ -281,6 +278,22 @@ public final class WriteApi {
     return Math.max(stated, body.length());
   }
 
+  private final class GatewayClock implements LineClock {
+    @Override
+    public long nowNanos() {
+      return arrivalTimes.nowNanos();
+    }
+
+    @Override
+    public IntToLongFunction reserve(int count) {
+      GatewayIdentity self = link.identity();
+      if (self == null) {
+        throw new HttpException(503, link.explain("the gateway is starting"));
+      }
+      return arrivalTimes.reserve(self, count);
+    }
+  }
+
   /** A write from when its body is whole until it is in the mailbox, or is answered. */
   private final class Request implements Parsers.Job {
     private final HttpExchange exchange;
@@ -327,12 +340,24 @@ public final class WriteApi {
       parser.setFormatLevel(formatLevel.getAsInt());
       Parsed parsed = decoder.decode(parser, parameters, body);
       rejectedLines.add(parsed.rejected());
-      Answer answer = new Answer(exchange, parsed, style, link);
+      Answer answer = new Answer(exchange, parsed, afterGivenTimes(parsed), link);
       if (parsed.rejected() > 0 && !acceptsPartial) {
         throw new HttpException(
             400, "nothing was stored, as accept_partial is false: " + answer.causes());
       }
       mailbox.post(new Mailbox.Letter(packers.get().pack(parsed.rows()), arrivedNanos, answer));
+    }
+
+    /**
+     * The sender's next read must find its lines, and its next lines must come after them, also for
+     * a reader of milliseconds.
+     */
+    private Style afterGivenTimes(Parsed parsed) {
+      if (!parsed.hasUntimedLines()) {
+        return style;
+      }
+      long aheadNanos = parsed.lastGivenNanos() - arrivalTimes.nowNanos();
+      return new Style.Delayed(style, loop, loop.nowNanos() + aheadNanos + NANOS_PER_MILLI);
     }
 
     @Override

@@ -44,6 +44,7 @@ final class ImportLane {
 
   private static final int ROW_OVERHEAD_BYTES = 24;
   private static final int TIMESTAMP_BYTES = 22;
+  private static final int REPEATED_TIMES_MAX = 1000;
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration RETRY_GAP = Duration.ofSeconds(1);
   private static final String PARTIAL = "partial write: ";
@@ -55,6 +56,7 @@ final class ImportLane {
   private final Totals totals;
   private final int pointsMax;
   private final ByteWriter body = new ByteWriter();
+  private final ByteWriter times = new ByteWriter();
 
   /** Where in the files each line of the body came from. */
   private final List<String> origins = new ArrayList<>();
@@ -123,14 +125,27 @@ final class ImportLane {
   private int addLine(SeriesReader.Series series, long left) throws IOException {
     body.write(series.head());
     int count = 0;
-    for (; count == 0 || (count < left && !isFull(count)); count++) {
+    times.reset();
+    for (int extra = 0, lastTime = 0; count < left; count++) {
+      // The gateway refuses two values for one timestamp only if it finds them in one line.
+      if (count > 0
+          && isFull(count)
+          && (points + count >= pointsMax
+              || ++extra > REPEATED_TIMES_MAX
+              || !series
+                  .timestamps()
+                  .peek()
+                  .equals(times.slice().slice(lastTime, times.size() - lastTime)))) {
+        break;
+      }
+      times.writeByte(count == 0 ? '[' : ',');
+      lastTime = times.size();
+      series.timestamps().copyNext(times);
       int before = append(count == 0 ? ",\"values\":[" : ",").size();
       series.values().copyNext(body);
       rowsBytes += body.size() - before + series.head().length() + ROW_OVERHEAD_BYTES;
     }
-    for (int index = 0; index < count; index++) {
-      series.timestamps().copyNext(append(index == 0 ? "],\"timestamps\":[" : ","));
-    }
+    append("],\"timestamps\":").write(times.slice());
     append("]}\n");
     points += count;
     return count;

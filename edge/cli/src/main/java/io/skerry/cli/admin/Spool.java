@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -67,17 +68,24 @@ final class Spool implements Closeable {
 
   /** Appends the next value to a writer. */
   void copyNext(ByteWriter out) throws IOException {
+    Slice next = peek();
+    out.write(next);
+    position = next.end() + 1;
+  }
+
+  /** The next value, which holds until it has been copied. */
+  Slice peek() throws IOException {
     if (position == block.size()) {
       int size = spilledSizes.remove();
       block.reset();
       block.setSize(Channels.newInputStream(file()).readNBytes(block.reserve(size), 0, size));
       position = 0;
     }
-    int start = position;
-    while (block.array()[position] != END) {
-      position++;
+    int end = position;
+    while (block.array()[end] != END) {
+      end++;
     }
-    out.write(block.array(), start, position++ - start);
+    return new Slice(block.array(), position, end - position);
   }
 
   @Override

@@ -162,7 +162,7 @@ public final class LocalCluster implements AutoCloseable {
   public HttpResponse<String> write(URI gateway, String lines)
       throws IOException, InterruptedException {
     HttpRequest request =
-        HttpRequest.newBuilder(gateway.resolve("/write"))
+        HttpRequest.newBuilder(gateway.resolve("/write?precision=ns"))
             .POST(HttpRequest.BodyPublishers.ofString(lines, UTF_8))
             .build();
     return HTTP.send(request, HttpResponse.BodyHandlers.ofString());
