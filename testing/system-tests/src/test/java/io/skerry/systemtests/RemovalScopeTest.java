@@ -295,8 +295,8 @@ class RemovalScopeTest {
   }
 
   private static void write(String parameters, String... lines) throws Exception {
-    assertThat(
-            post("/api/v2/write?precision=ns&" + parameters, String.join("\n", lines)).statusCode())
+    String query = parameters.contains("precision") ? parameters : parameters + "&precision=ns";
+    assertThat(post("/api/v2/write?" + query, String.join("\n", lines)).statusCode())
         .isEqualTo(204);
   }
 
