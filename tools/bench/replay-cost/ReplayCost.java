@@ -1,4 +1,5 @@
 import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.format.Levels;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
@@ -50,7 +51,7 @@ import java.util.stream.IntStream;
  * disk. It has 12 topics of 200 regions, and every region gets an entry at each tick.
  *
  * <pre>
- * java -cp 'CHECKOUT/edge/cli/target/lib/*' ReplayCost.java EMPTY_DIR FORMAT_LEVEL ENTRY_BYTES TICKS
+ * java -cp 'CHECKOUT/edge/cli/target/lib/*' ReplayCost.java EMPTY_DIR  ENTRY_BYTES TICKS
  * </pre>
  *
  * <p>With entries of 45 bytes and 6,350 ticks, the last 400 ticks lie in the open segment.
@@ -76,23 +77,23 @@ public final class ReplayCost implements Loop, LogStore.Listener {
   private long order;
   private long lastSequence;
 
-  private ReplayCost(Path directory, int level) throws IOException {
+  private ReplayCost(Path directory) throws IOException {
     this.directory = directory;
     disk = new Reading(directory);
-    var formats = new FormatLevel(level);
+    var formats = new FormatLevel(Levels.OF_THIS_RELEASE.newest());
     var context =
         new NodeContext(
             null, 0, cluster, this, null, null, disk, null, formats, Metrics.NONE, () -> 0);
     LogSettings settings = LogSettings.defaults();
     store =
         new LogStore(
-            context, settings, DiskContents.load(disk, cluster, settings, context.formats()), this);
+            context, settings, DiskContents.load(disk, cluster, settings), this);
   }
 
   public static void main(String[] arguments) throws Exception {
-    ReplayCost bench = new ReplayCost(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
-    int ticks = Integer.parseInt(arguments[3]);
-    bench.write(Integer.parseInt(arguments[2]), ticks);
+    ReplayCost bench = new ReplayCost(Path.of(arguments[0]));
+    int ticks = Integer.parseInt(arguments[2]);
+    bench.write(Integer.parseInt(arguments[1]), ticks);
     for (String way : System.getProperty("ways", "pread").split(",")) {
       bench.disk.use(way);
       bench.replay(way + ", a third of the regions, first time", REGIONS / 3, 1);

@@ -89,7 +89,7 @@ class SettingsTest {
         LongStream.range(1, 40)
             .mapToObj(id -> AuditLine.ofPurge(id / 3, id, "x".repeat(100_000)))
             .toList();
-    AuditLog.storeInPages(store, lines, AuditLog.CHAINED_LEVEL);
+    AuditLog.storeInPages(store, lines);
     assertThat(AuditLog.pages(store)).hasSize(4);
     // As when a controller ends in the middle of a move.
     AuditLog.store(store, new AuditLog.Page(lines.subList(8, 25)));

@@ -453,7 +453,7 @@ public final class GatewayNode implements Node {
     if (node != null) {
       node.heard(reply.room());
       node.takesNumbers = reply.takesNumbers();
-      node.takesInquiries = reply.takesInquiries();
+
       if (node.clock.isFirst(reply)) {
         meet(node, reply.wallMillis());
       }

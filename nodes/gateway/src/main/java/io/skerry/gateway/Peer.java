@@ -42,8 +42,8 @@ final class Peer {
   /** Whether it has said that it keeps numbers from one part to the next. */
   boolean takesNumbers;
 
-  /** Whether it has said that it answers inquiries. Otherwise overdue parts are sent again. */
-  boolean takesInquiries;
+  /** Whether it has replied on this connection. Otherwise overdue parts are sent again unasked. */
+  boolean hasReplied;
 
   /** Whether the last sweep found one of its parts overdue. */
   boolean lagging;
@@ -243,6 +243,7 @@ final class Peer {
   void heard(Room latest) {
     owesReply = false;
     reachable = true;
+    hasReplied = true;
     lostLimits = Map.of();
     silentSweeps = 0;
     if (latest.replaces(room)) {
@@ -253,7 +254,7 @@ final class Peer {
   void disconnected() {
     reachable = false;
     takesNumbers = false;
-    takesInquiries = false;
+    hasReplied = false;
     lostLimits = limits;
     setRoom(Room.INITIAL);
   }

@@ -318,7 +318,7 @@ final class Retransmitter {
     long silentNanos = leaderOf(region).nanosWithoutProgressTo(cut, nowNanos);
     if (Math.min(silentNanos, nowNanos - delay.resentNanos) >= patienceNanos) {
       delay.resends++;
-      if (leaderOf(region).takesInquiries) {
+      if (leaderOf(region).hasReplied) {
         delay.resentNanos = nowNanos;
         delay.inquirySweep = sweeps;
       } else {

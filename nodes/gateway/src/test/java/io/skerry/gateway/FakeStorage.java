@@ -48,7 +48,6 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   boolean takesNumbers = true;
 
   /** False for a node of 0.4.0. */
-  boolean takesInquiries = true;
 
   /** How long it takes over each message, one after another. */
   long nanosPerMessage;
@@ -159,7 +158,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             clockNanos,
             periods,
             takesNumbers,
-            takesInquiries,
+            true,
             List.of(),
             context.loop().wallMillis()));
   }

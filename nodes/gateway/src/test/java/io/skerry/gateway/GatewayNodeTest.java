@@ -105,11 +105,9 @@ class GatewayNodeTest {
     rig.nodes.forEach(node -> assertThat(node.framesWithRows).isOne());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLostPartIsSentAgainWhetherOrNotItsNodeTakesInquiries(boolean takesInquiries) {
-    Rig lossy =
-        new Rig(1, GatewaySettings.defaults(), node -> node.takesInquiries = takesInquiries);
+  @Test
+  void aLostPartIsSentAgain() {
+    Rig lossy = new Rig(1, GatewaySettings.defaults());
     SimNetwork.Filter noFrames = (_, _, message) -> !(message instanceof WriteMessage.Numbered);
     lossy.world.network().addFilter(noFrames);
     Sent sent = lossy.write(0);

@@ -71,7 +71,7 @@ public final class LogNode implements Node {
         .loop()
         .offload(
             Loop.Pool.IO,
-            () -> DiskContents.load(context.disk(), context.cluster(), settings, context.formats()),
+            () -> DiskContents.load(context.disk(), context.cluster(), settings),
             this::start,
             failure -> {
               throw new IllegalStateException("cannot load the log: " + failure, failure);

@@ -537,7 +537,7 @@ class BackupTest {
     SettingsStore.update(
         source, old -> old.with(AuditLog.RECENT, new AuditLog.Page(List.of(), page)));
     source.delete(page);
-    new LevelStore(source).format(new Levels(AuditLog.CHAINED_LEVEL, AuditLog.CHAINED_LEVEL));
+    new LevelStore(source).format(Levels.OF_THIS_RELEASE);
     restore(source);
 
     SimStore third = emptyStore();

@@ -69,17 +69,6 @@ class TableLifeTest {
     }
   }
 
-  /** Such a log does not state the numbers of provisional keys, nor name its table twice. */
-  @ParameterizedTest
-  @MethodSource("entries")
-  void aLogFromBeforeTheFinalizeGivesNoWrongPoint(long first) throws IOException {
-    for (long second = first; second <= LAST; second++) {
-      Life life = new Life(List.of(first, second), 4);
-      life.recover();
-      assertThat(life.shown()).isSubsetOf(life.needs.keySet());
-    }
-  }
-
   private static final class Life {
     private static final int METRIC = -1;
 
@@ -98,12 +87,9 @@ class TableLifeTest {
     private long heldAt;
 
     Life(List<Long> lost) {
-      this(lost, 5);
-    }
 
-    Life(List<Long> lost, int level) {
       this.lost = lost;
-      rig.restartAt(level);
+
       write(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
       rig.flush(0);
       rig.world.store().failPuts(key -> key.startsWith("regions/"));

@@ -315,10 +315,8 @@ class TableTest {
     assertThat(rig.manifest(0).tableObjects()).hasSize(2).doesNotContain(damaged);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void aLeaderStatesItsProvisionalKeysNumbersOnlyAfterTheFinalize(int level) {
-    rig.restartAt(level);
+  @Test
+  void aLeaderStatesItsProvisionalKeysNumbers() {
     write(0, 100);
     rig.flush(0);
     rig.world.store().delayGets(key -> key.endsWith(".table"), Duration.ofSeconds(1));
@@ -326,21 +324,9 @@ class TableTest {
     write(95, 105);
     rig.await("the table", () -> !data("s2").lacksTable());
     write(0, 150);
-    assertThat(rig.log.entries(0)).hasSize(level == 4 ? 3 : 7);
+    assertThat(rig.log.entries(0)).hasSize(7);
     rig.lead("s3", 0);
     assertAllShow();
-  }
-
-  @Test
-  void aTableGetsItsSecondCopyAtTheFirstFlushAfterTheFinalize() {
-    rig.restartAt(4);
-    write(0, 100);
-    rig.flush(0);
-    assertThat(rig.manifest(0).tableObjects()).hasSize(1);
-    rig.restartAt(5);
-    write(0, 100);
-    rig.flush(0);
-    assertThat(rig.manifest(0).tableObjects()).hasSize(2);
   }
 
   @ParameterizedTest

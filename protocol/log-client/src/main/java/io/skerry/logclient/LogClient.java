@@ -136,8 +136,7 @@ public final class LogClient implements Log {
                 for (int i = 0; i < asked.length; i++) {
                   all.epochs()[places[i]] = reply.epochs()[i];
                   all.nextSequences()[places[i]] = reply.nextSequences()[i];
-                  all.routineAfter()[places[i]] =
-                      i < reply.routineAfter().length ? reply.routineAfter()[i] : Long.MAX_VALUE;
+                  all.routineAfter()[places[i]] = reply.routineAfter()[i];
                 }
                 if (--unanswered[0] == 0) {
                   onConfirmed.accept(all);

@@ -157,7 +157,7 @@ public sealed interface LogMessage {
   @Tag(11)
   record State(int topic, long id, RegionState state) implements Reply {}
 
-  /** As a {@link Log.Confirmation}. 0.6.0 gives no {@code routineAfter}. */
+  /** As a {@link Log.Confirmation}. */
   @Tag(12)
   record Confirmed(int topic, long id, long[] epochs, long[] nextSequences, long[] routineAfter)
       implements Reply {}

@@ -30,7 +30,7 @@ public sealed interface WriteMessage {
    * @param generation higher at each start of the gateway
    * @param cut the number of all its parts
    * @param deadline past it, a part that is not yet logged gets {@link Wait}
-   * @param schemas empty, but 0.7.0 expects it
+   * @param schemas empty, but 0.8.0 expects it
    * @param parts packed by {@link NumberedFrameWriter}
    * @param aligned whether it left at a moment at which other busy gateways send too
    * @param periods how many base periods this gateway would like between ticks
@@ -63,9 +63,9 @@ public sealed interface WriteMessage {
    * @param periods the most that an active gateway would like, so that all can tick together
    * @param takesNumbers whether the node has the memory to give notice before it forgets a
    *     gateway's numbers. If not, each part stands alone
-   * @param takesInquiries whether the node answers an {@link Inquiry}
+   * @param takesInquiries true, or a gateway of 0.8.0 would send no {@link Inquiry}
    * @param points how far the topics of the parts that are done have committed
-   * @param wallMillis the node's wall clock; 0 from 0.7.0
+   * @param wallMillis the node's wall clock
    */
   @Tag(2)
   record Reply(

@@ -11,9 +11,9 @@ import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.base.format.LevelException;
 import io.skerry.base.format.Levels;
-import io.skerry.base.format.Since;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -27,9 +27,6 @@ import org.junit.jupiter.api.Test;
 final class FormatLevelTest {
   private static final Levels OLD = new Levels(1, 1);
   private static final Levels NEW = new Levels(1, 2);
-
-  @Since(2)
-  record Later() {}
 
   private static ObjectStore emptyStore() {
     return new SimWorld(1, SimWorld.spec(1, 1, 3)).store();
@@ -190,8 +187,8 @@ final class FormatLevelTest {
     LevelStore levels = new LevelStore(emptyStore());
     levels.format(NEW);
     assertThat(levels.join("s", 1, NEW)).isEqualTo(2);
-    assertThat(new FormatLevel(2).allows(Later.class)).isTrue();
-    assertThat(new FormatLevel(1).allows(Later.class)).isFalse();
+    assertThat(new FormatLevel(6).has(Feature.FIXED_RANK)).isTrue();
+    assertThat(new FormatLevel(5).has(Feature.FIXED_RANK)).isFalse();
   }
 
   /** Runs either one whole between any two store calls of the other. */

@@ -42,11 +42,6 @@ public final class FormatLevel {
     return feature.isOnAt(level);
   }
 
-  /** Whether every node can read a stored record of this class. */
-  public boolean allows(Class<?> record) {
-    return Levels.of(record) <= level;
-  }
-
   /** Watches the store during an upgrade, for a finalize that dies before it stores the setting. */
   public void follow(Loop loop, ObjectStore store, Levels own) {
     newest = own.newest();

@@ -3,6 +3,7 @@ package io.skerry.base.cluster;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.base.format.Since;
 import java.io.IOException;
 import java.util.List;
@@ -46,7 +47,7 @@ public final class SettingsStore {
    * reads the settings before it changes a cluster or finishes a copy of it.
    */
   public static void barEarlierReleases(ObjectStore store, int level) throws IOException {
-    if (new FormatLevel(level).allows(Barred.class)) {
+    if (Feature.BARRED_SETTINGS.isInDataOf(level)) {
       update(store, UnaryOperator.identity(), true);
     }
   }
@@ -75,7 +76,7 @@ public final class SettingsStore {
   /** A cluster gets its first settings before its spec, and before it reaches that level. */
   private static boolean mustHaveSettings(ObjectStore store) throws IOException {
     return ClusterSpec.load(store).isPresent()
-        && new FormatLevel(new LevelStore(store).level()).allows(Barred.class);
+        && Feature.BARRED_SETTINGS.isInDataOf(new LevelStore(store).level());
   }
 
   /**

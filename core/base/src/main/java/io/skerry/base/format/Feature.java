@@ -17,14 +17,17 @@ package io.skerry.base.format;
  * <p>Constants are neither stored nor sent, so they can be renamed and removed.
  */
 public enum Feature {
+  /** The settings have a version that releases which know of no levels refuse. */
+  BARRED_SETTINGS(3),
+
   /** A topic notes its checkpoints in the store, so that a restore can tell what is missing. */
   NOTED_CHECKPOINTS(3),
 
   /** A backup leaves a token in its cluster, by which the next one recognises it. */
   BACKUP_TOKENS(4),
 
-  /** Each page of the audit names the one before. */
-  CHAINED_AUDIT(5),
+  /** A purge waits for a backup's hold that asks it to. */
+  FIRM_HOLDS(5),
 
   // Level 6 is that of 0.9.0.
 

@@ -30,15 +30,13 @@ import java.util.stream.Stream;
 public final class AuditLog {
   public static final String PREFIX = "cluster/audit/";
 
-  public static final int CHAINED_LEVEL = 5;
-
   /**
    * Some lines, oldest first.
    *
    * @param previous the key of the page that was stored before, by which its loss shows, or empty
    */
   @Since(2)
-  public record Page(List<AuditLine> lines, @Since(CHAINED_LEVEL) String previous) {
+  public record Page(List<AuditLine> lines, @Since(5) String previous) {
     public static final Page EMPTY = new Page(List.of());
 
     public Page(List<AuditLine> lines) {
@@ -50,8 +48,8 @@ public final class AuditLog {
     }
 
     /** These lines, as they follow the page with a key. */
-    public Page after(String key, int formatLevel) {
-      return formatLevel < CHAINED_LEVEL ? this : new Page(lines, key);
+    public Page after(String key) {
+      return new Page(lines, key);
     }
 
     public Page withPatternsMasked() {
@@ -69,7 +67,7 @@ public final class AuditLog {
   public static final Setting<String> MASKED_IN = Setting.of("audit-masked-in", String.class, "");
 
   /** The keys of earlier clusters' pages that a restore could not hand on. */
-  @Since(CHAINED_LEVEL)
+  @Since(5)
   public record Gaps(List<String> pages) {}
 
   public static final Setting<Gaps> GAPS =
@@ -99,14 +97,13 @@ public final class AuditLog {
   }
 
   /** Stores a whole audit, oldest first. Returns the key of its last page, or empty. */
-  public static String storeInPages(ObjectStore store, List<AuditLine> lines, int formatLevel)
-      throws IOException {
+  public static String storeInPages(ObjectStore store, List<AuditLine> lines) throws IOException {
     String key = "";
     for (int from = 0, to = 0; from < lines.size(); from = to) {
       for (long bytes = 0; to < lines.size() && bytes < FULL_PAGE_BYTES; to++) {
         bytes += Codec.of(AuditLine.class).encode(lines.get(to)).length;
       }
-      key = store(store, new Page(lines.subList(from, to)).after(key, formatLevel));
+      key = store(store, new Page(lines.subList(from, to)).after(key));
     }
     return key;
   }

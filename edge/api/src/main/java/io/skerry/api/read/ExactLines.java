@@ -10,7 +10,6 @@ import io.skerry.series.Labels;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Gathers points as the lines of an exact export, which an import takes back. */
 public final class ExactLines {
@@ -18,7 +17,6 @@ public final class ExactLines {
   private final ExportLines lines;
 
   private final String replicaLabel;
-  private @Nullable String receiversLabel;
 
   /**
    * Lines in nanoseconds need an import that is told so.
@@ -28,11 +26,6 @@ public final class ExactLines {
   public ExactLines(boolean inNanos, String replicaLabel) {
     this.replicaLabel = replicaLabel.isEmpty() ? "replica" : replicaLabel;
     lines = new ExportLines(out, inNanos, true);
-  }
-
-  /** From now on a line that this receiver reads rightly says nothing, as 0.7.0 requires. */
-  public void addressTo(String receiversLabel) {
-    this.receiversLabel = receiversLabel;
   }
 
   /** Adds one line, which says whether the stored key is a replica's. There must be points. */
@@ -55,15 +48,7 @@ public final class ExactLines {
       Slice mark = key.slice(labels.length, key.length() - labels.length);
       labels = LabelKeys.with(labels, name.getBytes(UTF_8), ReplicaMarks.replicaOf(mark).toArray());
     }
-    boolean goesWithoutSaying =
-        receiversLabel != null
-            && name.equals(
-                Labels.wrap(stored.metric(), labels).get(receiversLabel).isEmpty()
-                    ? ""
-                    : receiversLabel);
-    lines.begin(
-        new SeriesKey().set(stored.metric(), labels, 0, labels.length),
-        goesWithoutSaying ? null : name);
+    lines.begin(new SeriesKey().set(stored.metric(), labels, 0, labels.length), name);
     boolean renamed =
         !spelling.isEmpty() && spelling.equals(NameKeptApart.spellingOf(stored.metric()));
     lines.stateSpelling(renamed ? NameKeptApart.SEPARATOR + spelling : spelling);

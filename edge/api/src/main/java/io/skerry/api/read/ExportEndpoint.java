@@ -1,6 +1,5 @@
 package io.skerry.api.read;
 
-import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
@@ -88,20 +87,20 @@ final class ExportEndpoint {
       throws IOException {
     ReplicaFilters replicas = request.replicas();
     List<ReadTask.Filter> filters = filters(request);
-    boolean spelled = exact && request.formatLevel() >= Spelling.LEVEL;
-    var all = new ReadTask.StreamPoints(filters, false, false, spelled);
+
+    var all = new ReadTask.StreamPoints(filters, false, false, exact);
     lines.explain(replicas.label(), false);
     if (!replicas.isNamedBy(filters)) {
       stream(request, all, lines, out);
       return;
     }
     var older =
-        new ReadTask.StreamPoints(replicas.whereOrdinary(true, filters), false, false, spelled);
+        new ReadTask.StreamPoints(replicas.whereOrdinary(true, filters), false, false, exact);
     boolean hasOlder = SeriesStoredTwice.findsAny(replicas.ofOrdinaryLabels(filters), request);
     List<ReadTask.Filter> rest = hasOlder ? replicas.whereOrdinary(false, filters) : filters;
     var copies =
         new ReadTask.StreamPoints(
-            exact ? ReplicaFilters.forImport(rest) : rest, false, false, spelled);
+            exact ? ReplicaFilters.forImport(rest) : rest, false, false, exact);
     if (exact || !hasOlder || !SeriesStoredTwice.mayBeIn(all, request)) {
       if (hasOlder) {
         stream(request, older, lines, out);

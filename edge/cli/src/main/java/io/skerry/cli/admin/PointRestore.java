@@ -83,7 +83,6 @@ final class PointRestore implements Closeable {
       BackupScan scan,
       List<Selection> selections,
       ClusterSettings receiver,
-      int formatLevel,
       Importer importer,
       RestoredRange range)
       throws IOException {
@@ -98,7 +97,7 @@ final class PointRestore implements Closeable {
             selections,
             receiver.get(Retention.SETTING).visible(),
             new CopyThreads(),
-            () -> new Batches(importer, ReplicaFilters.of(receiver).label(), formatLevel, range));
+            () -> new Batches(importer, ReplicaFilters.of(receiver).label(), range));
     importer.finish();
     return series;
   }
@@ -121,16 +120,11 @@ final class PointRestore implements Closeable {
     private final ExactLines bucketLines;
     private final RestoredRange range;
 
-    /** Before the finalize a gateway may refuse them. */
-    private final boolean statesSpellings;
-
-    Batches(Importer importer, String receiversLabel, int formatLevel, RestoredRange range) {
+    Batches(Importer importer, String receiversLabel, RestoredRange range) {
       this.range = range;
-      statesSpellings = formatLevel >= Spelling.LEVEL;
+
       lines = new ExactLines(true, receiversLabel);
-      lines.addressTo(receiversLabel);
       bucketLines = new ExactLines(true, receiversLabel);
-      bucketLines.addressTo(receiversLabel);
       this.importer = importer;
     }
 
@@ -156,7 +150,7 @@ final class PointRestore implements Closeable {
     }
 
     private String spellingOf(SeriesKey key) {
-      return statesSpellings ? Spelling.measurement(key.spelling(), key.metric()) : "";
+      return Spelling.measurement(key.spelling(), key.metric());
     }
 
     private void sendIfFull() throws IOException {

@@ -125,7 +125,7 @@ public final class RestoreCommand extends AdminCommand {
       List<Selection> copies =
           PointRestore.onReplicas(selections, scan.backup().settings(), settings);
       erasures.learn(scan.erasures(), client, s3, receiver);
-      int level = new LevelStore(receiver).level();
+
       List<Selection> whole = inWholeBuckets(copies, new RolledUpTimes(settings));
       var range = new RestoredRange(copies.getFirst(), scan.backup().settings(), settings);
       boolean withBuckets =
@@ -133,7 +133,7 @@ public final class RestoreCommand extends AdminCommand {
                   .map(ClusterSpec::id)
                   .orElse("")
                   .equals(scan.backup().cluster().id())
-              && opensRolledUpTimes(client, admin, whole, range, settings, level);
+              && opensRolledUpTimes(client, admin, whole, range, settings);
       var rolledUp = new RolledUpTimes(scan.backup().settings());
       if (!withBuckets && selections.stream().anyMatch(each -> !rolledUp.within(each).isEmpty())) {
         System.err.println("Warning: in the backup, " + rolledUp.warningForPoints());
@@ -145,7 +145,7 @@ public final class RestoreCommand extends AdminCommand {
       try {
         series =
             withProgress(
-                () -> PointRestore.copy(scan, read, settings, level, importer, range),
+                () -> PointRestore.copy(scan, read, settings, importer, range),
                 () -> "restored %,d points".formatted(importer.stored()));
       } catch (IOException | MalformedException failure) {
         throw new IOException(
@@ -182,8 +182,7 @@ public final class RestoreCommand extends AdminCommand {
       String admin,
       List<Selection> asked,
       RestoredRange range,
-      ClusterSettings settings,
-      int level)
+      ClusterSettings settings)
       throws IOException {
     OptionalLong untilNanos =
         asked.stream()
@@ -192,8 +191,7 @@ public final class RestoreCommand extends AdminCommand {
             .max();
     if (untilNanos.isEmpty()) {
       return false;
-    } else if (level < BucketTexts.LEVEL) {
-      return staysClosed("the upgrade is not finalized");
+
     } else if (asked.stream().anyMatch(Selection::namesReplica)) {
       return staysClosed("a selector names a replica");
     }

@@ -22,7 +22,7 @@ final class FeatureTest {
 
   private static final class Gates {
     static boolean ofTheCluster(FormatLevel formats) {
-      return formats.has(Feature.CHAINED_AUDIT);
+      return formats.has(Feature.FIRM_HOLDS);
     }
 
     static boolean ofALevel(int level) {
@@ -30,7 +30,7 @@ final class FeatureTest {
     }
 
     static boolean ofABackup(int level) {
-      return Feature.CHAINED_AUDIT.isInDataOf(level);
+      return Feature.FIRM_HOLDS.isInDataOf(level);
     }
   }
 

@@ -156,7 +156,7 @@ public final class RegionMap {
     if (region.home == null) {
       region.home = node;
       node.away.add(region.id);
-      writer.writeIfAllowed(new Change.Home(region.id, node.id()));
+      writer.write(new Change.Home(region.id, node.id()), () -> {});
     }
   }
 
@@ -164,7 +164,7 @@ public final class RegionMap {
     if (region.home != null) {
       region.home.away.remove(region.id);
       region.home = null;
-      writer.writeIfAllowed(new Change.Home(region.id, ""));
+      writer.write(new Change.Home(region.id, ""), () -> {});
     }
   }
 

@@ -149,7 +149,6 @@ final class AuditWriter {
     }
     Set<AuditLine> moved = Set.copyOf(page.lines());
     List<AuditLine> left = recent.lines().stream().filter(line -> !moved.contains(line)).toList();
-    return stored.with(
-        AuditLog.RECENT, recent.withLines(left).after(key, around.context().formats().level()));
+    return stored.with(AuditLog.RECENT, recent.withLines(left).after(key));
   }
 }

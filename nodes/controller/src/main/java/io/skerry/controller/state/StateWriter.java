@@ -67,13 +67,6 @@ public final class StateWriter {
     }
   }
 
-  /** Writes a change unless the cluster's format level has no place for it. */
-  public void writeIfAllowed(Change change) {
-    if (context.formats().allows(change.getClass())) {
-      write(change, () -> {});
-    }
-  }
-
   /** The sequence of the oldest entry that is not yet committed, or 0. */
   public long oldestUncommitted() {
     return uncommitted.isEmpty() ? 0 : uncommitted.getFirst().sequence;

@@ -128,7 +128,7 @@ final class Ledger {
         }
       }
       case UsageMessage.Report(List<UsageMessage.Use> uses, long sentMillis) -> {
-        Duration age = Duration.ofMillis(sentMillis == 0 ? 0 : loop.wallMillis() - sentMillis);
+        Duration age = Duration.ofMillis(loop.wallMillis() - sentMillis);
         uses.forEach(use -> account(use.token()).heard(from, use, age, now));
       }
     }

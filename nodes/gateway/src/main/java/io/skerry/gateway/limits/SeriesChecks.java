@@ -23,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks leaders which of a write's series are new, before any of it is sent. */
@@ -115,8 +114,7 @@ final class SeriesChecks {
       RouteTable routes = gateway.routes();
       long[][] names =
           Arrays.stream(rows.schemas()).map(SeriesHashes::ofNames).toArray(long[][]::new);
-      int[] spellings =
-          Arrays.stream(rows.schemas()).mapToInt(SeriesChecks.this::spellingOf).toArray();
+      int[] spellings = Arrays.stream(rows.schemas()).mapToInt(SeriesChecks::spellingOf).toArray();
       long oldestNanos = Long.MAX_VALUE;
       for (int row = 0; row < rows.count(); row++) {
         oldestNanos = Math.min(oldestNanos, rows.nanos(row));
@@ -184,7 +182,7 @@ final class SeriesChecks {
   }
 
   private final Loop loop;
-  private final IntSupplier formatLevel;
+
   private final GatewayNode gateway;
   private final Network.Channel<SeriesMessage> channel;
   private final Metrics.Counter uncheckedRows;
@@ -194,7 +192,7 @@ final class SeriesChecks {
 
   SeriesChecks(NodeContext context, GatewayNode gateway, Network.Channel<SeriesMessage> channel) {
     loop = context.loop();
-    formatLevel = context.formats()::level;
+
     this.gateway = gateway;
     this.channel = channel;
     // So that an answer to this gateway's last process matches nothing.
@@ -207,8 +205,8 @@ final class SeriesChecks {
                 "Rows under a limit on new series that no leader could judge");
   }
 
-  private int spellingOf(Schema schema) {
-    SpelledNames names = formatLevel.getAsInt() < Spelling.LEVEL ? null : SpelledNames.of(schema);
+  private static int spellingOf(Schema schema) {
+    SpelledNames names = SpelledNames.of(schema);
     return names == null ? Spelling.NO_LINE : names.spelling();
   }
 

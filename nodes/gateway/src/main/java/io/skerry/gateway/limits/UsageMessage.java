@@ -23,7 +23,7 @@ public sealed interface UsageMessage {
   /**
    * What has gone through the sender since its last report.
    *
-   * @param sentMillis by the sender's clock; 0 from a gateway of 0.7.0
+   * @param sentMillis by the sender's clock
    */
   @Tag(3)
   record Report(List<Use> uses, long sentMillis) implements UsageMessage {}

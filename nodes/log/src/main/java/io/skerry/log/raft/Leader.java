@@ -136,7 +136,7 @@ public final class Leader implements Phase {
   /** Logs a command and returns its index. */
   public long propose(Command command) {
     if (command instanceof Command.Records(Slice records)) {
-      log.appendRecords(records, replica.host().context().formats());
+      log.appendRecords(records);
     } else {
       log.append(new Entry(log.term(), command));
     }

@@ -2,7 +2,6 @@ package io.skerry.log.store;
 
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.cluster.ClusterSpec;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import io.skerry.log.state.Entry;
@@ -54,9 +53,9 @@ public final class DiskContents implements TopicLog.Recorder {
   /** Whether entries that may have been acknowledged are known to be gone. */
   private boolean damaged;
 
-  private DiskContents(Disk disk, ClusterSpec cluster, LogSettings settings, FormatLevel formats) {
+  private DiskContents(Disk disk, ClusterSpec cluster, LogSettings settings) {
     this.disk = disk;
-    remnants = new Remnants(disk, formats);
+    remnants = new Remnants(disk);
     floorFiles = new FloorFiles(disk);
     memory = new RunMemory(settings);
     this.cluster = cluster;
@@ -64,10 +63,9 @@ public final class DiskContents implements TopicLog.Recorder {
   }
 
   /** Blocks. All that is loaded is durable on return, even what a killed process left unsynced. */
-  public static DiskContents load(
-      Disk disk, ClusterSpec cluster, LogSettings settings, FormatLevel formats)
+  public static DiskContents load(Disk disk, ClusterSpec cluster, LogSettings settings)
       throws IOException {
-    DiskContents contents = new DiskContents(disk, cluster, settings, formats);
+    DiskContents contents = new DiskContents(disk, cluster, settings);
     List<Floors> floors = contents.floorFiles.load();
     contents.listFiles();
     contents.freeBytes = disk.freeBytes();

@@ -47,11 +47,10 @@ final class IndexFile {
     long entryBytes = header.image.map(Image::unappliedBytes).orElse(0L);
     Slice encoded = FORMAT.encode(header, Math.toIntExact(entryBytes + entryBytes / 8));
     Framed.bind(encoded, file.generation);
-    List<Slice> body = slots;
-    if (context.formats().allows(Trailer.class)) {
-      Slice copy = FORMAT.encode(new Header(header.image.map(Image::withoutAppends), header.runs));
-      body = Trailer.afterSlots(copy, Framed.sizeOf(encoded), slots, file.generation, settings);
-    }
+
+    Slice copy = FORMAT.encode(new Header(header.image.map(Image::withoutAppends), header.runs));
+    List<Slice> body =
+        Trailer.afterSlots(copy, Framed.sizeOf(encoded), slots, file.generation, settings);
     long size = Framed.write(context.disk(), file.name(), encoded, body);
     return layoutOf(header, Framed.sizeOf(encoded), size);
   }

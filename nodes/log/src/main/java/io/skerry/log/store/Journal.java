@@ -2,7 +2,6 @@ package io.skerry.log.store;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
@@ -44,7 +43,7 @@ final class Journal {
   private record Batch(long number, StoredFile segment, long position, Slice bytes, long image) {}
 
   private final Loop loop;
-  private final FormatLevel formats;
+
   private final SegmentWriter writer;
   private final WriteTimes times;
   private final int chunkBytes;
@@ -71,7 +70,7 @@ final class Journal {
   Journal(
       NodeContext context, int chunkBytes, StoredFile segment, long nextBatch, Runnable onDurable) {
     loop = context.loop();
-    formats = context.formats();
+
     writer = new SegmentWriter(context.disk());
     times = new WriteTimes(loop);
     this.chunkBytes = chunkBytes;
@@ -125,11 +124,11 @@ final class Journal {
   }
 
   void append(JournalRecord record) {
-    boolean apart = formats.allows(JournalRecord.Checksums.class);
+
     JournalRecord.Checksums checksums = null;
     int weight = 0;
     if (record instanceof JournalRecord.Logged logged) {
-      checksums = apart ? AppendChecksums.of(logged) : null;
+      checksums = AppendChecksums.of(logged);
       weight = logged.entry().weight() + (checksums == null ? 0 : 2 * checksums.weight());
     }
     if (openAt >= 0 && chunks.getLast().bytes.size() + weight > MAX_CHUNK_BYTES) {
@@ -143,12 +142,12 @@ final class Journal {
       chunk.lastBatch = nextBatch;
     }
     if (checksums != null) {
-      encode(checksums, chunk.bytes, before);
+      encode(checksums, chunk.bytes);
     }
-    encode(record, chunk.bytes, apart ? chunk.bytes.size() : openAt);
+    encode(record, chunk.bytes);
     recordEnd = Math.toIntExact(segment.size + chunk.bytes.size() - before);
     if (checksums != null) {
-      encode(checksums.copyBehind(), chunk.bytes, chunk.bytes.size());
+      encode(checksums.copyBehind(), chunk.bytes);
     }
     int added = chunk.bytes.size() - before;
     segment.size += added;
@@ -157,12 +156,11 @@ final class Journal {
     pendingBytes += added;
   }
 
-  /** Adds a record to those of the header at an offset, which is a new one if that is the end. */
-  private static void encode(JournalRecord record, ByteWriter out, int headerAt) {
-    if (headerAt == out.size()) {
-      out.reserve(BatchHeader.BYTES);
-      out.setSize(headerAt + BatchHeader.BYTES);
-    }
+  /** Adds a record with a header of its own. */
+  private static void encode(JournalRecord record, ByteWriter out) {
+    int headerAt = out.size();
+    out.reserve(BatchHeader.BYTES);
+    out.setSize(headerAt + BatchHeader.BYTES);
     JournalRecord.CODEC.write(record, out);
     BatchHeader.cover(out.array(), headerAt, out.size());
   }

@@ -263,9 +263,7 @@ public final class LogStore {
       // In turns, so that no write waits for all of them.
       if ((ticks + log.topic()) % TICKS_PER_SORT == 0) {
         log.sortOutIndex();
-        if (context.formats().allows(JournalRecord.Committed.class)) {
-          log.recordCommits();
-        }
+        log.recordCommits();
       }
     }
     if (ticks++ % TICKS_PER_SPACE_CHECK == 0) {

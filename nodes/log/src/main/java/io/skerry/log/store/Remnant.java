@@ -1,7 +1,6 @@
 package io.skerry.log.store;
 
 import io.skerry.base.cluster.ClusterSpec;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
@@ -27,9 +26,8 @@ import java.util.Optional;
  * @param indexes those of the entries; without them, the entries are taken to have no gap
  */
 @Since(3)
-public record Remnant(
-    Position last, List<Entry> entries, @Since(INDEXED_LEVEL) List<Long> indexes) {
-  static final int INDEXED_LEVEL = 5;
+public record Remnant(Position last, List<Entry> entries, @Since(5) List<Long> indexes) {
+
   static final String PREFIX = "side-0-";
 
   private static final String DRAFT_PREFIX = "copy-0-";
@@ -101,10 +99,8 @@ public record Remnant(
     }
   }
 
-  void write(Disk disk, int topic, FormatLevel formats) throws IOException {
-    Remnant stored =
-        formats.level() >= INDEXED_LEVEL ? this : new Remnant(last, entries, List.of());
+  void write(Disk disk, int topic) throws IOException {
     String draft = DRAFT_PREFIX + topic + Framed.UNFINISHED;
-    var _ = Framed.write(disk, draft, nameOf(topic), FORMAT.encode(stored), List.of());
+    var _ = Framed.write(disk, draft, nameOf(topic), FORMAT.encode(this), List.of());
   }
 }

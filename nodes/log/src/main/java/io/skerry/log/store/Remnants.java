@@ -1,7 +1,6 @@
 package io.skerry.log.store;
 
 import io.skerry.base.bytes.ByteReader;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.Loop;
@@ -28,11 +27,9 @@ public final class Remnants {
   private final Map<Integer, NavigableMap<Long, Entry>> found = new TreeMap<>();
 
   private final Disk disk;
-  private final FormatLevel formats;
 
-  Remnants(Disk disk, FormatLevel formats) {
+  Remnants(Disk disk) {
     this.disk = disk;
-    this.formats = formats;
   }
 
   /** Takes in a segment's sound records from a batch on, and returns the number after them. */
@@ -132,7 +129,7 @@ public final class Remnants {
     if (log.last().isBefore(remnant.last())) {
       log.remnant = Optional.of(remnant);
       try {
-        remnant.write(disk, log.topic(), formats);
+        remnant.write(disk, log.topic());
       } catch (IOException failure) {
         LOG.warn(
             "topic {} has its entries from behind the damage only until this node stops: {}",

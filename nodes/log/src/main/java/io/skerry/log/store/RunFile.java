@@ -52,10 +52,7 @@ final class RunFile {
     body.add(checksums.slice());
     Header header = new Header(runs);
     Slice encoded = FORMAT.encode(header);
-    List<Slice> parts =
-        context.formats().allows(Trailer.class)
-            ? Trailer.afterRuns(encoded, body, file.generation)
-            : body;
+    List<Slice> parts = Trailer.afterRuns(encoded, body, file.generation);
     long size = Framed.write(context.disk(), file.name(), encoded, parts);
     return layoutOf(header, Framed.sizeOf(encoded), size);
   }

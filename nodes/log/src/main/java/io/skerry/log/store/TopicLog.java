@@ -3,7 +3,6 @@ package io.skerry.log.store;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.Membership;
@@ -219,11 +218,10 @@ public final class TopicLog {
   }
 
   /** Adds appends at the end. If they commit, so does all before them, which decides their fate. */
-  public void appendRecords(Slice records, FormatLevel formats) {
+  public void appendRecords(Slice records) {
     Slice judged = projected().applyAndBlank(term, records);
-    boolean saysSo = formats.allows(Command.JudgedRecords.class);
-    append(
-        new Entry(term, saysSo ? new Command.JudgedRecords(judged) : new Command.Records(judged)));
+
+    append(new Entry(term, new Command.JudgedRecords(judged)));
   }
 
   /** Takes another log's entries after an index at which the two agree, dropping any conflict. */

@@ -3,9 +3,7 @@ package io.skerry.log.store;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.env.Disk;
-import io.skerry.base.format.Levels;
 import io.skerry.log.state.Graft;
 import io.skerry.logclient.RegionState;
 import java.io.IOException;
@@ -37,9 +35,7 @@ public final class UnflushedEntries {
    */
   public static List<UnflushedEntries> load(Disk disk, ClusterSpec cluster) throws IOException {
     List<UnflushedEntries> regions = new ArrayList<>();
-    FormatLevel formats = new FormatLevel(Levels.OF_THIS_RELEASE.oldest());
-    for (TopicLog log :
-        DiskContents.load(disk, cluster, LogSettings.defaults(), formats).topics.values()) {
+    for (TopicLog log : DiskContents.load(disk, cluster, LogSettings.defaults()).topics.values()) {
       Optional<Graft> graft = log.remnant().map(it -> it.graftOn(log));
       log.commit(graft.map(Graft::baseIndex).orElse(log.lastIndex()), TopicLog.Listener.NONE);
       List<Graft.Run> runs = graft.map(Graft::runs).orElse(List.of());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.Disk;
@@ -53,7 +52,7 @@ class DiskContentsTest implements LogStore.Listener {
 
   private DiskContents load() {
     try {
-      return DiskContents.load(disk, world.cluster(), LogSettings.tiny(), new FormatLevel(5));
+      return DiskContents.load(disk, world.cluster(), LogSettings.tiny());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

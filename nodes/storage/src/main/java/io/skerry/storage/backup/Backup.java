@@ -8,6 +8,7 @@ import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.FileInfo;
 import io.skerry.series.retention.AuditLog;
@@ -127,7 +128,7 @@ public final class Backup {
       noteLostPages(latest, pages);
       int level = new LevelStore(copier.source()).readableLevel();
       maskPatterns(latest);
-      String token = level < Catalog.TOKEN_LEVEL ? "" : leaveToken(number, random);
+      String token = Feature.BACKUP_TOKENS.isInDataOf(level) ? leaveToken(number, random) : "";
       ClusterSettings noted =
           settings
               .with(Catalog.SOURCE, new Catalog.Source(deletedThrough, location, token))
@@ -148,7 +149,7 @@ public final class Backup {
   private void requireSameCluster(Catalog latest, String location) throws IOException {
     String doubt;
     if (latest.source().token().isEmpty()
-        && new LevelStore(copier.source()).level() >= Catalog.TOKEN_LEVEL) {
+        && Feature.BACKUP_TOKENS.isInDataOf(new LevelStore(copier.source()).level())) {
       doubt = "that backup is from before format level 4, and left nothing to recognise it by";
     } else if (!latest.isTakenFrom(copier.source())) {
       doubt =
@@ -178,7 +179,7 @@ public final class Backup {
   /** Earlier releases left deletes' expressions in clear. None can follow a backup with a token. */
   private void maskPatterns(Optional<Catalog> latest) throws IOException {
     AuditLog.maskPatterns(target);
-    if (latest.filter(last -> last.formatLevel() < Catalog.TOKEN_LEVEL).isPresent()) {
+    if (latest.filter(last -> !Feature.BACKUP_TOKENS.isInDataOf(last.formatLevel())).isPresent()) {
       for (long number : Catalog.numbers(target)) {
         Optional<Catalog> earlier = Catalog.loadIfSound(target, number);
         if (earlier.isPresent()) {

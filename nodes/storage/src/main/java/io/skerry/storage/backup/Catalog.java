@@ -8,6 +8,7 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.codec.StoredFormat;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.base.format.Since;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.series.retention.AuditLog;
@@ -44,9 +45,7 @@ public record Catalog(
    * @param store where the cluster's own store is; empty in a backup of 0.4.0
    * @param token the key of an object with a random name, which the backup left in that store
    */
-  public record Source(long deletedThrough, String store, @Since(TOKEN_LEVEL) String token) {}
-
-  static final int TOKEN_LEVEL = 4;
+  public record Source(long deletedThrough, String store, @Since(4) String token) {}
 
   static final Setting<Source> SOURCE =
       Setting.of("backup-source", Source.class, new Source(0, "", ""));
@@ -71,7 +70,7 @@ public record Catalog(
   @Since(3)
   record Version2(Catalog catalog) {}
 
-  @Since(TOKEN_LEVEL)
+  @Since(4)
   record Version3(Catalog catalog) {}
 
   private static final StoredFormat<Catalog> FORMAT_1 =
@@ -192,8 +191,8 @@ public record Catalog(
   }
 
   private Slice encoded() {
-    return formatLevel < TOKEN_LEVEL
-        ? FORMAT_2.encode(new Version2(this))
-        : FORMAT_3.encode(new Version3(this));
+    return Feature.BACKUP_TOKENS.isInDataOf(formatLevel)
+        ? FORMAT_3.encode(new Version3(this))
+        : FORMAT_2.encode(new Version2(this));
   }
 }

@@ -3,6 +3,7 @@ package io.skerry.storage.backup;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.storage.manifest.Holds;
 import java.io.IOException;
 import java.util.function.Supplier;
@@ -47,7 +48,7 @@ final class Hold implements AutoCloseable {
 
   /** From when it is next taken, it asks purges to wait too. */
   void makeFirm() throws IOException {
-    firm = new LevelStore(source).level() >= Holds.FIRM_LEVEL;
+    firm = Feature.FIRM_HOLDS.isInDataOf(new LevelStore(source).level());
   }
 
   void renewIfTaken() {

@@ -333,7 +333,7 @@ public final class LaterErasures {
    * @param lastId the latest delete in the settings that are restored
    * @return the key of the last page, or empty if there are no lines
    */
-  String storeIn(ObjectStore target, long lastId, int formatLevel) throws IOException {
+  String storeIn(ObjectStore target, long lastId) throws IOException {
     long firstForeign =
         foreign.stream()
             .filter(line -> !line.isPurge())
@@ -351,6 +351,6 @@ public final class LaterErasures {
             .distinct()
             .sorted(AuditLog.OLDEST_FIRST)
             .toList();
-    return AuditLog.storeInPages(target, lines, formatLevel);
+    return AuditLog.storeInPages(target, lines);
   }
 }

@@ -8,6 +8,7 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.cluster.Splits;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.base.format.Levels;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.ManifestKey;
@@ -44,9 +45,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Restore {
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
-
-  /** From this format level on every log node notes its checkpoints in the store. */
-  private static final int NOTED_LEVEL = 3;
 
   /**
    * The last log entry that a restored region has.
@@ -167,7 +165,7 @@ public final class Restore {
             manifests,
             settings,
             erasures.deletesFor(cluster, listed, draft, manifests, copier.workforce()));
-    ClusterSettings audited = handOnAudit(placed, listed.lastId(), level);
+    ClusterSettings audited = handOnAudit(placed, listed.lastId());
     SettingsStore.update(
         draft,
         _ -> audited.has(Splits.SETTING) ? audited.with(Splits.SETTING, layout.splits()) : audited);
@@ -189,16 +187,13 @@ public final class Restore {
     return cluster;
   }
 
-  private ClusterSettings handOnAudit(ClusterSettings settings, long lastId, int level)
-      throws IOException {
+  private ClusterSettings handOnAudit(ClusterSettings settings, long lastId) throws IOException {
     AuditLog.Page recent = settings.get(AuditLog.RECENT);
-    AuditLog.Page chained = recent.after(erasures.storeIn(draft, lastId, level), level);
+    AuditLog.Page chained = recent.after(erasures.storeIn(draft, lastId));
     ClusterSettings audited =
         chained.equals(recent) ? settings : settings.with(AuditLog.RECENT, chained);
     AuditLog.Gaps gaps = erasures.gaps();
-    return level < AuditLog.CHAINED_LEVEL || gaps.equals(settings.get(AuditLog.GAPS))
-        ? audited
-        : audited.with(AuditLog.GAPS, gaps);
+    return gaps.equals(settings.get(AuditLog.GAPS)) ? audited : audited.with(AuditLog.GAPS, gaps);
   }
 
   /** How far each region has come back, after a run from a cluster's own store. */
@@ -208,7 +203,7 @@ public final class Restore {
 
   /** Whether the source is a cluster's own store that could have lost a manifest without trace. */
   public boolean lacksCheckpointNotes() throws IOException {
-    return backup == null && new LevelStore(source).level() < NOTED_LEVEL;
+    return backup == null && !Feature.NOTED_CHECKPOINTS.isInDataOf(new LevelStore(source).level());
   }
 
   /** To be read before the manifests, so that each region's is the noted one or a later. */

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
 
@@ -23,9 +22,6 @@ import org.agrona.collections.LongHashSet;
 public final class SeriesCensus {
   private static final int WAITING_BYTES_MAX = 16 << 20;
   private static final int PROBES_MAX = 64;
-
-  /** Below this format level, a gateway may be one that would charge doubtful series. */
-  private static final int DOUBT_LEVEL = 5;
 
   /** A count that is yet to be answered. */
   private final class Question {
@@ -54,7 +50,7 @@ public final class SeriesCensus {
   }
 
   private final Loop loop;
-  private final IntSupplier formatLevel;
+
   private final Network.Channel<SeriesMessage> channel;
   private final KnownSeries known;
   private final RegionScans probes;
@@ -68,7 +64,7 @@ public final class SeriesCensus {
   /** The regions' tables of series may take {@code memoryBytes} together. */
   public SeriesCensus(NodeContext context, RegionSource regions, long memoryBytes) {
     loop = context.loop();
-    formatLevel = context.formats()::level;
+
     known = new KnownSeries(context, regions, memoryBytes, this::answerWaiting);
     paid = new PaidSeries(loop);
     probes = new RegionScans(loop, regions);
@@ -147,7 +143,7 @@ public final class SeriesCensus {
           boolean unknown = SpelledSeries.isNew(hashes, rows, field);
           if (unknown && !table.cannotReachBack()) {
             pending.add(rows.series(field));
-          } else if (unknown && formatLevel.getAsInt() >= DOUBT_LEVEL) {
+          } else if (unknown) {
             unsure = true;
             fresh.add(rows.series(field));
             newFields.set(firstField + field);

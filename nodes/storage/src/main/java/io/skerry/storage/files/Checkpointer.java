@@ -19,6 +19,7 @@ import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.ManifestProofs;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.RulePurge;
+import io.skerry.storage.manifest.StoredTable;
 import io.skerry.storage.services.Backoff;
 import io.skerry.storage.services.Services;
 import java.io.IOException;
@@ -326,7 +327,7 @@ public final class Checkpointer {
     publishing = true;
     List<String> keys =
         Stream.generate(() -> objects.reserve(ObjectKeys.Kind.TABLE))
-            .limit(tables.copies())
+            .limit(StoredTable.COPIES)
             .toList();
     upload(
         Loop.Pool.IO,
@@ -385,7 +386,7 @@ public final class Checkpointer {
             publish.run();
           }
         };
-    if (closed || !services.context().formats().allows(ManifestProofs.class)) {
+    if (closed) {
       onProven.run();
       return;
     }

@@ -54,11 +54,6 @@ final class TableStorer {
     return room < 0;
   }
 
-  /** How many keys {@link #storing} takes. */
-  int copies() {
-    return services.context().formats().level() >= StoredTable.COPY_LEVEL ? 2 : 1;
-  }
-
   /** A job that stores a segment, and returns all of the table's. */
   Callable<List<Segment>> storing(RegionData.Frozen entries, List<String> keys) {
     int count = entries.tableState().orElseThrow().count();
@@ -123,7 +118,7 @@ final class TableStorer {
   }
 
   private boolean hasAllCopies(Segment segment) {
-    return segment.copies().size() >= copies()
+    return segment.copies().size() >= StoredTable.COPIES
         && Collections.disjoint(segment.copies(), data.unsoundTableObjects());
   }
 

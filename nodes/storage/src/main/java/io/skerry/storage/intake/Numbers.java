@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class Numbers {
   private static final Translation[] NONE = {};
 
-  /** Below this level a node may guess numbers after a gap, and stop when it is told others. */
-  private static final int STATING_LEVEL = 5;
-
   /** So many of a leader's first entries name the table, and then each whose count is 2^n. */
   private static final int ENTRIES_NAMING_TABLE = 16;
 
@@ -149,11 +146,11 @@ final class Numbers {
       checksum = added.size() > 0 ? NumberedTexts.checksumWith(checksum, text) : checksum;
       joined.write(added.slice());
     }
-    if (services.context().formats().level() >= STATING_LEVEL) {
-      unstated = joined.slice();
-      firstUnstated = stated;
-      continuedFor = 0;
-    }
+
+    unstated = joined.slice();
+    firstUnstated = stated;
+    continuedFor = 0;
+
     for (Translation each : translations) {
       if (each != null) {
         each.renumber(number -> numbers[number]);
@@ -348,7 +345,7 @@ final class Numbers {
     Slice last = unrepeated;
     int from = last.length() > 0 ? firstUnrepeated : first;
     int size = definitions.size();
-    boolean repeats = size > 0 && services.context().formats().level() >= STATING_LEVEL;
+    boolean repeats = size > 0;
     boolean keeps = repeats && size <= Math.min(MAX_REPEATED_BYTES, memory.pageBytes());
     copies = repeats && !keeps ? entriesDefining(first, definitions.slice()) : List.of();
     unrepeated = keeps ? Slice.of(definitions.toArray()) : Slice.EMPTY;

@@ -20,8 +20,6 @@ public final class Holds {
   /** A node deletes a hold that it has seen for this long, so a dead backup holds nothing. */
   public static final Duration LEASE = Duration.ofMinutes(10);
 
-  public static final int FIRM_LEVEL = 5;
-
   private static final String FIRM = "-firm";
   private static final String PREFIX = "cluster/holds/";
   private static final Pattern KEY =

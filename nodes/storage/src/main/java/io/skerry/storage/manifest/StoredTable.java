@@ -34,8 +34,8 @@ public record StoredTable(
     Slice tail,
     long sinceMillis,
     int busiest) {
-  /** From this format level a segment is stored twice, since the log cannot be read without it. */
-  public static final int COPY_LEVEL = 5;
+  /** A segment is stored twice, since the log cannot be read without it. 0.7.0 stored it once. */
+  public static final int COPIES = 2;
 
   private static final StoredFormat<Texts> FORMAT = StoredFormat.of("skerry-table", 1, Texts.class);
 
@@ -58,7 +58,7 @@ public record StoredTable(
    *
    * @param copy the key of a second such object; empty if there is none
    */
-  public record Segment(String name, int end, int bytes, @Since(COPY_LEVEL) String copy) {
+  public record Segment(String name, int end, int bytes, @Since(5) String copy) {
     public List<String> copies() {
       return copy.isEmpty() ? List.of(name) : List.of(name, copy);
     }

@@ -192,19 +192,6 @@ class SeriesCensusTest {
   }
 
   @Test
-  void beforeTheFinalizeNoDoubtfulSeriesIsCalledNew() {
-    storage.setFormatLevel(4);
-    start(1 << 20);
-    count(rows(1, 1, 1));
-    readable = false;
-    long oldest = storageLoop.wallMillis() - Duration.ofDays(30).toMillis();
-    send(new SeriesMessage.Count(1, rows(2, 1, 1), Optional.of(oldest)));
-    var old = (SeriesMessage.Counted) answers.removeLast();
-    assertThat(List.of(old.newSeries(), old.pendingSeries(), old.uncheckedRows()))
-        .containsExactly(0, 0, 1);
-  }
-
-  @Test
   void readsThatFailSlowlyHoldUpABacklogOnlyOnce() {
     start(1 << 20);
     assertThat(count(rows(1, 1, 1))).isEqualTo(2);
