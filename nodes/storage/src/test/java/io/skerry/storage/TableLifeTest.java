@@ -123,7 +123,7 @@ class TableLifeTest {
       loadTheTable();
       write(0, 7, 16, 17);
       write(1, 17);
-      assertThat(last()).isEqualTo(level == 4 ? LAST - 6 : LAST);
+      assertThat(last()).isEqualTo(LAST);
       assertThat(shown()).isEqualTo(needs.keySet());
       rig.log.setLost(0, lost);
       rig.world

@@ -32,7 +32,13 @@ public enum Feature {
   // Level 6 is that of 0.9.0.
 
   /** At one timestamp a point without the replica label shows, whichever was written last. */
-  FIXED_RANK(6);
+  FIXED_RANK(6),
+
+  /** A delete without an id is remembered, so that a late copy of it does not run again. */
+  DELETES_RUN_ONCE(6),
+
+  /** The audit records the filters that an InfluxDB delete may also have meant. */
+  DOUBTFUL_FILTERS(6);
 
   private final int level;
 
