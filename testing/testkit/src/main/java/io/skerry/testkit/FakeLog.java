@@ -121,7 +121,7 @@ public final class FakeLog {
                   id,
                   Arrays.stream(asked).mapToLong(region -> state(region).epoch()).toArray(),
                   Arrays.stream(asked).mapToLong(region -> state(region).nextSequence()).toArray(),
-                  new long[0]));
+                  Arrays.stream(asked).mapToLong(_ -> Long.MAX_VALUE).toArray()));
       case LogMessage.Read read -> read(new Waiter(from, read));
       case LogMessage.Hurry _ -> {}
       default -> throw new IllegalArgumentException("not a request: " + message);
