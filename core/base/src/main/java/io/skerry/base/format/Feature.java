@@ -38,7 +38,10 @@ public enum Feature {
   DELETES_RUN_ONCE(6),
 
   /** The audit records the filters that an InfluxDB delete may also have meant. */
-  DOUBTFUL_FILTERS(6);
+  DOUBTFUL_FILTERS(6),
+
+  /** An anchored increase finds its first reading at any age, and refuses a doubtful fall. */
+  ANCHORS_ANYWHERE(6);
 
   private final int level;
 

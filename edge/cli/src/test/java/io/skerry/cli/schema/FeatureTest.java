@@ -1,5 +1,6 @@
 package io.skerry.cli.schema;
 
+import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -65,10 +66,14 @@ final class FeatureTest {
   }
 
   private static boolean asksAboutStoredData(JavaFieldAccess access) {
+    // The nearest question is the one about this feature.
     return access.getOrigin().getMethodCallsFromSelf().stream()
-        .anyMatch(
+        .filter(
             call ->
-                call.getName().equals("isInDataOf")
-                    && call.getLineNumber() == access.getLineNumber());
+                call.getTargetOwner().isEquivalentTo(Feature.class)
+                    || call.getTargetOwner().isEquivalentTo(FormatLevel.class))
+        .min(comparingInt(call -> Math.abs(call.getLineNumber() - access.getLineNumber())))
+        .filter(call -> call.getName().equals("isInDataOf"))
+        .isPresent();
   }
 }
