@@ -1,11 +1,11 @@
 package io.skerry.storage.region;
 
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.RetriedJob;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
 import io.skerry.storage.manifest.Manifest;
-import io.skerry.storage.services.Backoff;
 import io.skerry.storage.services.Services;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -27,20 +27,20 @@ final class Inheritance {
   private final int parent;
   private final Services services;
   private final Consumer<Manifest> onManifest;
-  private final Backoff backoff = new Backoff();
+  private final RetriedJob loading;
   private Log.Call wait = () -> {};
-  private boolean closed;
 
   Inheritance(int region, Services services, Consumer<Manifest> onManifest) {
     this.region = region;
     this.services = services;
     this.onManifest = onManifest;
+    loading = new RetriedJob(services.loop(), Loop.Pool.IO);
     parent = services.lineage().layout().parent(region).orElseThrow();
     watch(RegionState.INITIAL);
   }
 
   void close() {
-    closed = true;
+    loading.cancel();
     wait.cancel();
   }
 
@@ -58,28 +58,18 @@ final class Inheritance {
   }
 
   private void load(Checkpoint last) {
-    services
-        .loop()
-        .offload(
-            Loop.Pool.IO,
-            () ->
-                Manifest.load(
-                    services.context().store(), parent, last, services.removals().selectors()),
-            manifest -> {
-              if (!closed) {
-                onManifest.accept(manifest.inheritedBy(region));
-              }
-            },
-            failure -> {
-              services.metrics().storeFailures.increment();
-              if (!backoff.failing()) {
-                LOG.warn(
-                    "region {}: cannot load its parent's manifest: {}", region, failure.toString());
-              }
-              if (!closed) {
-                wait =
-                    services.loop().after(backoff.next(), () -> watch(RegionState.INITIAL))::cancel;
-              }
-            });
+    loading.attempt(
+        () ->
+            Manifest.load(
+                services.context().store(), parent, last, services.removals().selectors()),
+        manifest -> onManifest.accept(manifest.inheritedBy(region)),
+        (failure, first) -> {
+          services.metrics().storeFailures.increment();
+          if (first) {
+            LOG.warn(
+                "region {}: cannot load its parent's manifest: {}", region, failure.toString());
+          }
+        },
+        () -> watch(RegionState.INITIAL));
   }
 }

@@ -1,25 +1,22 @@
 package io.skerry.storage.services;
 
+import io.skerry.base.env.RetriedJob;
 import java.time.Duration;
 
-/** Waits that double while the object store keeps failing. */
+/** The pauses of a {@link RetriedJob}, for steps that must hear of their results come what may. */
 public final class Backoff {
-  private static final long FIRST_MILLIS = 50;
-  private static final long LAST_MILLIS = 2_000;
-
-  private long millis;
+  private int failuresInARow;
 
   public Duration next() {
-    millis = Math.clamp(millis * 2, FIRST_MILLIS, LAST_MILLIS);
-    return Duration.ofMillis(millis);
+    return RetriedJob.pauseAfter(++failuresInARow);
   }
 
   /** Whether the last attempt failed, so that a lasting fault is logged once. */
   public boolean failing() {
-    return millis > 0;
+    return failuresInARow > 0;
   }
 
   public void reset() {
-    millis = 0;
+    failuresInARow = 0;
   }
 }
