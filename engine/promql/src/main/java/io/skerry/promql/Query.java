@@ -12,6 +12,7 @@ import io.skerry.promql.plan.Result;
 import io.skerry.promql.plan.Run;
 import io.skerry.promql.plan.ScalarPlan;
 import io.skerry.promql.plan.ValueType;
+import io.skerry.promql.syntax.CalendarStep;
 import io.skerry.promql.syntax.Expr;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.QueryTimes;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A planned query. The caller runs its {@link #fragments} over every series, wherever they are, and
@@ -68,19 +70,19 @@ public final class Query {
       QueryBudget budget) {
     var query = new Query(budget);
     if (times.isInstant()) {
-      query.addSlice(text, times, Grid.instant(times.startMillis()), lookbackMillis, pushDown);
+      query.addSlice(
+          text, times, null, Grid.instant(times.startMillis()), lookbackMillis, pushDown);
       return query;
     }
-    List<Grid> runs = times.runs();
+    List<QueryTimes.Run> runs = times.runs(text);
     if ((long) runs.size() * text.length() > PLANNED_TEXT_MAX) {
       throw QueryException.badRequest(
           "the step changes its length too often for a query this long: use a shorter range");
     }
-    int stepsEach = Math.ceilDiv(runs.stream().mapToInt(Grid::count).sum(), slices);
-    for (Grid run : runs) {
-      var even = new QueryTimes(times.startMillis(), times.endMillis(), run.stepMillis());
-      for (Grid steps : run.slices(stepsEach)) {
-        query.addSlice(text, even, steps, lookbackMillis, pushDown);
+    int stepsEach = Math.ceilDiv(runs.stream().mapToInt(run -> run.steps().count()).sum(), slices);
+    for (QueryTimes.Run run : runs) {
+      for (Grid steps : run.steps().slices(stepsEach)) {
+        query.addSlice(text, times.of(run), run.place(), steps, lookbackMillis, pushDown);
       }
     }
     return query;
@@ -91,11 +93,16 @@ public final class Query {
   }
 
   private void addSlice(
-      String text, QueryTimes times, Grid steps, long lookback, PushDown pushDown) {
+      String text,
+      QueryTimes times,
+      CalendarStep.@Nullable Place place,
+      Grid steps,
+      long lookback,
+      PushDown pushDown) {
     budget.reserve(
         SLICE_BYTES + (long) BYTES_PER_CHARACTER * Math.min(text.length(), Parser.LENGTH_MAX));
     var planner = new Planner(times, lookback, pushDown, fragments, budget, notes);
-    Expr expr = Parser.parse(text, times);
+    Expr expr = Parser.parse(text, times, place);
     Function<Run, Result> slice =
         times.isInstant() ? instant(planner, expr, steps) : range(planner, expr, steps);
     sliceOfFragment.addAll(
@@ -105,6 +112,10 @@ public final class Query {
 
   public List<Fragment> fragments() {
     return fragments;
+  }
+
+  public int sliceCount() {
+    return slices.size();
   }
 
   public int sliceOf(int fragment) {

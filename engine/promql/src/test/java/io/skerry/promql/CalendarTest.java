@@ -14,8 +14,10 @@ import java.time.ZoneId;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CalendarTest {
@@ -68,6 +70,38 @@ class CalendarTest {
             millis("2026-02-28T00:00+01:00"),
             millis("2026-03-31T00:00+02:00"));
     assertThat(hours.values()).containsExactly(31 * 24, 28 * 24, 31 * 24 - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "[step()] offset step()             | 744 744 672 743",
+        "[step()] offset -step()            | 672 743 720 744",
+        "[step()] offset (12 * step())      | 744 672 743 720",
+        "[2 * step()]                       | 1488 1416 1415 1463",
+        "[step() * 2] offset step()         | 1464 1488 1416 1415",
+        "[step() / 2] offset step()         | 372 372 336 372",
+        "[step():1h] offset step()          | 744 744 672 743",
+        "[step()] offset 1h                 | 744 672 743 720",
+        "[step()] offset (step() - 1d)      | 744 672 743 720",
+        "[min_of(step(), 30d)]              | 720 672 720 720"
+      })
+  void multiplesOfAStepCountMonths(String range, String hours) {
+    ZoneId zone = ZoneId.of("Europe/Berlin");
+    long end = midnight("2026-07-01", zone);
+    for (long time = midnight("2024-12-01", zone); time < end; time += 3_600_000) {
+      store.add(Labels.of("__name__", "hourly"), time, 1);
+    }
+    Result.Series counts =
+        answer(
+            "count_over_time(hourly" + range + ")",
+            midnight("2026-02-01", zone),
+            midnight("2026-05-01", zone),
+            Period.ofMonths(1),
+            zone);
+    assertThat(counts.values())
+        .containsExactly(Stream.of(hours.split(" ")).mapToDouble(Double::parseDouble).toArray());
   }
 
   private Result.Series answer(String text, long start, long end, Period period, ZoneId zone) {

@@ -16,7 +16,6 @@ import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.series.Labels;
 import io.skerry.series.MemorySnapshot;
 import io.skerry.series.Points;
-import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -93,10 +92,7 @@ final class TestStore {
     var combined = new FragmentRunner(pipelines, budget);
     for (int shard = 0; shard < shards.size(); shard++) {
       for (int fragment = 0; fragment < fragments.size(); fragment++) {
-        SeriesCursor cursor = shards.get(shard).open(fragments.get(fragment).selection(), budget);
-        while (cursor.next()) {
-          runner.accept(fragment, cursor, sink);
-        }
+        runner.scan(fragment, shards.get(shard), fragments.get(fragment).selection(), sink);
       }
       runner.endRegion(sink);
       if (shard % 3 > 0) {

@@ -86,7 +86,7 @@ final class Evaluation implements AutoCloseable {
       if (times.isInstant()) {
         return inPieces(query.passedThrough().orElseThrow(() -> failure));
       }
-      return query.passedThrough().isPresent() && times.runs().size() == 1
+      return query.passedThrough().isPresent() && query.sliceCount() == 1
           ? asItComes(query.passedThrough().getAsInt())
           : inSlices();
     }

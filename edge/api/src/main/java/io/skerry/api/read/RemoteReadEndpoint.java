@@ -121,8 +121,7 @@ final class RemoteReadEndpoint {
             end,
             rangeMillis,
             Scalars.UNUSED,
-            Scalars.UNUSED,
-            0);
+            Scalars.UNUSED);
     var selection =
         new Selection(
             Parser.parseFilter(selector),

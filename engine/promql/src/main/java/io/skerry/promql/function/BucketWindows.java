@@ -80,15 +80,23 @@ public final class BucketWindows {
       double[] out,
       Window tally,
       ScanGuard guard) {
-    window.rangeMillis = call.rangeMillis();
-    window.anchored = call.anchorMillis() > 0;
+    call.prepare(window);
     int from = 0;
     int to = 0;
     for (int step = 0; step < out.length && from < buckets.size(); step++) {
       long end = call.ends().at(step);
       long lastIncluded = Grid.lastNano(end);
       long lastExcluded = Grid.lastNano(end - call.rangeMillis());
-      long beforeAnchor = Grid.lastNano(end - call.rangeMillis() - call.anchorMillis());
+      long beforeAnchor = call.beforeAnchorNanos(end);
+      if (window.anchored) {
+        // Only the last raw point and the last bucket before the window can hold its anchor.
+        int rawAnchor = firstAfter(raw, lastExcluded) - 1;
+        beforeAnchor =
+            Math.max(beforeAnchor, rawAnchor < 0 ? Long.MIN_VALUE : raw.nanos[rawAnchor] - 1);
+        while (from + 1 < buckets.size() && buckets.get(from + 1).firstNanos() <= lastExcluded) {
+          from++;
+        }
+      }
       while (to < buckets.size() && buckets.get(to).firstNanos() <= lastIncluded) {
         to++;
       }
@@ -99,11 +107,16 @@ public final class BucketWindows {
         continue;
       }
       size = 0;
-      if (call.anchorMillis() > 0) {
+      if (window.anchored) {
         gather(call.function(), raw, buckets.subList(from, to), beforeAnchor, lastExcluded);
         keepLast();
       }
       gather(call.function(), raw, buckets.subList(from, to), lastExcluded, lastIncluded);
+      for (int at = from; window.doubtsFalls && at < to; at++) {
+        if (buckets.get(at).lastNanos() > lastExcluded) {
+          DoubtfulFall.check(buckets.get(at));
+        }
+      }
       out[step] = points == 0 ? Row.ABSENT : apply(call, step);
       tally.work += size;
       if (size > LARGE_WINDOW) {
@@ -142,8 +155,7 @@ public final class BucketWindows {
       long lastIncluded) {
     points = 0;
     unseenRise = 0;
-    int found = Arrays.binarySearch(raw.nanos, 0, raw.size, lastExcluded);
-    int next = found >= 0 ? found + 1 : ~found;
+    int next = firstAfter(raw, lastExcluded);
     for (int at = 0; at < buckets.size(); at++) {
       Bucket bucket = buckets.get(at);
       next = addRaw(raw, next, Math.min(bucket.firstNanos(), lastIncluded));
@@ -155,6 +167,11 @@ public final class BucketWindows {
       }
     }
     addRaw(raw, next, lastIncluded);
+  }
+
+  private static int firstAfter(Samples raw, long nanos) {
+    int found = Arrays.binarySearch(raw.nanos, 0, raw.size, nanos);
+    return found >= 0 ? found + 1 : ~found;
   }
 
   private int addRaw(Samples raw, int from, long throughNanos) {

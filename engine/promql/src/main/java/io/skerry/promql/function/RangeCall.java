@@ -3,8 +3,10 @@ package io.skerry.promql.function;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Row;
 import io.skerry.promql.model.Scalars;
+import io.skerry.series.Bucket;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
@@ -15,6 +17,8 @@ import java.util.function.UnaryOperator;
  * @param ends where each step's window ends, after {@code offset} and {@code @}
  * @param anchorMillis for an {@code anchored} range, how far before it its first point may be. Else
  *     0
+ * @param anchorsAnywhere whether that point may be of any age, so that {@code anchorMillis} is only
+ *     how far a scan looks at first
  */
 public record RangeCall(
     RangeFunction function,
@@ -23,9 +27,24 @@ public record RangeCall(
     long rangeMillis,
     Scalars first,
     Scalars second,
-    long anchorMillis) {
+    long anchorMillis,
+    boolean anchorsAnywhere) {
+  /** The shortest local day. An anchored range of this length or more is taken for a bill. */
+  public static final long DAY_MILLIS_MIN = 23 * 3_600_000;
+
   /** How many of the steps before a series begins cost as much as a point. */
   private static final int EMPTY_STEPS_PER_POINT = 4;
+
+  /** A call that is not anchored. */
+  public RangeCall(
+      RangeFunction function,
+      Grid times,
+      Grid ends,
+      long rangeMillis,
+      Scalars first,
+      Scalars second) {
+    this(function, times, ends, rangeMillis, first, second, 0, false);
+  }
 
   /** The same function at other steps, for which its scalars are changed too. */
   public RangeCall at(Grid newTimes, Grid newEnds, UnaryOperator<Scalars> change) {
@@ -36,11 +55,40 @@ public record RangeCall(
         rangeMillis,
         change.apply(first),
         change.apply(second),
-        anchorMillis);
+        anchorMillis,
+        anchorsAnywhere);
   }
 
+  /** Where a scan begins. */
   public long minNanos() {
     return Grid.firstNano(ends.startMillis() - rangeMillis - anchorMillis + 1);
+  }
+
+  /** No point before this bears on a result. */
+  public long earliestNanos() {
+    return anchorsAnywhere ? Long.MIN_VALUE : minNanos();
+  }
+
+  /** Whether a series has a point before the first window, and so before every other. */
+  public boolean isAnchoredIn(Samples samples, List<Bucket> buckets) {
+    long nanos = Grid.lastNano(ends.startMillis() - rangeMillis);
+    return (samples.size > 0 && samples.nanos[0] <= nanos)
+        || (!buckets.isEmpty() && buckets.getFirst().firstNanos() <= nanos);
+  }
+
+  /** The last time that is too early for the anchor of a window with this end. */
+  long beforeAnchorNanos(long endMillis) {
+    return anchorsAnywhere ? Long.MIN_VALUE : Grid.lastNano(endMillis - rangeMillis - anchorMillis);
+  }
+
+  /** Tells a window what is the same at every step. */
+  void prepare(Window window) {
+    window.rangeMillis = rangeMillis;
+    window.anchored = anchorMillis > 0;
+    window.doubtsFalls =
+        anchorsAnywhere
+            && rangeMillis >= DAY_MILLIS_MIN
+            && (function == RangeFunction.INCREASE || function == RangeFunction.RATE);
   }
 
   public long maxNanos() {
@@ -71,8 +119,7 @@ public record RangeCall(
     int size = samples.size;
     window.nanos = nanos;
     window.values = samples.values;
-    window.rangeMillis = rangeMillis;
-    window.anchored = anchorMillis > 0;
+    prepare(window);
     int step = size == 0 ? out.length : stepsEndingBefore(nanos[0], out.length);
     Arrays.fill(out, 0, step, Row.ABSENT);
     window.work += step / EMPTY_STEPS_PER_POINT;
@@ -101,10 +148,9 @@ public record RangeCall(
       window.to = block.tos[index];
       describe(step, window);
       boolean hasAnchor =
-          anchorMillis > 0
+          window.anchored
               && from > 0
-              && window.nanos[from - 1]
-                  > Grid.lastNano(window.endMillis - rangeMillis - anchorMillis);
+              && window.nanos[from - 1] > beforeAnchorNanos(window.endMillis);
       window.from = hasAnchor ? from - 1 : from;
       out[step] = from == window.to ? Row.ABSENT : function.apply(window);
     }

@@ -17,6 +17,9 @@ final class Trends {
     double change = window.last() - window.first();
     for (int i = window.from + 1; counter && i < window.to; i++) {
       if (values[i] < values[i - 1]) {
+        if (window.doubtsFalls) {
+          DoubtfulFall.check(values[i - 1], values[i], window.nanos[i]);
+        }
         change += values[i - 1];
       }
     }

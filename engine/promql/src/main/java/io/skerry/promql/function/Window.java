@@ -17,6 +17,9 @@ public final class Window {
   /** Whether the series is taken to be level between the window's edges and its points. */
   boolean anchored;
 
+  /** Whether a {@link DoubtfulFall} is refused. */
+  boolean doubtsFalls;
+
   long evaluationMillis;
   double firstArgument;
   double secondArgument;

@@ -15,7 +15,7 @@ public record StepRange(int from, int to) {
     int steps = call.times().count();
     int from = first(0, steps, step -> only(step).of(call).maxNanos() >= minNanos);
     return new StepRange(
-        from, first(from, steps, step -> only(step).of(call).minNanos() > maxNanos));
+        from, first(from, steps, step -> only(step).of(call).earliestNanos() > maxNanos));
   }
 
   public static StepRange only(int step) {

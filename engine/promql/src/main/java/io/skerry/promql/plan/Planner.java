@@ -144,8 +144,7 @@ public final class Planner {
             selector.shift().apply(times),
             lookbackMillis,
             Scalars.UNUSED,
-            Scalars.UNUSED,
-            0);
+            Scalars.UNUSED);
     return new VectorPlan.Pushed(new Fragment(selector.matchers(), Pipeline.of(source)));
   }
 

@@ -1,5 +1,6 @@
 package io.skerry.promql.plan;
 
+import io.skerry.promql.function.RangeCall;
 import java.util.List;
 
 /**
@@ -9,13 +10,20 @@ import java.util.List;
  * @param partitionBy labels such that series which agree in all of them, and have any, are scanned
  *     together. Empty if there are none
  * @param replicaLabel the label whose matchers select an HA pair's copies, or an empty text
+ * @param anchorsAnywhere whether they all know {@link RangeCall#anchorsAnywhere}
  */
-public record PushDown(boolean enabled, List<String> partitionBy, String replicaLabel) {
+public record PushDown(
+    boolean enabled, List<String> partitionBy, String replicaLabel, boolean anchorsAnywhere) {
 
   public static final PushDown NONE = new PushDown(false, List.of(), "");
   public static final PushDown UNPARTITIONED = new PushDown(true, List.of(), "");
 
+  /** For storage nodes that are all of this release. */
+  public PushDown(boolean enabled, List<String> partitionBy, String replicaLabel) {
+    this(enabled, partitionBy, replicaLabel, true);
+  }
+
   public PushDown disabled() {
-    return new PushDown(false, List.of(), replicaLabel);
+    return new PushDown(false, List.of(), replicaLabel, anchorsAnywhere);
   }
 }

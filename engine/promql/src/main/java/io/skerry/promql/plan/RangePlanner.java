@@ -28,6 +28,13 @@ final class RangePlanner {
   private static final List<String> ANCHORED_FUNCTIONS =
       List.of("changes", "delta", "increase", "rate", "resets");
 
+  /**
+   * What a scan first reads before a range: a share of it, but enough for a meter's two reports.
+   */
+  private static final int FIRST_REACH_DIVISOR = 16;
+
+  private static final long FIRST_REACH_MIN_MILLIS = 1_800_000;
+
   private final Planner planner;
 
   RangePlanner(Planner planner) {
@@ -49,19 +56,23 @@ final class RangePlanner {
           (a, b) ->
               new Stage.OverSubquery(
                   inner,
-                  new RangeCall(function, times, ends, subquery.rangeMillis(), a, b, 0),
+                  new RangeCall(function, times, ends, subquery.rangeMillis(), a, b),
                   joinsMetrics));
     }
     if (!(range instanceof Expr.RangeSelector selector)) {
       throw ValueType.RANGE_VECTOR.mismatch(range);
     }
     Grid ends = selector.selector().shift().apply(times);
-    long anchorMillis = selector.anchored() ? anchorMillis(function) : 0;
     BiFunction<Scalars, Scalars, RangeCall> bind =
-        (a, b) -> new RangeCall(function, times, ends, selector.rangeMillis(), a, b, anchorMillis);
+        selector.anchored()
+            ? (_, _) -> anchored(function, times, ends, selector.rangeMillis())
+            : (a, b) -> new RangeCall(function, times, ends, selector.rangeMillis(), a, b);
     if (planner.takeForSending(first, second)) {
       var pipeline = Pipeline.of(bind.apply(first.requireKnown(), second.requireKnown()));
       return new VectorPlan.Pushed(new Fragment(selector.selector().matchers(), pipeline));
+    }
+    if (selector.anchored()) {
+      throw notAnchored(nameOf(function));
     }
     int output = fetchPoints(selector, times);
     return new VectorPlan.Local(
@@ -83,13 +94,29 @@ final class RangePlanner {
         });
   }
 
-  private long anchorMillis(RangeFunction function) {
-    String name = function.name().toLowerCase(Locale.ROOT);
-    if (!ANCHORED_FUNCTIONS.contains(name)) {
-      throw notAnchored(name);
+  /**
+   * Amounts must add up over any gap, and so must all that is asked of a day or more. The rest
+   * keeps Prometheus' lookback, which spares short rates a search of history for each new series.
+   */
+  private RangeCall anchored(RangeFunction function, Grid times, Grid ends, long rangeMillis) {
+    if (!ANCHORED_FUNCTIONS.contains(nameOf(function))) {
+      throw notAnchored(nameOf(function));
     }
+    boolean anywhere =
+        planner.pushDown().anchorsAnywhere()
+            && (function == RangeFunction.INCREASE
+                || function == RangeFunction.DELTA
+                || rangeMillis >= RangeCall.DAY_MILLIS_MIN);
+    long anchorMillis =
+        anywhere
+            ? Math.max(rangeMillis / FIRST_REACH_DIVISOR, FIRST_REACH_MIN_MILLIS)
+            : planner.lookbackMillis();
+    return new RangeCall(
+        function, times, ends, rangeMillis, Scalars.UNUSED, Scalars.UNUSED, anchorMillis, anywhere);
+  }
 
-    return planner.lookbackMillis();
+  private static String nameOf(RangeFunction function) {
+    return function.name().toLowerCase(Locale.ROOT);
   }
 
   private static QueryException notAnchored(String use) {
@@ -129,8 +156,7 @@ final class RangePlanner {
             ends,
             range.rangeMillis(),
             Scalars.UNUSED,
-            Scalars.UNUSED,
-            0);
+            Scalars.UNUSED);
     return planner.fetch(
         new Fragment(
             range.selector().matchers(), Pipeline.of(source).yielding(new Pipeline.RawPoints())));
@@ -138,7 +164,13 @@ final class RangePlanner {
 
   private VectorPlan innerPlan(Expr.Subquery subquery, Grid inner) {
     if (inner.count() > 0) {
-      return planner.inWholeSeries(planner.vector(subquery.inner(), inner));
+      VectorPlan plan = planner.vector(subquery.inner(), inner);
+      // A series that is read again for its anchor comes apart from the other metrics of its key.
+      return plan instanceof VectorPlan.Pushed(Fragment fragment)
+              && fragment.namesMayCollide()
+              && fragment.pipeline().source().anchorsAnywhere()
+          ? new VectorPlan.Local(planner.rows(plan))
+          : planner.inWholeSeries(plan);
     }
     planner.checkOnly(subquery.inner());
     return new VectorPlan.Local(_ -> new ArrayList<>());

@@ -8,31 +8,49 @@ import java.time.Period;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A step of whole days or months in a time zone, whose length therefore varies. */
 public record CalendarStep(Period period, ZoneId zone) {
+  /** One of a calendar's steps. */
+  @FunctionalInterface
+  public interface Place {
+    /** The time since the step that is so many earlier. It is negative for a later one. */
+    long millisBack(int steps);
+  }
+
   /**
    * The steps from a start up to an end, as runs of steps that are equally long. A step's length is
    * the time since the one before, and the first has one too.
+   *
+   * @param distances a run's steps are also equally far from those that are so many earlier
    */
-  List<Grid> runs(long startMillis, long endMillis) {
+  List<QueryTimes.Run> runs(long startMillis, long endMillis, Set<Integer> distances) {
     if (Math.max(Math.abs(startMillis), Math.abs(endMillis)) > Grid.STORABLE_MILLIS_MAX) {
       throw QueryException.badRequest("calendar steps must lie within the years 1678 to 2261");
     }
     ZonedDateTime start = Instant.ofEpochMilli(startMillis).atZone(zone);
-    List<Grid> runs = new ArrayList<>();
-    long previous = at(start, -1);
+    List<QueryTimes.Run> runs = new ArrayList<>();
+    long[] former = {};
     for (int index = 0; at(start, index) <= endMillis; index++) {
       QueryTimes.checkSteps(index);
-      long time = at(start, index);
-      long length = time - previous;
-      previous = time;
-      if (!runs.isEmpty() && runs.getLast().stepMillis() == length) {
-        Grid run = runs.removeLast();
-        runs.add(new Grid(run.startMillis(), length, run.count() + 1));
-      } else if (length > 0) { // A country that crosses the date line leaves out a day.
-        runs.add(new Grid(time, length, 1));
+      int step = index;
+      long time = at(start, step);
+      Place place = back -> time - at(start, step - back);
+      long[] lengths =
+          IntStream.concat(IntStream.of(1), distances.stream().mapToInt(each -> each))
+              .mapToLong(place::millisBack)
+              .toArray();
+      if (Arrays.equals(lengths, former)) {
+        QueryTimes.Run run = runs.removeLast();
+        var longer = new Grid(run.steps().startMillis(), lengths[0], run.steps().count() + 1);
+        runs.add(new QueryTimes.Run(longer, run.place()));
+      } else if (lengths[0] > 0) { // A country that crosses the date line leaves out a day.
+        runs.add(new QueryTimes.Run(new Grid(time, lengths[0], 1), place));
+        former = lengths;
       }
     }
     return runs;

@@ -24,6 +24,9 @@ final class Lexer {
 
   record Token(Kind kind, String text, double number, int start) {}
 
+  /** A place to come back to. */
+  record Mark(int position, boolean inBrackets, Token current) {}
+
   private static final int DEPTH_MAX = 100;
   private static final List<String> PAIRS = List.of("==", "!=", "<=", ">=", "=~", "!~");
 
@@ -40,6 +43,16 @@ final class Lexer {
     this.source = source;
     current = new Token(Kind.END, "", 0, 0);
     next();
+  }
+
+  Mark mark() {
+    return new Mark(position, inBrackets, current);
+  }
+
+  void reset(Mark mark) {
+    position = mark.position;
+    inBrackets = mark.inBrackets;
+    current = mark.current;
   }
 
   Token peek() {

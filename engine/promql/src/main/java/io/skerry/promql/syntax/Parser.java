@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A precedence-climbing parser. It checks the grammar; the planner checks the types. */
 public final class Parser {
@@ -44,11 +45,15 @@ public final class Parser {
   private int tallest;
 
   private Parser(String text, QueryTimes times) {
+    this(text, times, null);
+  }
+
+  private Parser(String text, QueryTimes times, CalendarStep.@Nullable Place place) {
     if (text.length() > LENGTH_MAX) {
       throw QueryException.badRequest("the query is longer than " + LENGTH_MAX + " characters");
     }
     lexer = new Lexer(text);
-    timeParser = new TimeParser(lexer, times);
+    timeParser = new TimeParser(lexer, times, place);
   }
 
   /**
@@ -57,7 +62,12 @@ public final class Parser {
    * @throws QueryException if the text is not PromQL
    */
   public static Expr parse(String text, QueryTimes times) {
-    var parser = new Parser(text, times);
+    return parse(text, times, null);
+  }
+
+  /** The same, at a place in a calendar whose step is as long as that of the times. */
+  public static Expr parse(String text, QueryTimes times, CalendarStep.@Nullable Place place) {
+    var parser = new Parser(text, times, place);
     Expr expr = parser.expression(0);
     parser.expectEnd("an operator");
     return expr;
@@ -190,10 +200,10 @@ public final class Parser {
     boolean parenthesized = lexer.at("(");
     Expr expr = primary();
     if (!parenthesized && expr instanceof Expr.Selector selector) {
-      Expr.Shift shift = shift();
+      Expr.Shift shift = modifiers().shift;
       expr = new Expr.Selector(selector.matchers(), shift);
       if (lexer.accept("[")) {
-        long range = timeParser.positiveMillis();
+        TimeParser.Range range = timeParser.range();
         if (lexer.at(":")) {
           return subquery(expr, range);
         }
@@ -202,40 +212,48 @@ public final class Parser {
         }
         lexer.expect("]");
         boolean anchored = lexer.accept("anchored");
-        var shifted = new Expr.Selector(selector.matchers(), shift());
-        return new Expr.RangeSelector(shifted, range, anchored || lexer.accept("anchored"));
+        Modifiers modifiers = modifiers();
+        return new Expr.RangeSelector(
+            new Expr.Selector(selector.matchers(), modifiers.shift),
+            timeParser.rangeMillis(range, modifiers.offset),
+            anchored || lexer.accept("anchored"));
       }
     } else if (lexer.accept("[")) {
-      return subquery(expr, timeParser.positiveMillis());
+      return subquery(expr, timeParser.range());
     } else if (lexer.at("offset") || lexer.at("@")) {
       throw lexer.error("offset and @ modifiers must follow a selector or a subquery");
     }
     return expr;
   }
 
-  private Expr subquery(Expr inner, long rangeMillis) {
+  private Expr subquery(Expr inner, TimeParser.Range range) {
     if (!lexer.accept(":")) {
       throw lexer.error("ranges only allowed for vector selectors; a subquery is [range:step]");
     }
     long step = lexer.at("]") ? 0 : timeParser.positiveMillis();
     lexer.expect("]");
-    return new Expr.Subquery(inner, rangeMillis, step, shift());
+    Modifiers modifiers = modifiers();
+    return new Expr.Subquery(
+        inner, timeParser.rangeMillis(range, modifiers.offset), step, modifiers.shift);
   }
 
-  private Expr.Shift shift() {
-    Long offset = null;
+  private record Modifiers(Expr.Shift shift, TimeParser.Offset offset) {}
+
+  private Modifiers modifiers() {
+    TimeParser.Offset offset = null;
     Long at = null;
     String atFunction = null;
     while (true) {
       if (offset == null && lexer.accept("offset")) {
-        offset = timeParser.offsetMillis();
+        offset = timeParser.offset();
       } else if (at == null && lexer.accept("@")) {
         atFunction = lexer.at("start") ? "start" : lexer.at("end") ? "end" : null;
         at = timeParser.atMillis();
       } else if (lexer.at("smoothed")) {
         throw lexer.error("experimental modifier " + lexer.peek().text() + " is not supported");
       } else {
-        return new Expr.Shift(offset == null ? 0 : offset, at, atFunction);
+        TimeParser.Offset given = offset == null ? TimeParser.Offset.NONE : offset;
+        return new Modifiers(new Expr.Shift(given.millis(), at, atFunction), given);
       }
     }
   }

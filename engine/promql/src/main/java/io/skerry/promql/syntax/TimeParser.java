@@ -4,16 +4,42 @@ import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.Operator;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Parses and evaluates what stands in brackets and after {@code offset} and {@code @}. */
+/**
+ * Parses and evaluates what stands in brackets and after {@code offset} and {@code @}.
+ *
+ * <p>A calendar's steps differ in length, so there a range or an offset that is a whole multiple of
+ * {@code step()} counts steps. From 1 March, {@code [step()] offset step()} is January's 31 days,
+ * and not the 28 days that end on 1 February.
+ */
 final class TimeParser {
+  /** Two lengths of a step by which a multiple is known. Products with them are exact. */
+  private static final double SHORT_SECONDS = 0x1p-10;
+
+  private static final double LONG_SECONDS = 0x1p30;
+
+  /** A range as it was written, whose length may depend on the offset that follows it. */
+  record Range(Lexer.Mark mark, long millis, boolean followsCalendar) {}
+
+  /** An offset, and how many of a calendar's steps that is, or else 0. */
+  record Offset(long millis, int steps) {
+    static final Offset NONE = new Offset(0, 0);
+  }
+
   private final Lexer lexer;
   private final QueryTimes times;
+  private final CalendarStep.@Nullable Place place;
   private boolean durationUsesTimes;
+  private double stepSeconds;
+  private int stepsRead;
 
-  TimeParser(Lexer lexer, QueryTimes times) {
+  TimeParser(Lexer lexer, QueryTimes times, CalendarStep.@Nullable Place place) {
     this.lexer = lexer;
     this.times = times;
+    this.place = place;
+    stepSeconds = times.stepMillis() / 1e3;
   }
 
   /** Whether a duration so far had {@code step()} or {@code range()} in it. */
@@ -21,19 +47,67 @@ final class TimeParser {
     return durationUsesTimes;
   }
 
-  /** A range or a step. */
+  /** A subquery's step. */
   long positiveMillis() {
-    long millis = toMillis(expression(0));
+    return positive(toMillis(expression(0)));
+  }
+
+  private long positive(long millis) {
     if (millis <= 0) {
       throw lexer.error("duration must be greater than 0");
     }
     return millis;
   }
 
+  Range range() {
+    Lexer.Mark mark = lexer.mark();
+    int stepsBefore = stepsRead;
+    long millis = positiveMillis();
+    return new Range(mark, millis, place != null && stepsRead > stepsBefore);
+  }
+
+  /** The length of a range that ends at an offset. */
+  long rangeMillis(Range range, Offset offset) {
+    if (place == null || !range.followsCalendar) {
+      return range.millis;
+    }
+    DoubleSupplier written = () -> expression(0);
+    int steps = stepsIn(range.mark, written);
+    long millis =
+        place.millisBack(offset.steps + Math.max(1, steps)) - place.millisBack(offset.steps);
+    return positive(steps > 0 ? millis : toMillis(again(range.mark, written, millis / 1e3)));
+  }
+
   /** Arithmetic needs parentheses here: {@code offset 1 + 2} adds 2 to the series. */
-  long offsetMillis() {
-    double sign = sign();
-    return toMillis(sign * primary());
+  Offset offset() {
+    Lexer.Mark mark = lexer.mark();
+    int stepsBefore = stepsRead;
+    DoubleSupplier written = () -> sign() * primary();
+    long millis = toMillis(written.getAsDouble());
+    if (place == null || stepsRead == stepsBefore) {
+      return new Offset(millis, 0);
+    }
+    int steps = stepsIn(mark, written);
+    return new Offset(steps == 0 ? millis : place.millisBack(steps), steps);
+  }
+
+  /** How many times {@code step()} a duration is, if that is a whole number. Else 0. */
+  private int stepsIn(Lexer.Mark mark, DoubleSupplier written) {
+    double factor = again(mark, written, SHORT_SECONDS) / SHORT_SECONDS;
+    return factor == (int) factor && again(mark, written, LONG_SECONDS) == factor * LONG_SECONDS
+        ? (int) factor
+        : 0;
+  }
+
+  /** Evaluates a duration that has been passed once more, for a step of another length. */
+  private double again(Lexer.Mark mark, DoubleSupplier written, double otherStepSeconds) {
+    Lexer.Mark now = lexer.mark();
+    lexer.reset(mark);
+    stepSeconds = otherStepSeconds;
+    double seconds = written.getAsDouble();
+    stepSeconds = times.stepMillis() / 1e3;
+    lexer.reset(now);
+    return seconds;
   }
 
   long atMillis() {
@@ -106,10 +180,11 @@ final class TimeParser {
       return value;
     }
     if (lexer.at("step") || lexer.at("range")) {
-      long millis = lexer.at("step") ? times.stepMillis() : times.endMillis() - times.startMillis();
+      boolean isStep = lexer.at("step");
       callWithoutArguments();
       durationUsesTimes = true;
-      return millis / 1e3;
+      stepsRead += isStep ? 1 : 0;
+      return isStep ? stepSeconds : (times.endMillis() - times.startMillis()) / 1e3;
     }
     boolean smaller = lexer.at("min_of");
     if (!smaller && !lexer.at("max_of")) {

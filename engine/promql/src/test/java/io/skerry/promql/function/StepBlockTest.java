@@ -44,7 +44,7 @@ final class StepBlockTest {
       long range =
           random.nextBoolean() ? ends.stepMillis() : random.nextInt(1 << random.nextInt(12));
       RangeFunction function = RangeFunction.values()[round % RangeFunction.values().length];
-      var call = new RangeCall(function, ends, ends, Math.max(1, range), half, half, 0);
+      var call = new RangeCall(function, ends, ends, Math.max(1, range), half, half);
       double[] out = new double[ends.count()];
 
       call.evaluate(samples, new Window(), out, ScanGuard.NONE);

@@ -3,6 +3,7 @@ package io.skerry.query.node;
 import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.promql.pipeline.Rereading;
 import io.skerry.query.cache.CachedTask;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -65,6 +66,11 @@ final class CachingCollector implements Collector {
   public void accept(int filter, SeriesCursor series) {
     points += SERIES_POINTS + series.pointCount() + series.buckets().size();
     current().missing.accept(filter, series);
+  }
+
+  @Override
+  public @Nullable Rereading endScan(int filter, Selection selection) {
+    return current().missing.endScan(filter, selection);
   }
 
   @Override

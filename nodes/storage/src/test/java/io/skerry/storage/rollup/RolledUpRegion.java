@@ -305,19 +305,18 @@ final class RolledUpRegion {
     var task = ReadTask.Evaluate.of(query.fragments());
     var runner = new FragmentRunner(task.pipelines(), budget);
     Map<String, NavigableMap<Long, Double>> all = new TreeMap<>();
-    for (SeriesCursor series = view().open(task.selections().getFirst(), budget); series.next(); ) {
-      runner.accept(
-          0,
-          series,
-          (_, partial) -> {
-            for (int at = 0; at < partial.values().length; at++) {
-              if (Row.present(partial.values()[at])) {
-                all.computeIfAbsent(partial.labels().get("meter"), _ -> new TreeMap<>())
-                    .put(start + at * step, partial.values()[at]);
-              }
+    runner.scan(
+        0,
+        view(),
+        task.selections().getFirst(),
+        (_, partial) -> {
+          for (int at = 0; at < partial.values().length; at++) {
+            if (Row.present(partial.values()[at])) {
+              all.computeIfAbsent(partial.labels().get("meter"), _ -> new TreeMap<>())
+                  .put(start + at * step, partial.values()[at]);
             }
-          });
-    }
+          }
+        });
     return all;
   }
 }

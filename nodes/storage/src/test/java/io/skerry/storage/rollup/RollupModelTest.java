@@ -278,7 +278,7 @@ final class RollupModelTest {
       case "first_over_time" -> window.firstEntry().getValue();
       case "latest", "last_over_time" -> window.lastEntry().getValue();
       case "anchored" -> {
-        Optional.ofNullable(numbers(points, after - RolledUpRegion.LOOKBACK, after).lastEntry())
+        Optional.ofNullable(numbers(points, Long.MIN_VALUE, after).lastEntry())
             .ifPresent(anchor -> window.put(anchor.getKey(), anchor.getValue()));
         yield change(window, true);
       }

@@ -104,8 +104,12 @@ public final class SimCluster {
 
   /** For the storage nodes that start from now on, the first day never ends. */
   void settleNothing() {
-    storageSettings =
-        storageSettings.withLsm(LsmSettings.tiny().withDay(Duration.ofDays(70 * 365)));
+    setDay(Duration.ofDays(70 * 365));
+  }
+
+  /** Takes effect on the storage nodes that start from now on. */
+  void setDay(Duration length) {
+    storageSettings = storageSettings.withLsm(LsmSettings.tiny().withDay(length));
   }
 
   /** Takes effect on the storage nodes that start from now on. */

@@ -1,0 +1,118 @@
+package io.skerry.sim.cluster;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.gateway.WriteResult;
+import io.skerry.log.store.LogSettings;
+import io.skerry.promql.Query;
+import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
+import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.plan.PushDown;
+import io.skerry.promql.plan.Result;
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.query.fanout.ReadListener;
+import io.skerry.query.fanout.ReadRequest;
+import io.skerry.query.protocol.Chunks;
+import io.skerry.query.protocol.ReadTask;
+import io.skerry.query.protocol.ReplicaFilters;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.RoutedRows;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A calm simulated cluster that is partitioned by site, joins HA pairs, and answers PromQL. */
+final class PairedCluster {
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+  static final PushDown BY_SITE = new PushDown(true, List.of("site"), "replica");
+
+  final SimCluster cluster;
+  final SimWorld world;
+  final Operator operator;
+
+  PairedCluster(long seed, int splitDepth, Consumer<SimCluster> beforeStart) {
+    var spec = new ClusterSpec("test", 2, List.of("site"), List.of(List.of("l1", "l2", "l3")));
+    var shape = new Shape(3, 2, 1, 1, 2, 1, 0, 4 << 20, splitDepth);
+    cluster = new SimCluster(seed, shape, LogSettings.defaults(), spec);
+    world = cluster.world();
+    beforeStart.accept(cluster);
+    world.hosts().forEach(cluster::start);
+    cluster.awaitReady(PATIENCE);
+    operator = new Operator(cluster);
+    change(
+        new AdminRequest.Configure(
+            ReplicaMarks.LABEL.name(), ReplicaMarks.LABEL.codec().encode("replica")));
+  }
+
+  void change(AdminRequest request) {
+    operator.await(request, PATIENCE, reply -> !(reply instanceof AdminReply.Failed));
+  }
+
+  void write(BatchBuilder batch) {
+    SimCluster.Gateway gateway = cluster.anyGateway().orElseThrow();
+    RoutedRows rows = RoutedRows.of(batch.build(), gateway.node().partitioner(), "replica");
+    List<WriteResult> results = new ArrayList<>();
+    gateway.host().post(() -> gateway.node().write(rows, results::add));
+    world.await("a write", PATIENCE, () -> results.contains(new WriteResult.Stored()));
+  }
+
+  /** A range query's series, or its {@link QueryException}. */
+  List<Result.Series> ask(String text, QueryTimes times, PushDown pushDown, boolean cached) {
+    QueryBudget budget = new QueryMemory(1 << 30).newBudget();
+    Query query = Query.plan(text, times, 100_000, pushDown, budget);
+    ReadTask task =
+        new ReplicaFilters("replica").translate(ReadTask.Evaluate.of(query.fragments()));
+    ReadRequest request = ReadRequest.of(task, world.cluster(), false);
+    var answer = new Answer();
+    SimCluster.Gateway gateway = cluster.anyGateway().orElseThrow();
+    gateway
+        .host()
+        .post(
+            () ->
+                gateway.reader().start(cached ? request : request.withoutCache(), budget, answer));
+    world.await("an answer", PATIENCE, () -> answer.complete || answer.failure != null);
+    if (answer.failure != null) {
+      throw answer.failure;
+    }
+    var outputs = Chunks.readPartials(answer.chunks, query.fragments().size(), budget);
+    return ((Result.Matrix) query.finish(outputs)).series();
+  }
+
+  /** The steps that the result caches have served. */
+  double cachedSteps() {
+    return world.hosts(Role.STORAGE).stream()
+        .mapToDouble(
+            node ->
+                node.metrics().value("skerry_storage_result_cache_steps_total", "result", "hit"))
+        .sum();
+  }
+
+  private static final class Answer implements ReadListener {
+    final List<Slice> chunks = new ArrayList<>();
+    boolean complete;
+    @Nullable QueryException failure;
+
+    @Override
+    public boolean onChunk(Slice chunk) {
+      return chunks.add(chunk);
+    }
+
+    @Override
+    public void onComplete() {
+      complete = true;
+    }
+
+    @Override
+    public void onFailure(QueryException cause) {
+      failure = cause;
+    }
+  }
+}
