@@ -2,6 +2,7 @@ package io.skerry.api.read;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.format.Feature;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.plan.PushDown;
@@ -150,7 +151,8 @@ final class Request implements AutoCloseable {
     return new PushDown(
         true,
         parameters.scope().alternatives().size() == 1 ? context.cluster().partitionBy() : List.of(),
-        replicas.label());
+        replicas.label(),
+        context.formats().has(Feature.ANCHORS_ANYWHERE));
   }
 
   /**
