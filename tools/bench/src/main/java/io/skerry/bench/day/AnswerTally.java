@@ -34,7 +34,7 @@ public final class AnswerTally implements AutoCloseable {
       String firstWrong,
       Map<String, String> firstErrors) {}
 
-  private final Start start;
+  private final long startMillis = System.currentTimeMillis();
   private final boolean peer;
   private final ThreadPoolExecutor threads =
       new ThreadPoolExecutor(
@@ -52,8 +52,7 @@ public final class AnswerTally implements AutoCloseable {
   private long wrong;
   private String firstWrong = "";
 
-  AnswerTally(Start start, boolean peer) {
-    this.start = start;
+  AnswerTally(boolean peer) {
     this.peer = peer;
   }
 
@@ -77,7 +76,7 @@ public final class AnswerTally implements AutoCloseable {
     long end = request.endMillis();
     long step = request.stepMillis();
     int all = (int) ((end - request.startMillis()) / step) + 1;
-    int live = Math.clamp((end - start.millis()) / step + 1, 1, all);
+    int live = Math.clamp((end - startMillis) / step + 1, 1, all);
     Set<Long> steps = new HashSet<>();
     steps.add(end - step * Mix.below(Mix.of(random, 0), live));
     if (request.query().selection().label() != Label.NONE) {

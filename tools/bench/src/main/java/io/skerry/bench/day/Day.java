@@ -64,6 +64,7 @@ public final class Day {
     // A store that is not there is found now, and not after minutes of retries.
     store.client().get("/api/v1/query?query=1");
     try (var proxy = new ConnectionPool(store.client());
+        var answers = new AnswerTally(store.kind() == StoreKind.VICTORIA_METRICS);
         var _ =
             new HealthChecks(
                 plan.healthChecks() ? store.client().urls() : List.of(),
@@ -71,17 +72,25 @@ public final class Day {
       List<String> grids = plan.shard().grids();
       long beganNanos = System.nanoTime();
       var hour = new HourLoader(plan, grids.get(plan.shard().number()));
-      hour.load(store, proxy);
+      var reads = new ReadClient(store.client(), proxy, answers, plan.healthChecks());
       if (!plan.cold()) {
+        hour.load(store, proxy);
         settlePeer(store);
+        hour.openBoards(reads);
       }
       var preload = new Preload(hour.points(), (System.nanoTime() - beganNanos) / 1e9);
       store.files().takeCounts();
-      return new Day(plan, store, proxy, grids, hour).run(preload, progress);
+      return new Day(plan, store, proxy, reads, grids, hour).run(preload, progress);
     }
   }
 
-  private Day(Plan plan, Store store, ConnectionPool proxy, List<String> grids, HourLoader hour) {
+  private Day(
+      Plan plan,
+      Store store,
+      ConnectionPool proxy,
+      ReadClient reads,
+      List<String> grids,
+      HourLoader hour) {
     this.plan = plan;
     this.store = store;
     System.gc();
@@ -99,9 +108,8 @@ public final class Day {
       var grid = traffic.grid(plan, name, start.millis(), hour.hourOf(traffic));
       senders.add(new Sender(plan, traffic, grid, start, proxy, lateness));
     }
-    this.answers = new AnswerTally(start, store.kind() == StoreKind.VICTORIA_METRICS);
+    this.answers = reads.answers();
     var catalogue = new Catalogue(senders.stream().map(sender -> sender.feed).toList(), grids);
-    var reads = new ReadClient(store.client(), proxy, answers, plan.healthChecks());
     this.readers = new Readers(plan, start, catalogue, reads);
     this.mover = new Mover(store.client(), new Tally(), plan.seed(), false);
   }

@@ -45,7 +45,7 @@ public record DayReport(
     List<Period> timeline) {
   private static final int ERROR_CHARACTERS = 120;
 
-  /** The earlier hour, and how long it took to load and flush. */
+  /** The earlier hour, and how long it took to load it and open the boards. */
   public record Preload(long points, double seconds) {}
 
   /**

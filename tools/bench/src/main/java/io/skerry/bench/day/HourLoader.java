@@ -3,6 +3,8 @@ package io.skerry.bench.day;
 import io.skerry.bench.answers.Feed;
 import io.skerry.bench.answers.Selection;
 import io.skerry.bench.answers.Selection.Label;
+import io.skerry.bench.day.Catalogue.Panel;
+import io.skerry.bench.day.ReadClient.Request;
 import io.skerry.bench.grid.EarlierHour;
 import io.skerry.bench.grid.Fleet;
 import io.skerry.bench.grid.Grid;
@@ -15,10 +17,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -26,9 +30,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Writes each sender's {@link EarlierHour} in its own protocol, and has the store flush it. */
+/**
+ * Brings a store to where it would be after an hour of the day. It writes each sender's {@link
+ * EarlierHour} in that sender's protocol, has the store flush it, and opens each board once.
+ */
 final class HourLoader {
   private static final int WRITERS = 96;
+  private static final int READERS = 8;
   private static final int POINTS_PER_REQUEST = 20_000;
 
   /** Neighbouring devices, from {@code first} up to but without {@code end}. */
@@ -36,6 +44,7 @@ final class HourLoader {
 
   private final Map<Traffic, EarlierHour> hours = new HashMap<>();
   private final List<Piece> pieces = new ArrayList<>();
+  private final Set<List<Panel>> openBoards = new LinkedHashSet<>();
   private long points;
 
   /** Plans an hour that ends now, for the boards that are open in the run's first minutes. */
@@ -52,6 +61,7 @@ final class HourLoader {
     long lastNanos =
         Math.min(Boards.ATTENTION_SPAN.toNanos(), Duration.ofSeconds(plan.seconds()).toNanos());
     for (Boards.Engineer engineer : Boards.engineers(plan, 1)) {
+      openBoards.add(Catalogue.board(engineer.watches(catalogue, 0)));
       for (long nanos : new long[] {0, lastNanos}) {
         for (Selection.Devices shown : engineer.watches(catalogue, nanos).devices()) {
           hourOf(all.get(feeds.indexOf(shown.feed())))
@@ -59,6 +69,9 @@ final class HourLoader {
                   shown.fleet(), shown.fleet().site(shown.first()), engineer.label() == Label.ZONE);
         }
       }
+    }
+    for (int number = 0; number < plan.readersOfAllNodes(Boards.OF_THE_FLEET); number++) {
+      openBoards.add(catalogue.fleetBoard(number));
     }
     for (int index = 0; index < all.size(); index++) {
       cut(all.get(index).agent(), feeds.get(index).grid());
@@ -91,9 +104,6 @@ final class HourLoader {
   }
 
   void load(Store store, ConnectionPool proxy) throws IOException, InterruptedException {
-    if (pieces.isEmpty()) {
-      return;
-    }
     Queue<Piece> left = new ConcurrentLinkedQueue<>(pieces);
     Callable<Boolean> writer = () -> sendAll(left, proxy);
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -104,6 +114,18 @@ final class HourLoader {
       throw new IOException("could not load the earlier hour: " + e.getCause().getMessage(), e);
     }
     store.kind().flush(store.client());
+  }
+
+  /** The answers are checked, but not timed. */
+  void openBoards(ReadClient client) {
+    try (ExecutorService threads = Executors.newFixedThreadPool(READERS)) {
+      for (List<Panel> board : openBoards) {
+        threads.execute(
+            () ->
+                board.forEach(
+                    panel -> client.send(Request.ofPanel(panel, 0, System.currentTimeMillis()))));
+      }
+    }
   }
 
   private static boolean sendAll(Queue<Piece> left, ConnectionPool proxy)

@@ -84,6 +84,10 @@ final class ReadClient {
     this.answers = answers;
   }
 
+  AnswerTally answers() {
+    return answers;
+  }
+
   /** Returns once the whole answer has come. Its values are checked afterwards. */
   Outcome send(Request request) {
     if (!open.tryAcquire()) {

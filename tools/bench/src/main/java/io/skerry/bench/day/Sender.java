@@ -34,6 +34,11 @@ final class Sender {
   private static final int FEWEST_AGENTS = 8;
   private static final Duration RETRIES_AFTER_END = Duration.ofSeconds(15);
 
+  /**
+   * By then a reader has seen the points that a correction replaces, and newer ones follow them.
+   */
+  private static final Duration REPEAT_AFTER = Duration.ofSeconds(15);
+
   /** A body of this many points takes long enough to render that it is rendered ahead of time. */
   private static final int LARGE_POINTS = 1000;
 
@@ -75,7 +80,12 @@ final class Sender {
     waits = new Waits(agent.label, TARGET_MILLIS, start.nanos(), plan.seconds());
     schedule =
         new Schedule(
-            ledger, tempo, start.nanos(), Duration.ofSeconds(plan.seconds()), Long.MAX_VALUE);
+            ledger,
+            tempo,
+            start.nanos(),
+            Duration.ofSeconds(plan.seconds()),
+            Long.MAX_VALUE,
+            REPEAT_AFTER);
     headers = agent.headers(agent.encoder(grid));
     agents = limit(plan, traffic.agents());
     idleAgents = new Semaphore(agents);

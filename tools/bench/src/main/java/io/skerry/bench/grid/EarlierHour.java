@@ -56,6 +56,6 @@ public final class EarlierHour {
   }
 
   private static int key(Fleet fleet, int site) {
-    return site << 8 | fleet.kind().letter();
+    return fleet.kind().letter() << 24 | site;
   }
 }

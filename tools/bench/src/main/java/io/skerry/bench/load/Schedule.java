@@ -27,12 +27,26 @@ public final class Schedule {
   private final Ledger ledger;
   private final Tempo tempo;
   private final long maxRequests;
+  private final long repeatAfterRequests;
   private final long startNanos;
   private final Queue<Repeat> repeats = new ArrayDeque<>();
   private volatile long endNanos;
   private long issued;
 
   public Schedule(Ledger ledger, Tempo tempo, long startNanos, Duration duration, long maxPoints) {
+    this(ledger, tempo, startNanos, duration, maxPoints, Duration.ZERO);
+  }
+
+  /** In an open loop, a batch's correction or second sending comes at least this long after it. */
+  public Schedule(
+      Ledger ledger,
+      Tempo tempo,
+      long startNanos,
+      Duration duration,
+      long maxPoints,
+      Duration repeatAfter) {
+    this.repeatAfterRequests =
+        Math.max(REPEAT_AFTER_REQUESTS, (long) (tempo.meanPerSecond() * repeatAfter.toSeconds()));
     this.startNanos = startNanos;
     long pointsPerBatch = ledger.workload().pointsPerBatch();
     this.ledger = ledger;
@@ -96,7 +110,7 @@ public final class Schedule {
   private synchronized void settled(Ticket ticket) {
     long draw = Mix.of(ledger.workload().seed(), ticket.batch) % REPEAT_ODDS;
     if (ticket.first && draw < 2 && !ledger.workload().orderly()) {
-      repeats.add(new Repeat(ticket.batch, draw == 0, issued + REPEAT_AFTER_REQUESTS));
+      repeats.add(new Repeat(ticket.batch, draw == 0, issued + repeatAfterRequests));
     }
   }
 

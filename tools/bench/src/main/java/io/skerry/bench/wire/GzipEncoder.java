@@ -1,8 +1,8 @@
 package io.skerry.bench.wire;
 
+import io.airlift.compress.v3.deflate.DeflateCompressor;
 import io.skerry.bench.grid.Fleet;
 import java.util.zip.CRC32;
-import java.util.zip.Deflater;
 
 /** Compresses another encoder's bodies, at gzip's fastest level to spare the generator. */
 public final class GzipEncoder implements Encoder {
@@ -12,9 +12,7 @@ public final class GzipEncoder implements Encoder {
   private final Encoder plain;
   private final Body body = new Body();
   private final CRC32 checksum = new CRC32();
-
-  /** A {@code GZIPOutputStream} makes one for each body, which costs more than a small body. */
-  private final Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
+  private final DeflateCompressor deflate = DeflateCompressor.create(1);
 
   public GzipEncoder(Encoder plain) {
     this.plain = plain;
@@ -41,16 +39,12 @@ public final class GzipEncoder implements Encoder {
   }
 
   private Body compress(Body text) {
-    deflater.reset();
-    deflater.setInput(text.array(), 0, text.length());
-    deflater.finish();
+    int room = deflate.maxCompressedLength(text.length());
     body.setLength(0);
+    body.reserve(HEADER.length + room);
     body.put(HEADER);
-    int room = 64 + text.length() / 2;
-    while (!deflater.finished()) {
-      body.reserve(room);
-      body.setLength(body.length() + deflater.deflate(body.array(), body.length(), room));
-    }
+    int size = deflate.compress(text.array(), 0, text.length(), body.array(), HEADER.length, room);
+    body.setLength(HEADER.length + size);
     checksum.reset();
     checksum.update(text.array(), 0, text.length());
     body.putFixed64(checksum.getValue() | (long) text.length() << 32);

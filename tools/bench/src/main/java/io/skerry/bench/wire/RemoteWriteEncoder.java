@@ -8,6 +8,8 @@ import io.skerry.bench.grid.Field;
 import io.skerry.bench.grid.Fleet;
 import io.skerry.bench.grid.Grid;
 import io.skerry.bench.grid.Line;
+import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** Prometheus remote write 1.0: one time series message for each sample, compressed by Snappy. */
 public final class RemoteWriteEncoder implements Encoder {
@@ -17,17 +19,38 @@ public final class RemoteWriteEncoder implements Encoder {
   private static final int SAMPLE_VALUE = 0x09;
   private static final int SAMPLE_TIMESTAMP = 0x10;
 
-  private static final byte[] DEVICE = "device".getBytes(UTF_8);
-  private static final byte[] FIRMWARE = "firmware".getBytes(UTF_8);
-  private static final byte[] SITE = "site".getBytes(UTF_8);
-  private static final byte[] ZONE = "zone".getBytes(UTF_8);
+  /** A label whose value ends in a number. All that precedes the number is encoded once. */
+  private static final class NumberedLabel {
+    private final byte[] opening;
+    private final int valueLengthAt;
+
+    NumberedLabel(String name, String prefix) {
+      Body encoded = label(name, prefix);
+      opening = Arrays.copyOf(encoded.array(), encoded.length());
+      valueLengthAt = opening.length - prefix.length() - 1;
+    }
+
+    void put(long number, Body out) {
+      int start = out.length();
+      out.put(opening);
+      out.putDigits(number, 1);
+      close(out, start + 2);
+      close(out, start + valueLengthAt + 1);
+    }
+  }
+
+  private static final NumberedLabel[] DEVICE = ofEachKind("device");
+  private static final NumberedLabel[] SITE = ofEachKind("site");
+  private static final NumberedLabel FIRMWARE = new NumberedLabel("firmware", "v");
+  private static final NumberedLabel ZONE = new NumberedLabel("zone", "z");
 
   private final Grid grid;
   private final Body[] meterNames;
   private final Body[] substationNames;
   private final Body gridLabel;
-  private final ExtraLabelWriter[] beforeDevice;
-  private final ExtraLabelWriter[] beforeSite;
+  private final ExtraLabel[] extras;
+  private final NumberedLabel[] extraLabels;
+  private final int extrasBeforeDevice;
   private final Line line;
   private final Body labels = new Body();
   private final Body message = new Body();
@@ -40,10 +63,20 @@ public final class RemoteWriteEncoder implements Encoder {
     this.meterNames = names(grid, Fleet.Kind.METER);
     this.substationNames = names(grid, Fleet.Kind.FEEDER);
     this.gridLabel = label("grid", grid.workload().name());
-    this.beforeDevice = ExtraLabelWriter.of(grid, true);
-    this.beforeSite = ExtraLabelWriter.of(grid, false);
+    this.extras = grid.extraLabels().toArray(ExtraLabel[]::new);
+    this.extraLabels =
+        Stream.of(extras)
+            .map(e -> new NumberedLabel(e.name(), e.prefix()))
+            .toArray(NumberedLabel[]::new);
+    this.extrasBeforeDevice = (int) Stream.of(extras).filter(ExtraLabel::sortsBeforeDevice).count();
     this.line = new Line(grid);
     labels.reserve(256 + gridLabel.length() + ExtraLabel.MAX_COUNT * ExtraLabel.MAX_BYTES);
+  }
+
+  private static NumberedLabel[] ofEachKind(String name) {
+    return Stream.of(Fleet.Kind.values())
+        .map(kind -> new NumberedLabel(name, String.valueOf(kind.letter())))
+        .toArray(NumberedLabel[]::new);
   }
 
   private static Body[] names(Grid grid, Fleet.Kind kind) {
@@ -121,40 +154,20 @@ public final class RemoteWriteEncoder implements Encoder {
 
   private void encodeLabels(Fleet fleet, int device) {
     labels.setLength(0);
-    putLabels(beforeDevice);
-    putLabel(DEVICE, fleet.kind().letter(), grid.labelNumber(device));
-    putLabel(FIRMWARE, 'v', fleet.firmware(device, line.pass()));
+    putExtras(0, extrasBeforeDevice);
+    DEVICE[fleet.kind().ordinal()].put(grid.labelNumber(device), labels);
+    FIRMWARE.put(fleet.firmware(device, line.pass()), labels);
     labels.put(gridLabel.array(), 0, gridLabel.length());
-    putLabels(beforeSite);
-    putLabel(SITE, fleet.kind().letter(), grid.labelNumber(fleet.site(device)));
-    putLabel(ZONE, 'z', grid.labelNumber(fleet.zone(device)));
+    putExtras(extrasBeforeDevice, extras.length);
+    SITE[fleet.kind().ordinal()].put(grid.labelNumber(fleet.site(device)), labels);
+    ZONE.put(grid.labelNumber(fleet.zone(device)), labels);
   }
 
-  private void putLabel(byte[] name, char letter, long number) {
-    int label = openLabel(name);
-    int value = open(labels, SECOND_MESSAGE);
-    labels.put(letter);
-    labels.putDigits(number, 1);
-    close(labels, value);
-    close(labels, label);
-  }
-
-  private void putLabels(ExtraLabelWriter[] extras) {
-    for (ExtraLabelWriter extra : extras) {
-      int label = openLabel(extra.name());
-      int value = open(labels, SECOND_MESSAGE);
-      extra.putValue(line, labels);
-      close(labels, value);
-      close(labels, label);
+  private void putExtras(int from, int to) {
+    for (int index = from; index < to; index++) {
+      int number = extras[index].number(line.fleet(), line.device(), line.firstField());
+      extraLabels[index].put(number, labels);
     }
-  }
-
-  private int openLabel(byte[] name) {
-    int label = open(labels, FIRST_MESSAGE);
-    labels.put(FIRST_MESSAGE);
-    labels.put(name.length);
-    labels.put(name);
-    return label;
   }
 
   /** Writes a series with its samples of this many passes, from the line's on. */
