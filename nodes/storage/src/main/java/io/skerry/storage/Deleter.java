@@ -26,10 +26,12 @@ final class Deleter {
   private final Services services;
   private final Workers workers;
   private final Regions regions;
+  private final DoubtfulUploads doubts;
   private final Map<Integer, PurgeSweep> sweeps = new HashMap<>();
   private final Map<Integer, PurgeSweep> lateSweeps = new HashMap<>();
 
-  Deleter(Services services, Workers workers, Regions regions) {
+  Deleter(Services services, Workers workers, Regions regions, DoubtfulUploads doubts) {
+    this.doubts = doubts;
     this.services = services;
     this.workers = workers;
     this.regions = regions;
@@ -105,7 +107,7 @@ final class Deleter {
         .proceed(deletes.hastenedThrough() > deletes.purgedThrough());
   }
 
-  /** Rids the regions that it leads of what their former leaders stored after the purge's sweep. */
+  /** Rids the regions that it leads of the uploads that landed after the purge's sweep. */
   LateSwept sweepLate(SweepLate order) {
     lateSweeps.values().removeIf(sweep -> sweep.isOutdated(order.throughId()));
     List<Integer> swept = new ArrayList<>();
@@ -120,11 +122,12 @@ final class Deleter {
 
   private boolean sweepLate(Leader leader, SweepLate order) {
     boolean isFirstLeader = leader.epoch() == 1 && !services.lineage().isChild(leader.region());
-    return isFirstLeader
+    boolean inDoubt =
+        doubts.hadAny() && leader.data().manifest().tombstones().appliedThrough() > order.afterId();
+    var scope = inDoubt ? PurgeSweep.Scope.EVERY_EPOCH : PurgeSweep.Scope.EARLIER_EPOCHS;
+    return (isFirstLeader && !inDoubt)
         || lateSweeps
-            .computeIfAbsent(
-                leader.region(),
-                _ -> sweepOf(leader, order.throughId(), PurgeSweep.Scope.EARLIER_EPOCHS))
+            .computeIfAbsent(leader.region(), _ -> sweepOf(leader, order.throughId(), scope))
             .proceed(order.hasten())
             .isEmpty();
   }

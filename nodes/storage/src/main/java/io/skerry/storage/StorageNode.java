@@ -63,6 +63,7 @@ public final class StorageNode implements Node {
   private final Reads reads;
   private final ReadService scans;
   private final Deleter deleter;
+  private final DoubtfulUploads doubts;
   private final StorageLink link;
 
   /** The regions that may still be waiting for a manifest. */
@@ -120,14 +121,20 @@ public final class StorageNode implements Node {
             new Failovers(context, writes.gateways()),
             new CacheWarmer(services, store::troubled),
             new PageLoads(services));
-    deleter = new Deleter(services, workers, regions);
+    doubts = new DoubtfulUploads(context);
+    deleter = new Deleter(services, workers, regions, doubts);
     link.onDeleteSurvey(deleter::survey);
     link.onSweepLate(deleter::sweepLate);
     CacheSweeper sweeper = new CacheSweeper(services, regions, snapshots);
     sweeper.start();
     // Until a node has its regions, a wipe would empty the cache that they are about to need.
     // A late upload would reach the cache and the store after the answer.
-    link.onWipe(wipe -> sweeper.wipe(ready && !janitor.awaitsLateUpload() ? wipe.throughId() : 0));
+    link.onWipe(
+        wipe -> {
+          long id = ready && !janitor.awaitsLateUpload() ? wipe.throughId() : 0;
+          return Math.min(sweeper.wipe(id), doubts.settledThrough(id));
+        });
+    link.reportDoubt(doubts::left);
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots, () -> link.lease().held() || !link.hasOrders());
     scans = new ReadService(context, reads, settings.reads());
@@ -144,7 +151,7 @@ public final class StorageNode implements Node {
 
   @Override
   public void prepareToStop(Runnable done) {
-    link.leave(() -> scans.prepareToStop(done));
+    link.leave(() -> scans.prepareToStop(() -> doubts.stop(done)));
   }
 
   /** The regions as the read service sees them. */
@@ -199,6 +206,7 @@ public final class StorageNode implements Node {
     review();
     workers.files().compactor().fillSlots();
     workers.files().janitor().tick();
+    doubts.tick();
     long roundPeriod = services.settings().deletionDelay().toNanos() * DELAYS_PER_ROUND;
     int level = services.context().formats().level();
     if (loop.nowNanos() - roundNanos > roundPeriod || level > roundLevel) {

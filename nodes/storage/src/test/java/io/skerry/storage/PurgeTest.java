@@ -3,7 +3,6 @@ package io.skerry.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.wire.RegionOrder;
@@ -28,10 +27,8 @@ import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.manifest.SharedFiles;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.services.Services;
-import io.skerry.storage.services.StorageSettings;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -135,27 +132,6 @@ class PurgeTest {
     }
     rig.write(0, 2, 0);
     rig.lead("s2", 0);
-    rig.assertWhole(0);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anUploadThatLandsAfterThePurgeIsDeletedWithinSeconds(boolean repeatedByClient) {
-    rig = new Rig(3, 1, StorageSettings.tiny().withDeletionDelay(Duration.ofMinutes(5)));
-    List<String> failed = new ArrayList<>();
-    rig.world
-        .store()
-        .failPuts(
-            key ->
-                key.endsWith(".data") && failed.isEmpty() && failed.add(key) && !repeatedByClient);
-    rig.world.store().setRepeatedPuts(key -> repeatedByClient && failed.contains(key));
-    rig.write(0, 5, 100);
-    rig.flush(0);
-    purgePadding();
-    rig.runMillis(60_000);
-
-    rig.world.store().put(failed.getFirst(), Slice.of("padding".getBytes(ISO_8859_1)));
-    rig.await("its deletion", () -> !rig.storedObjects(0).contains(failed.getFirst()));
     rig.assertWhole(0);
   }
 

@@ -61,6 +61,7 @@ public abstract class ControlLink {
   private volatile ClusterSettings settings = ClusterSettings.NONE;
   private ToLongFunction<ControlMessage.Wipe> wiper = _ -> 0;
   private Supplier<List<TopicCommit>> commits = List::of;
+  private Supplier<Duration> doubt = () -> Duration.ZERO;
   private boolean settingsLoaded;
   private Session session = Session.NONE;
   private @Nullable Address active;
@@ -157,6 +158,11 @@ public abstract class ControlLink {
     commits = replicas;
   }
 
+  /** Has a storage node's answers to a wipe say for how long an upload still holds it up. */
+  public final void reportDoubt(Supplier<Duration> left) {
+    doubt = left;
+  }
+
   /** Takes in stored settings, unless it has newer ones. */
   public final void adopt(ClusterSettings stored) {
     settingsLoaded = true;
@@ -239,7 +245,11 @@ public abstract class ControlLink {
           channel.send(
               from,
               new ControlMessage.Wiped(
-                  context.self().id(), wiper.applyAsLong(wipe), wipe.throughId(), commits.get()));
+                  context.self().id(),
+                  wiper.applyAsLong(wipe),
+                  wipe.throughId(),
+                  commits.get(),
+                  doubt.get().toMillis()));
       case Ack ack when ack.session().equals(session) -> onAck(ack);
       case Update update when update.session().equals(session) -> {
         if (update.delta().follows(received)) {

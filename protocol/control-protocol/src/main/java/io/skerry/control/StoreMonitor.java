@@ -2,6 +2,7 @@ package io.skerry.control;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.LatePuts;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
 import io.skerry.control.wire.ControlMessage;
@@ -179,8 +180,8 @@ public final class StoreMonitor {
     }
 
     @Override
-    public boolean hasPutInDoubt(String key) {
-      return store.hasPutInDoubt(key);
+    public LatePuts latePuts() {
+      return store.latePuts();
     }
 
     @Override

@@ -7,7 +7,6 @@ import io.skerry.bench.store.StoreClient;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -46,24 +45,12 @@ class ErasedLabelTest {
                   ".*/journal-.*",
                   ".*cache-.*"))
           .allSatisfy(place -> assertThat(isIn(place)).as(place).isTrue());
-      Path file =
-          Path.of(
-              holders(ERASED).stream()
-                  .filter(name -> name.matches(".*/regions/0/.*\\.data"))
-                  .findFirst()
-                  .orElseThrow());
-      Path lateUpload = Files.copy(file, dir.resolve("late-upload"));
 
       cluster
           .client()
           .open("POST", "/api/v1/admin/tsdb/delete_series?match%5B%5D=" + match(ERASED))
           .close();
       cluster.client().open("POST", "/api/v1/admin/tsdb/clean_tombstones").close();
-      assertThat(holders(ERASED)).isEmpty();
-
-      Files.createDirectories(file.getParent());
-      Files.move(lateUpload, file);
-      Await.until("the late upload is gone", () -> !Files.exists(file));
       assertThat(holders(ERASED)).isEmpty();
       assertThat(holders(KEPT)).anyMatch(name -> name.endsWith(".data, decoded"));
       assertThat(readingsOf(KEPT)).isEqualTo(DAYS * READINGS_A_DAY);

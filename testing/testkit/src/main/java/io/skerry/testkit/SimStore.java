@@ -1,6 +1,7 @@
 package io.skerry.testkit;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.LatePuts;
 import io.skerry.base.env.ObjectStore;
 import java.io.EOFException;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import java.util.function.ToLongFunction;
 public final class SimStore implements ObjectStore {
   private static final long UPLOAD_DEADLINE_NANOS = 30_000_000_000L;
 
+  private static final long LATEST_CHANGE_NANOS = 3_000_000_000L;
+
   private final SimWorld world;
   private final TreeMap<String, byte[]> objects = new TreeMap<>();
   private final TreeMap<String, Link> links = new TreeMap<>();
@@ -32,6 +35,7 @@ public final class SimStore implements ObjectStore {
   private Predicate<String> slowPuts = _ -> false;
   private Duration putDelay = Duration.ZERO;
   private Predicate<String> repeatedPuts = _ -> false;
+  private Duration putWindow = Duration.ofNanos(LATEST_CHANGE_NANOS);
   private Predicate<String> failingPuts = _ -> false;
   private Predicate<String> failingGets = _ -> false;
   private ToLongFunction<String> getNanos = _ -> 0;
@@ -154,6 +158,11 @@ public final class SimStore implements ObjectStore {
     repeatedPuts = keys;
   }
 
+  /** Has the processes that start from now on expect a put to land this late. */
+  public void setPutWindow(Duration window) {
+    putWindow = window;
+  }
+
   ObjectStore openFor(SimProcess process) {
     return new Client(process);
   }
@@ -161,6 +170,7 @@ public final class SimStore implements ObjectStore {
   private final class Client implements ObjectStore {
     private final SimProcess process;
     private final Link link;
+    private final LatePuts latePuts = new LatePuts(putWindow);
 
     Client(SimProcess process) {
       this.process = process;
@@ -173,8 +183,8 @@ public final class SimStore implements ObjectStore {
     }
 
     @Override
-    public boolean hasPutInDoubt(String key) {
-      return repeatedPuts.test(key);
+    public LatePuts latePuts() {
+      return latePuts;
     }
 
     private void beforeRead() throws IOException {
@@ -197,7 +207,7 @@ public final class SimStore implements ObjectStore {
           };
       switch (world.random().nextInt(4)) {
         case 0 -> unseen.run();
-        case 1 -> world.schedule(world.random().nextLong(3_000_000_000L), unseen);
+        case 1 -> world.schedule(world.random().nextLong(LATEST_CHANGE_NANOS), unseen);
         default -> {}
       }
       throw new IOException("the simulated store failed, with an unknown outcome");
@@ -205,6 +215,23 @@ public final class SimStore implements ObjectStore {
 
     @Override
     public void put(String key, Slice content) throws IOException {
+      latePuts.track(
+          key,
+          onUnanswered -> {
+            boolean answered = false;
+            try {
+              upload(key, content);
+              answered = !repeatedPuts.test(key);
+              return key;
+            } finally {
+              if (!answered) {
+                onUnanswered.run();
+              }
+            }
+          });
+    }
+
+    private void upload(String key, Slice content) throws IOException {
       byte[] copy = content.toArray();
       if (link.bytesPerSecond > 0) {
         long nanos = copy.length * 1_000_000_000L / link.bytesPerSecond;

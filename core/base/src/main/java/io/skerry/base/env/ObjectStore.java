@@ -81,12 +81,9 @@ public interface ObjectStore {
    */
   default void clearUploads() throws IOException {}
 
-  /**
-   * Whether one of this process's attempts to put the key has failed, even in a call that then
-   * succeeded. The store may yet apply it. This does not block.
-   */
-  default boolean hasPutInDoubt(String key) {
-    return false;
+  /** The uploads of this process that the store may yet apply. This does not block. */
+  default LatePuts latePuts() {
+    return LatePuts.NONE;
   }
 
   /** Deletes an object if it exists. */

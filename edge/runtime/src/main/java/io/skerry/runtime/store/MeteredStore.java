@@ -1,6 +1,7 @@
 package io.skerry.runtime.store;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.LatePuts;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.ObjectStore;
 import java.io.IOException;
@@ -147,8 +148,8 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
-  public boolean hasPutInDoubt(String key) {
-    return store.hasPutInDoubt(key);
+  public LatePuts latePuts() {
+    return store.latePuts();
   }
 
   @Override

@@ -5,11 +5,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -88,8 +89,6 @@ final class S3Calls {
   private static final BackoffStrategy THROTTLED =
       BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(50), Duration.ofSeconds(1));
 
-  private static final int FAILED_PUTS_KEPT = 10_000;
-
   private final S3Bucket bucket;
   private final SdkHttpClient forFirstAttempts;
 
@@ -97,9 +96,6 @@ final class S3Calls {
   private final SdkHttpClient forRetries;
 
   private final Optional<URI> proxy;
-
-  /** The paths of the latest puts of which an attempt has failed. */
-  private final SequencedSet<String> failedPuts = new LinkedHashSet<>();
 
   S3Calls(S3Bucket bucket) {
     this.bucket = bucket;
@@ -144,13 +140,19 @@ final class S3Calls {
     return client.build();
   }
 
+  Reply send(SdkHttpRequest request, Slice body, Duration limit) throws IOException {
+    return send(request, body, limit, () -> {});
+  }
+
   /**
    * Returns a successful reply.
    *
+   * @param onUnanswered called for each failed attempt that the service may yet carry out
    * @throws S3Exception if the service refuses
    * @throws InterruptedIOException if the time runs out
    */
-  Reply send(SdkHttpRequest request, Slice body, Duration limit) throws IOException {
+  Reply send(SdkHttpRequest request, Slice body, Duration limit, Runnable onUnanswered)
+      throws IOException {
     long deadlineNanos = System.nanoTime() + limit.toNanos();
     RetryToken token = null;
     for (int attempts = 1; ; attempts++) {
@@ -161,7 +163,9 @@ final class S3Calls {
             ? hedged(exchange, request, deadlineNanos)
             : attempt(exchange, request.method(), deadlineNanos, UnaryOperator.identity());
       } catch (IOException | SdkException failure) {
-        noteFailure(request);
+        if (isUnanswered(failure)) {
+          onUnanswered.run();
+        }
         long leftNanos = deadlineNanos - System.nanoTime();
         if (leftNanos <= 0) {
           throw interrupted("not done within " + limit.toMillis() + " ms", failure);
@@ -181,17 +185,14 @@ final class S3Calls {
     }
   }
 
-  synchronized boolean hasFailed(SdkHttpRequest put) {
-    return failedPuts.contains(put.encodedPath());
-  }
-
-  private synchronized void noteFailure(SdkHttpRequest request) {
-    if (request.method() == SdkHttpMethod.PUT) {
-      failedPuts.addLast(request.encodedPath());
-      if (failedPuts.size() > FAILED_PUTS_KEPT) {
-        failedPuts.removeFirst();
-      }
-    }
+  /** A request that found no connection was never sent, but a proxy's 5xx says nothing of it. */
+  private static boolean isUnanswered(Exception failure) {
+    return switch (failure) {
+      case S3Exception refusal ->
+          refusal.statusCode() >= 500 && refusal.awsErrorDetails().errorCode().isEmpty();
+      case ConnectException _, NoRouteToHostException _, UnknownHostException _ -> false;
+      default -> failure instanceof IOException;
+    };
   }
 
   private Reply hedged(ExecutableHttpRequest first, SdkHttpRequest get, long deadlineNanos)

@@ -1,6 +1,7 @@
 package io.skerry.runtime.store;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.LatePuts;
 import io.skerry.base.env.ObjectStore;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -70,6 +71,10 @@ public final class S3Store implements ObjectStore {
   private static final int SLOWEST_BYTES_PER_MILLISECOND = 512;
   private static final Duration UNKNOWN_SIZE_DEADLINE = Duration.ofMinutes(2);
 
+  /** S3 refuses a request whose signature is older than this. */
+  private static final Duration SIGNATURE_LIFE = Duration.ofMinutes(15);
+
+  private final LatePuts latePuts = new LatePuts(SIGNATURE_LIFE);
   private final S3Bucket bucket;
   private final S3Calls calls;
   private final S3Versions versions;
@@ -126,12 +131,12 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public void put(String key, Slice content) throws IOException {
-    call(key, () -> upload(putRequest(key), content));
+    call(key, () -> upload(key, putRequest(key), content));
   }
 
   @Override
-  public boolean hasPutInDoubt(String key) {
-    return calls.hasFailed(putRequest(key).build());
+  public LatePuts latePuts() {
+    return latePuts;
   }
 
   @Override
@@ -143,7 +148,7 @@ public final class S3Store implements ObjectStore {
         key,
         () -> {
           try {
-            upload(put, content);
+            upload(key, put, content);
             return true;
           } catch (S3Exception refusal) {
             if (refusal.statusCode() != PRECONDITION_FAILED) {
@@ -285,7 +290,7 @@ public final class S3Store implements ObjectStore {
               .request(SdkHttpMethod.POST)
               .putRawQueryParameter("delete", "")
               .putHeader("Content-Type", "application/xml");
-      XmlElement result = call(batch.getFirst(), () -> upload(post, deletionOf(batch)).xml());
+      XmlElement result = call(batch.getFirst(), () -> upload("", post, deletionOf(batch)).xml());
       List<XmlElement> errors = result.getElementsByName("Error");
       if (!errors.isEmpty()) {
         XmlElement first = errors.getFirst();
@@ -333,13 +338,18 @@ public final class S3Store implements ObjectStore {
   }
 
   /** Uploads carry Content-MD5. Some services ignore or refuse S3's newer checksums. */
-  private S3Calls.Reply upload(SdkHttpRequest.Builder request, Slice content) throws IOException {
+  private S3Calls.Reply upload(String key, SdkHttpRequest.Builder request, Slice content)
+      throws IOException {
     SdkChecksum md5 = SdkChecksum.forAlgorithm(DefaultChecksumAlgorithm.MD5);
     md5.update(content.array(), content.offset(), content.length());
     request
         .putHeader("Content-MD5", Base64.getEncoder().encodeToString(md5.getChecksumBytes()))
         .putHeader("Content-Length", Integer.toString(content.length()));
-    S3Calls.Reply reply = calls.send(request.build(), content, deadline(content.length()));
+    S3Calls.Reply reply =
+        latePuts.track(
+            key,
+            onUnanswered ->
+                calls.send(request.build(), content, deadline(content.length()), onUnanswered));
     versions.onUploaded(reply);
     return reply;
   }

@@ -92,6 +92,27 @@ class S3FaultsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "regions/0/1-1.data, 504, '', 1",
+    "manifests/0/0/1, 502, '', 1",
+    "regions/0/1-1.data, 200, '', 1",
+    "regions/0/1-1.data, 503, SlowDown, 0",
+    "regions/0/1-1.data, 500, InternalError, 0",
+    "probes/s1, 504, '', 0"
+  })
+  void anUploadIsInDoubtUnlessTheServiceItselfAnswersIt(
+      String key, int status, String code, int doubts) throws IOException {
+    AtomicInteger seen = new AtomicInteger();
+    Reply first = code.isEmpty() ? new Reply(status, "") : Reply.error(status, code);
+    try (MockAws s3 = new MockAws(_ -> seen.getAndIncrement() == 0 ? first : Reply.OK)) {
+      ObjectStore store = open(s3);
+      store.put(key, ABC);
+      assertThat(s3.requests).hasSize(2);
+      assertThat(store.latePuts().unanswered()).isEqualTo(doubts);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"409, ConditionalRequestConflict", "400, BadDigest"})
   void anUploadCarriesItsChecksumAndIsSentAgainAfter(int status, String code) throws IOException {
     AtomicInteger seen = new AtomicInteger();
@@ -99,9 +120,7 @@ class S3FaultsTest {
         new MockAws(_ -> seen.getAndIncrement() % 2 == 0 ? Reply.error(status, code) : Reply.OK)) {
       ObjectStore store = open(s3);
       assertThat(store.putIfAbsent("a/key", ABC)).isTrue();
-      assertThat(store.hasPutInDoubt("a/other")).isFalse();
       store.put("a/other", ABC);
-      assertThat(store.hasPutInDoubt("a/other")).isTrue();
       assertThat(s3.requests)
           .hasSize(4)
           .allMatch(put -> put.body().equals("abc"))

@@ -14,8 +14,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A deposed leader may finish an upload after its region's purge. It answers a wipe only once it
- * has, so the regions look through their folders once more when every node has answered.
+ * An upload may land after its region's purge, if it is a deposed leader's or has timed out. A node
+ * answers a wipe only once none can, so the regions look through their folders once more when every
+ * node has answered.
  */
 final class LateSweeps {
   private static final int REGIONS_NAMED = 10;
@@ -43,7 +44,7 @@ final class LateSweeps {
   }
 
   /** Takes a step, and returns the latest delete that no late upload holds anything of. */
-  long proceed(long wipedThrough, boolean hasten) {
+  long proceed(long afterId, long wipedThrough, boolean hasten) {
     Ticks ticks = around.ticks();
     if (goal == sweptThrough || behind().findAny().isEmpty()) {
       sweptThrough = goal;
@@ -54,7 +55,7 @@ final class LateSweeps {
         && (ticks.since(beganAt) < EAGER_TICKS || ticks.every(Ticks.PER_SECOND))) {
       for (Member node : roster.withRole(Role.STORAGE)) {
         if (node.up()) {
-          around.link().send(node.address(), new ControlMessage.SweepLate(goal, hasten));
+          around.link().send(node.address(), new ControlMessage.SweepLate(goal, hasten, afterId));
         }
       }
     }

@@ -58,6 +58,12 @@ final class TraceKeeper {
   /** Since when each node that owes a wipe has been up, but not ready. */
   private final Map<String, Long> unreadySince = new HashMap<>();
 
+  /** Until when each node has said that it has an upload in doubt. */
+  private final Map<String, Long> doubtUntil = new HashMap<>();
+
+  /** When each storage node that is down was first seen so. */
+  private final Map<String, Long> downSince = new HashMap<>();
+
   private Traces traces = Traces.NONE;
   private Deletes deletes = Deletes.NONE;
   private long version;
@@ -84,6 +90,8 @@ final class TraceKeeper {
 
   void onWiped(ControlMessage.Wiped answer) {
     wipedByNode.merge(answer.node(), answer.throughId(), Math::max);
+    doubtUntil.put(
+        answer.node(), around.ticks().now() + answer.doubtMillis() / Ticks.PERIOD.toMillis());
     Member node = roster.find(answer.node());
     if (node != null) {
       commits.onAnswer(node, answer);
@@ -98,6 +106,9 @@ final class TraceKeeper {
   void tick() {
     catchUp();
     Ticks ticks = around.ticks();
+    if (ticks.every(Ticks.PER_SECOND)) {
+      noteNodesDown();
+    }
     if (!AuditWriter.isMasked(settings.current(), around)) {
       // The masking begins the traces anew, and a look from before it must not end them.
       calmAt = ticks.now();
@@ -117,7 +128,8 @@ final class TraceKeeper {
       wiped =
           Math.max(
               traces.wipedThrough(),
-              lateSweeps.proceed(due, deletes.hastenedThrough() > traces.wipedThrough()));
+              lateSweeps.proceed(
+                  traces.wipedThrough(), due, deletes.hastenedThrough() > traces.wipedThrough()));
     }
     boolean news = wiped > traces.wipedThrough() && lookFailure.isEmpty();
     boolean open = wiped > traces.goneThrough();
@@ -145,7 +157,7 @@ final class TraceKeeper {
     } else if (!nodes.isEmpty()) {
       return "the disks of " + String.join(", ", nodes);
     } else if (!lateSweeps.awaited().isEmpty()) {
-      return "the deletion of what former leaders have left in regions " + lateSweeps.awaited();
+      return "the deletion of late uploads in regions " + lateSweeps.awaited();
     } else if (!lookFailure.isEmpty()) {
       return "the bucket's old versions, which cannot be listed: " + lookFailure;
     }
@@ -181,7 +193,10 @@ final class TraceKeeper {
   }
 
   private String hindrance(Member node) {
-    if (node.down()) {
+    if (doubtTicks(node) > 0) {
+      return " (the store may yet apply one of its uploads, for %d s more)"
+          .formatted(Math.ceilDiv(doubtTicks(node), Ticks.PER_SECOND));
+    } else if (node.down()) {
       return " (down: start it, or forget it)";
     }
     return unreadySince.containsKey(node.id()) ? " (not ready)" : "";
@@ -189,7 +204,32 @@ final class TraceKeeper {
 
   private boolean cannotWipe(Member node) {
     Long since = unreadySince.get(node.id());
-    return node.down() || (since != null && around.ticks().since(since) >= UNREADY_PATIENCE_TICKS);
+    return (node.down() && !node.forgotten)
+        || doubtTicks(node) > UNREADY_PATIENCE_TICKS
+        || (since != null && around.ticks().since(since) >= UNREADY_PATIENCE_TICKS);
+  }
+
+  private void noteNodesDown() {
+    for (Member node : roster.all()) {
+      if (node.role() == Role.STORAGE && node.down()) {
+        downSince.putIfAbsent(node.id(), around.ticks().now());
+      } else {
+        downSince.remove(node.id());
+      }
+    }
+  }
+
+  /**
+   * For how much longer an upload of a node may land. One that is forgotten cannot say, so its last
+   * is taken to have ended as it went down.
+   */
+  private long doubtTicks(Member node) {
+    long now = around.ticks().now();
+    if (node.forgotten) {
+      Duration window = around.context().store().latePuts().window();
+      return downSince.getOrDefault(node.id(), now) + window.dividedBy(Ticks.PERIOD) - now;
+    }
+    return node.down() ? 0 : doubtUntil.getOrDefault(node.id(), now) - now;
   }
 
   /** Until it has heard that it is deposed, it cannot tell that its uploads are late. */
@@ -229,9 +269,12 @@ final class TraceKeeper {
   }
 
   private List<Member> holders() {
-    return roster
-        .listed()
-        .filter(node -> node.role() == Role.LOG || node.role() == Role.STORAGE)
+    return roster.all().stream()
+        .filter(
+            node ->
+                node.role() == Role.STORAGE
+                    ? !node.forgotten || doubtTicks(node) > 0
+                    : node.role() == Role.LOG && !node.forgotten)
         .toList();
   }
 

@@ -180,7 +180,6 @@ public final class Checkpointer {
   /** Gives up on an object that will never be listed. A failed put may still land, much later. */
   void abandon(String key) {
     objects.release(key);
-    workers.janitor().onAbandoned(key);
     if (closed) {
       workers.janitor().deleteLater(key);
     } else {

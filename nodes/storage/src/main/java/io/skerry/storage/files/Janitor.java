@@ -47,8 +47,7 @@ public final class Janitor {
   /** A region's garbage, and all that its ancestors still store. */
   record Leftovers(List<String> own, SharedFiles.Listing ofAncestors) {}
 
-  private record UrgentSweep(
-      Checkpointer region, boolean forPurge, Consumer<Leftovers> onGarbage) {}
+  private record UrgentSweep(Checkpointer region, Consumer<Leftovers> onGarbage) {}
 
   private record Found(List<String> own, SharedFiles.Listing ofAncestors) {}
 
@@ -56,8 +55,6 @@ public final class Janitor {
 
   private final Services services;
   private final Snapshots snapshots;
-  private final DoubtfulUploads doubtful;
-  private final List<LateArrivals> watches = new ArrayList<>();
   private final SequencedMap<String, Long> dueNanos = new LinkedHashMap<>();
   private final SequencedMap<Integer, Sweep> sweeps = new LinkedHashMap<>();
   private final Deque<UrgentSweep> urgentSweeps = new ArrayDeque<>();
@@ -80,11 +77,6 @@ public final class Janitor {
   public Janitor(Services services, Snapshots snapshots) {
     this.services = services;
     this.snapshots = snapshots;
-    doubtful = new DoubtfulUploads(services);
-  }
-
-  void onAbandoned(String key) {
-    doubtful.add(key);
   }
 
   void deleteLater(String key) {
@@ -97,16 +89,6 @@ public final class Janitor {
     Sweep queued = sweeps.get(region.region());
     if (queued == null || queued.region.closed()) {
       sweeps.putLast(region.region(), new Sweep(region, afterDelay()));
-    }
-  }
-
-  public void onOpened(Checkpointer region, boolean afterFailure) {
-    if (region.epoch() > 1 || services.lineage().isChild(region.region())) {
-      var watch = new LateArrivals(region, afterFailure, services, this);
-      if (watch.awaitsReaders()) {
-        watch.onStillRead(snapshots.filesInUse());
-      }
-      watches.add(watch);
     }
   }
 
@@ -123,15 +105,14 @@ public final class Janitor {
     return uploads.stream().anyMatch(Checkpointer::closed);
   }
 
-  /** Sweeps a region ahead of the others. */
-  void sweepNow(Checkpointer region, boolean forPurge, Consumer<Leftovers> onGarbage) {
-    urgentSweeps.add(new UrgentSweep(region, forPurge, onGarbage));
+  /** Sweeps a region for a purge, ahead of the others. */
+  void sweepNow(Checkpointer region, Consumer<Leftovers> onGarbage) {
+    urgentSweeps.add(new UrgentSweep(region, onGarbage));
     work();
   }
 
   /** Gives a reader on another node a whole delay again, unless a purge waits for the object. */
   public void spare(List<String> keys) {
-    watches.stream().filter(LateArrivals::awaitsReaders).forEach(watch -> watch.onStillRead(keys));
     keys.stream()
         .filter(key -> willDelete(key) && !overdue.contains(key))
         .forEach(key -> dueNanos.putLast(key, afterDelay()));
@@ -161,11 +142,7 @@ public final class Janitor {
   }
 
   public void tick() {
-    doubtful.tick();
-    watches.removeIf(LateArrivals::isOver);
-    List<String> late = new ArrayList<>();
-    watches.forEach(watch -> late.addAll(watch.tick()));
-    hasten(late, true);
+    work();
   }
 
   /** Does what is due, one job at a time. After a failure it rests until called again. */
@@ -185,7 +162,7 @@ public final class Janitor {
       UrgentSweep urgent = urgentSweeps.removeFirst();
       sweep(
           urgent.region,
-          urgent.forPurge,
+          true,
           urgent.onGarbage,
           () -> {
             if (!urgent.region.closed()) {
@@ -257,9 +234,6 @@ public final class Janitor {
               outcome.holds.forEach(
                   hold -> holdSeenNanos.putIfAbsent(hold, services.loop().nowNanos()));
               putBack(keys, outcome.spared);
-              keys.stream()
-                  .filter(key -> store.hasPutInDoubt(key) && !outcome.spared.contains(key))
-                  .forEach(doubtful::add);
               services.metrics().objectsDeleted.add(keys.size() - outcome.spared.size());
               busy = false;
               work();
@@ -302,11 +276,6 @@ public final class Janitor {
                     SharedFiles.list(store, layout, region.region(), forPurge)),
             found -> {
               found.ofAncestors.garbage().forEach(this::deleteLater);
-              if (forPurge) {
-                Set<String> listed = new HashSet<>(found.own);
-                listed.addAll(found.ofAncestors.stored());
-                watches.forEach(watch -> watch.onListedForPurge(region, listed));
-              }
               if (!region.closed()) {
                 List<String> garbage =
                     region.objects().garbageAmong(found.own).stream()

@@ -20,7 +20,10 @@ public final class PurgeSweep {
   /** Which of the region's garbage it waits for. */
   public enum Scope {
     ALL,
-    EARLIER_EPOCHS
+    /** The late sweep, for what former leaders have stored. */
+    EARLIER_EPOCHS,
+    /** The same, where an upload of this leader may have landed late too. */
+    EVERY_EPOCH
   }
 
   /** A read may hold up a sweep that is not hastened for this many deletion delays. */
@@ -77,7 +80,7 @@ public final class PurgeSweep {
           : "the deletion of replaced objects, after --deletion-delay and any read or backup";
     } else if (!listing) {
       listing = true;
-      janitor.sweepNow(region, true, this::onGarbage);
+      janitor.sweepNow(region, this::onGarbage);
     }
 
     return left == null ? "a listing of the store" : "the deletion of " + left.getFirst();
@@ -104,6 +107,6 @@ public final class PurgeSweep {
   }
 
   private boolean inScope(String key) {
-    return scope == Scope.ALL || ObjectKeys.epochOf(key).orElse(0) < region.epoch();
+    return scope != Scope.EARLIER_EPOCHS || ObjectKeys.epochOf(key).orElse(0) < region.epoch();
   }
 }

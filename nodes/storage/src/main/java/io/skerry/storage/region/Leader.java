@@ -177,7 +177,6 @@ public final class Leader implements Role {
     pauseNanos = opensEarly() ? pauseNanos : nowNanos - claim.sinceNanos();
     lifecycle.open(onInherited);
     checkpointer.start();
-    workers.files().janitor().onOpened(checkpointer, claim.from().isEmpty());
     // After a move the old leader deletes its own leftovers, and the node's round finds the rest.
     if (epoch() > 1 && claim.from().isEmpty()) {
       workers.files().janitor().sweepLater(checkpointer);

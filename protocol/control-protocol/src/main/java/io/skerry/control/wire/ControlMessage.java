@@ -258,17 +258,21 @@ public sealed interface ControlMessage {
    *
    * @param askedThroughId that of the question
    * @param commits how far a log node's replicas are
+   * @param doubtMillis for how long a storage node must still wait for an upload that may land
    */
   @Tag(36)
-  record Wiped(String node, long throughId, long askedThroughId, List<TopicCommit> commits)
+  record Wiped(
+      String node, long throughId, long askedThroughId, List<TopicCommit> commits, long doubtMillis)
       implements ToController {}
 
   /**
-   * Asks a storage node to delete what its regions' former leaders have stored. Every node has
+   * Asks a storage node to delete the uploads that have landed late in its regions. Every node has
    * answered a {@link Wipe} of this id, so none will store more of those deletes.
+   *
+   * @param afterId the latest delete for which this has been done
    */
   @Tag(37)
-  record SweepLate(long throughId, boolean hasten) implements ToNode {}
+  record SweepLate(long throughId, boolean hasten, long afterId) implements ToNode {}
 
   /** The answer to a {@link SweepLate}, with the regions that are done. */
   @Tag(38)

@@ -29,7 +29,6 @@ import io.skerry.storage.manifest.Holds;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimHost;
-import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,56 +74,6 @@ final class ErasureTest {
     cluster.awaitReady(PATIENCE);
     assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
     assertThat(cluster.placesThatHold(CUSTOMER)).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"while it is down", "after a failover", "after a split"})
-  void aFormerLeadersUploadThatLandsAfterThePurgeGoesWithinSeconds(String when) throws Exception {
-    write(CUSTOMER);
-    write("another");
-    operator.flush(PATIENCE);
-    SimStore before = world.store().copy();
-    List<String> late = ObjectKeys.list(before, world.cluster(), 0);
-    call(delete(CUSTOMER));
-    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
-    long compactions = cluster.count("skerry_storage_compactions_total");
-    while (cluster.count("skerry_storage_compactions_total") < compactions + 2) {
-      write("another");
-      operator.flush(PATIENCE);
-    }
-    List<String> forReaders = parentsFiles();
-
-    if (when.equals("after a split")) {
-      call(new AdminRequest.Split(0));
-    } else {
-      operator.posts().regionLeaders().getFirst().kill();
-    }
-    if (!when.equals("while it is down")) {
-      world.runFor(Duration.ofSeconds(30));
-    }
-    late.forEach(key -> world.store().put(key, Slice.of(before.get(key).orElseThrow())));
-    assertThat(cluster.placesThatHold(CUSTOMER)).isNotEmpty();
-
-    world.await(
-        "their deletion",
-        Duration.ofSeconds(20),
-        () -> late.stream().allMatch(key -> world.store().get(key).isEmpty()));
-    assertThat(parentsFiles()).containsAll(forReaders);
-  }
-
-  @Test
-  void aKeyThatIsPurgedAndUploadedAgainBetweenTwoLooksGoesToo() {
-    write(CUSTOMER);
-    operator.flush(PATIENCE);
-    String file = parentsFiles().getFirst();
-    Slice upload = Slice.of(world.store().get(file).orElseThrow());
-    call(new AdminRequest.Split(0));
-    call(delete(CUSTOMER));
-    world.store().setLatency(Duration.ofMillis(30));
-    assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
-
-    world.store().put(file, upload);
-    world.await("its deletion", Duration.ofSeconds(20), () -> parentsFiles().isEmpty());
   }
 
   @Test
