@@ -6,6 +6,7 @@ import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.format.Levels;
 import io.skerry.control.Requester;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
@@ -28,6 +29,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change that was given up never follows the one that repeats or undoes it. */
 class LateChangesTest {
@@ -174,19 +177,32 @@ class LateChangesTest {
     assertThat(stored().get(SIZE)).isEqualTo(7);
   }
 
-  @Test
-  void aDeleteThatTheNetworkHeldUpDoesNotFollowItsRepeat() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aDeleteThatWasHeldUpDoesNotFollowItsRepeat(int silentSeconds) throws IOException {
     sendThroughSecond(DELETE, Requester.PATIENT);
     cluster.run(2_000);
-    assertRefusedAsLate(DELETE);
+    ModelCluster.Pending early = sendThroughSecond(DELETE, Requester.PATIENT);
+    cluster.run(2_000);
+    assertThat(early.reply).as("while the first is being applied").isNull();
+    Deletes recorded = stored().get(Deletes.SETTING);
+    long id = recorded.lastId();
+    cluster.call(AdminRequest.Configure.of(Deletes.SETTING, recorded.reached(id, 0)));
+    assertRefusedAsRepeat(silentSeconds);
+    assertThat(early.reply).asString().contains("CONFLICT", "already run, at");
+
+    cluster.call(AdminRequest.Configure.of(Deletes.SETTING, recorded.reached(id, id)));
     cluster.activeController().kill();
     cluster.run(5_000);
-    assertRefusedAsLate(DELETE);
-    assertThat(stored().get(Deletes.SETTING).list()).hasSize(1);
+    assertRefusedAsRepeat(silentSeconds);
+  }
 
-    sendThroughSecond(DELETE, silentFor(Duration.ofSeconds(5)));
-    cluster.run(1_000);
-    assertThat(stored().get(Deletes.SETTING).list()).hasSize(2);
+  private void assertRefusedAsRepeat(int silentSeconds) throws IOException {
+    ModelCluster.Pending late =
+        sendThroughSecond(DELETE, silentFor(Duration.ofSeconds(silentSeconds)));
+    cluster.run(2_000);
+    assertThat(late.reply).asString().contains("CONFLICT", "late copy");
+    assertThat(stored().get(Deletes.SETTING).list()).hasSize(1);
   }
 
   @Test
@@ -197,7 +213,8 @@ class LateChangesTest {
     waiting.set(false);
     cluster.activeController().kill();
     cluster.run(5_000);
-    assertRefusedAsLate(DELETE);
+    sendThroughSecond(DELETE, silentFor(Duration.ofSeconds(20)));
+    cluster.run(2_000);
     assertThat(stored().get(Deletes.SETTING).list()).hasSize(1);
   }
 
@@ -211,9 +228,15 @@ class LateChangesTest {
   }
 
   @Test
-  void aLateDeleteDoesNotFollowARepeatThatHasBeenPurged() throws IOException {
+  void beforeTheFinalizeALateDeleteDoesNotFollowARepeatThatLeftNoKey() throws IOException {
     Deletes first = Deletes.NONE.with(1, 1, DELETE.deletion(), DELETE.reach());
     cluster.call(AdminRequest.Configure.of(Deletes.SETTING, first.reached(1, 1)));
+    for (SimHost host : cluster.world.hosts(Role.CONTROLLER)) {
+      host.kill();
+      host.setFormatLevel(Levels.OF_THIS_RELEASE.oldest());
+      cluster.start(host);
+    }
+    cluster.run(5_000);
     cluster.activeController().kill();
     cluster.run(5_000);
     assertRefusedAsLate(DELETE);
@@ -237,7 +260,9 @@ class LateChangesTest {
     cluster.activeController().kill();
     cluster.run(15_000);
     cluster.activeController().jumpClock(Duration.ofMinutes(-2));
-    sendThroughSecond(DELETE, silentFor(Duration.ofSeconds(3)));
+    var other = new Deletion(DELETE.deletion().selectors(), 0, 2);
+    sendThroughSecond(
+        new AdminRequest.Delete(other, DELETE.reach()), silentFor(Duration.ofSeconds(3)));
     cluster.run(1_000);
     assertThat(stored().get(Deletes.SETTING).list()).hasSize(2);
   }

@@ -23,6 +23,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -76,15 +77,17 @@ class RemovalLimitsTest {
   @Test
   void deletesThatPileUpStartAPurgeAndAreThenRefused() {
     Selector selector = Selector.of(List.of(Matcher.equal("id", "x".repeat(100_000))));
-    var delete =
-        new AdminRequest.Delete(new Deletion(List.of(selector), 0, 1), Deletes.Reach.EVERYWHERE);
+    IntFunction<AdminRequest> delete =
+        end ->
+            new AdminRequest.Delete(
+                new Deletion(List.of(selector), 0, end), Deletes.Reach.EVERYWHERE);
     int fitting = (4 << 20) / 100_006;
-    IntStream.range(0, fitting).forEach(_ -> cluster.send(delete));
+    IntStream.range(0, fitting).mapToObj(delete).forEach(cluster::send);
     cluster.run(2_000);
     Deletes deletes = cluster.gateway.settings().get(Deletes.SETTING);
     assertThat(deletes.list()).hasSize(fitting);
     assertThat(deletes.purgeThrough()).isPositive();
-    assertThat(((AdminReply.Failed) cluster.call(delete)).kind())
+    assertThat(((AdminReply.Failed) cluster.call(delete.apply(fitting))).kind())
         .isEqualTo(AdminReply.Failed.Kind.UNAVAILABLE);
   }
 

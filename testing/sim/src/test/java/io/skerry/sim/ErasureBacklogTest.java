@@ -41,7 +41,7 @@ final class ErasureBacklogTest {
   }
 
   @Test
-  void tenThousandAreTakenAndNoObjectGrowsWithThem() throws IOException {
+  void tenThousandAreTakenAndOnlyTheirKeysGrowWithThem() throws IOException {
     int largest = 0;
     for (int round = 0; round < 100; round++) {
       List<AdminReply> replies = new ArrayList<>();
@@ -50,7 +50,9 @@ final class ErasureBacklogTest {
       }
       world.await("the deletes", PATIENCE, () -> replies.size() == 100);
       assertThat(replies).containsOnly(new AdminReply.Done());
-      largest = Math.max(largest, largestUnder(SettingsStore.PREFIX));
+      int keyBytes = SettingsStore.load(world.store()).values().get("calls").length;
+      assertThat(keyBytes).isLessThan(1_000 + 14 * 100 * (round + 1));
+      largest = Math.max(largest, largestUnder(SettingsStore.PREFIX) - keyBytes);
       largest = Math.max(largest, largestUnder(ManifestKey.PREFIX));
     }
     assertThat(SettingsStore.load(world.store()).get(Deletes.SETTING).purgeThrough()).isZero();

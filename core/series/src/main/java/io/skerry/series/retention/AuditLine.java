@@ -2,6 +2,7 @@ package io.skerry.series.retention;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.format.Feature;
 import io.skerry.base.format.Since;
 import io.skerry.series.Condition;
 import io.skerry.series.Labels;
@@ -11,7 +12,9 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Who asked for a delete or a purge, when, and for what. It is kept for good, so it has digests in
@@ -27,6 +30,8 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
    * A {@link Deletion} without its label values.
    *
    * @param salt keeps one table of digests from serving for every cluster
+   * @param doubtful what an InfluxDB delete may have meant besides. The cluster had no such point,
+   *     or the delete would have been refused, but a backup may
    */
   public record Masked(
       String salt,
@@ -34,9 +39,14 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
       long minNanos,
       long maxNanos,
       @Since(5) boolean takesWholeBuckets,
-      @Since(5) int spelling) {
+      @Since(5) int spelling,
+      @Since(feature = Feature.DOUBTFUL_FILTERS) List<MaskedSelector> doubtful) {
     public Masked(String salt, List<MaskedSelector> selectors, long minNanos, long maxNanos) {
-      this(salt, selectors, minNanos, maxNanos, false, 0);
+      this(salt, selectors, minNanos, maxNanos, false, 0, List.of());
+    }
+
+    private Masked selecting(List<MaskedSelector> others, List<MaskedSelector> doubts) {
+      return new Masked(salt, others, minNanos, maxNanos, takesWholeBuckets, spelling, doubts);
     }
   }
 
@@ -113,9 +123,12 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
   }
 
   public static AuditLine ofDelete(Deletes.Delete delete, String asker, String salt) {
+    return ofDelete(delete, List.of(), asker, salt);
+  }
+
+  public static AuditLine ofDelete(
+      Deletes.Delete delete, List<Selector> doubtful, String asker, String salt) {
     Deletion clear = delete.deletion();
-    List<MaskedSelector> selectors =
-        clear.selectors().stream().map(selector -> MaskedSelector.of(selector, salt)).toList();
     return new AuditLine(
         delete.id(),
         delete.startedAtMillis(),
@@ -123,11 +136,16 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
         Optional.of(
             new Masked(
                 salt,
-                selectors,
+                masked(clear.selectors(), salt),
                 clear.minNanos(),
                 clear.maxNanos(),
                 clear.takesWholeBuckets(),
-                clear.spelling())));
+                clear.spelling(),
+                masked(doubtful, salt))));
+  }
+
+  private static List<MaskedSelector> masked(List<Selector> clear, String salt) {
+    return clear.stream().map(selector -> MaskedSelector.of(selector, salt)).toList();
   }
 
   public static AuditLine ofPurge(long throughId, long askedAtMillis, String asker) {
@@ -136,19 +154,32 @@ public record AuditLine(long id, long askedAtMillis, String asker, Optional<Mask
 
   /** Masks the patterns that releases before 0.6.0 left in clear. */
   public AuditLine withPatternsMasked() {
-    return new AuditLine(
-        id,
-        askedAtMillis,
-        asker,
-        deleted.map(
-            old ->
-                new Masked(
-                    old.salt,
-                    old.selectors.stream().map(each -> each.withPatternsMasked(old.salt)).toList(),
-                    old.minNanos,
-                    old.maxNanos,
-                    old.takesWholeBuckets,
-                    old.spelling)));
+    return map(
+        old ->
+            old.selecting(
+                old.selectors.stream().map(each -> each.withPatternsMasked(old.salt)).toList(),
+                old.doubtful));
+  }
+
+  public boolean hasDoubts() {
+    return deleted.filter(each -> !each.doubtful.isEmpty()).isPresent();
+  }
+
+  /** A delete of nothing but what this one left in doubt. */
+  public AuditLine onlyDoubts() {
+    return map(old -> old.selecting(old.doubtful, List.of()));
+  }
+
+  /** This delete, as if it had surely meant all that it left in doubt. */
+  public AuditLine withDoubtsTaken() {
+    return map(
+        old ->
+            old.selecting(
+                Stream.concat(old.selectors.stream(), old.doubtful.stream()).toList(), List.of()));
+  }
+
+  private AuditLine map(UnaryOperator<Masked> change) {
+    return new AuditLine(id, askedAtMillis, asker, deleted.map(change));
   }
 
   public boolean isPurge() {

@@ -2,7 +2,9 @@ package io.skerry.series.retention;
 
 import io.skerry.series.Condition;
 import io.skerry.series.retention.AuditLine.MaskedCondition;
+import io.skerry.series.retention.AuditLine.MaskedSelector;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Finds deletes by a label value, of which their {@link AuditLine}s have only the digest. */
 public final class AuditSearch {
@@ -20,9 +22,13 @@ public final class AuditSearch {
 
   private static boolean isConfined(AuditLine.Masked delete, String label, String value) {
     String digest = AuditLine.digest(delete.salt(), value);
-    return delete.selectors().stream()
-        .map(masked -> masked.conditions().stream().map(AuditSearch::onDigests).toList())
-        .allMatch(conditions -> new Selector(conditions).isConfinedTo(label, digest));
+    Predicate<MaskedSelector> confined =
+        masked ->
+            new Selector(masked.conditions().stream().map(AuditSearch::onDigests).toList())
+                .isConfinedTo(label, digest);
+    return delete.selectors().isEmpty()
+        ? delete.doubtful().stream().anyMatch(confined)
+        : delete.selectors().stream().allMatch(confined);
   }
 
   private static Condition onDigests(MaskedCondition masked) {

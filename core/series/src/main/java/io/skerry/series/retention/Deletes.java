@@ -32,10 +32,8 @@ public record Deletes(
     long hastenedThrough,
     long purgedThrough,
     @Since(4) long forgottenLapse,
-    @Since(UNLISTED_LEVEL) List<Delete> unlistedLapses) {
+    @Since(5) List<Delete> unlistedLapses) {
   public static final Deletes NONE = new Deletes(List.of(), 0, 0, 0, 0, 0, List.of());
-  public static final int UNLISTED_LEVEL = 5;
-  public static final int PARTITIONS_LEVEL = 5;
   public static final Setting<Deletes> SETTING = Setting.of("deletes", Deletes.class, NONE);
 
   /** Every change sends the whole list to every node, so it must not grow with the backlog. */
@@ -50,9 +48,13 @@ public record Deletes(
    * @param deletion without its selectors once it is purged, as they hold label values too
    */
   public record Delete(long id, long callId, long startedAtMillis, Deletion deletion, Reach reach) {
+    /** The same request, for other points. */
+    public Delete of(Deletion other) {
+      return new Delete(id, callId, startedAtMillis, other, reach);
+    }
+
     private Delete withoutSelectors() {
-      Deletion times = new Deletion(List.of(), deletion.minNanos(), deletion.maxNanos());
-      return new Delete(id, callId, startedAtMillis, times, Reach.EVERYWHERE);
+      return new Delete(id, callId, startedAtMillis, deletion.withoutSelectors(), Reach.EVERYWHERE);
     }
   }
 
@@ -63,8 +65,7 @@ public record Deletes(
    * @param partitions those of its series, if they are known. All that was split from one of the
    *     regions gets the tombstone, since it may share that region's files
    */
-  public record Reach(
-      List<Integer> regions, int outOf, @Since(PARTITIONS_LEVEL) List<Integer> partitions) {
+  public record Reach(List<Integer> regions, int outOf, @Since(5) List<Integer> partitions) {
     public static final Reach EVERYWHERE = new Reach(List.of(), 0);
 
     public Reach(List<Integer> regions, int outOf) {

@@ -1,7 +1,9 @@
 package io.skerry.series.retention;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.skerry.base.Invariant;
 import io.skerry.base.Spelling;
+import io.skerry.base.codec.Codec;
 import io.skerry.base.format.Since;
 import io.skerry.series.Condition;
 import io.skerry.series.RollupMark;
@@ -71,6 +73,28 @@ public record Deletion(
   /** Whether it names no points, as after its purge. */
   public boolean isEmpty() {
     return selectors.isEmpty() && lapses.isEmpty();
+  }
+
+  /** Whether another has the same selectors and bounds. */
+  public boolean hasScopeOf(Deletion other) {
+    return minNanos == other.minNanos
+        && maxNanos == other.maxNanos
+        && selectors.equals(other.selectors);
+  }
+
+  /** The same range, of no series. */
+  public Deletion withoutSelectors() {
+    return new Deletion(List.of(), minNanos, maxNanos);
+  }
+
+  /**
+   * What the copies of a request share: a hash of its client's id, its selectors and its bounds. It
+   * is odd, or for the empty id even, and never zero.
+   */
+  public long requestKey(String id) {
+    byte[] coded = Codec.of(Deletion.class).encode(new Deletion(selectors, minNanos, maxNanos));
+    long hash = Hashing.xxh3_64().hashStream().putString(id).putByteArray(coded).getAsLong();
+    return id.isEmpty() ? (hash & ~1) | 2 : hash | 1;
   }
 
   /** Whether it may take some of an HA pair's copies and spare others. */

@@ -35,6 +35,7 @@ public final class AdminApi {
   private final GatewayLink link;
   private final ReadApi reads;
   private final Limiter limiter;
+  private final DeleteApi deletes;
 
   /** Its readers need not wait for a slow client of the audit's listing. */
   private final AuditApi auditForDbs;
@@ -55,10 +56,10 @@ public final class AdminApi {
     this.link = link;
     this.reads = reads;
     auditForDbs = new AuditApi(context);
+    deletes = new DeleteApi(context, this::vouchedSettings, reads, this::call);
   }
 
   public List<Route> routes() {
-    DeleteApi deletes = new DeleteApi(context, this::vouchedSettings, reads, this::call);
     return List.of(
         listing("/admin/regions", new AdminRequest.ListRegions()),
         listing("/admin/nodes", new AdminRequest.ListNodes()),
@@ -256,9 +257,15 @@ public final class AdminApi {
   private void answer(AdminRequest request, HttpExchange exchange, AdminReply reply) {
     switch (reply) {
       case AdminReply.Done()
-          when request instanceof AdminRequest.Delete || request instanceof AdminRequest.Purge ->
+          when request instanceof AdminRequest.Delete
+              || request instanceof AdminRequest.AuditDelete
+              || request instanceof AdminRequest.Purge ->
           exchange.respond(204);
-      case AdminReply.DeleteList deletes -> DeleteApi.list(deletes, auditForDbs, exchange);
+      case AdminReply.Failed(var kind, String cause)
+          when kind == AdminReply.Failed.Kind.CONFLICT
+              && request instanceof AdminRequest.Delete repeat ->
+          deletes.answerRepeat(repeat, cause, exchange);
+      case AdminReply.DeleteList listing -> DeleteApi.list(listing, auditForDbs, exchange);
       case AdminReply.Done() -> respond(exchange, Map.of("status", "done"));
       case AdminReply.Flushed(var manifests) ->
           respond(exchange, Map.of("status", "done", "manifests", manifests));

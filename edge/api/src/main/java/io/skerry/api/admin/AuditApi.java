@@ -43,6 +43,7 @@ final class AuditApi {
    *
    * @param id of the delete, or of the latest delete before the purge
    * @param action {@code delete} or {@code purge}
+   * @param doubtful what an InfluxDB delete may have meant besides
    */
   record View(
       long id,
@@ -50,6 +51,7 @@ final class AuditApi {
       String askedBy,
       String requestedAt,
       List<String> match,
+      List<String> doubtful,
       @Nullable String salt,
       @Nullable String start,
       @Nullable String end) {}
@@ -115,9 +117,11 @@ final class AuditApi {
                     line.asker(),
                     at,
                     deleted.selectors().stream().map(String::valueOf).toList(),
+                    deleted.doubtful().stream().map(String::valueOf).toList(),
                     deleted.salt(),
                     DeleteApi.time(deleted.minNanos()),
                     DeleteApi.time(deleted.maxNanos())))
-        .orElse(new View(line.id(), "purge", line.asker(), at, List.of(), null, null, null));
+        .orElse(
+            new View(line.id(), "purge", line.asker(), at, List.of(), List.of(), null, null, null));
   }
 }

@@ -1,17 +1,15 @@
 package io.skerry.api.admin;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.skerry.api.read.PointCount;
 import io.skerry.api.read.PointSelection;
 import io.skerry.api.read.ReadApi;
 import io.skerry.api.read.StoredPoints;
-import io.skerry.base.Spelling;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Splits;
-import io.skerry.base.codec.Codec;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.promql.model.QueryException;
@@ -20,6 +18,7 @@ import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.query.protocol.Whereabouts;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
+import io.skerry.series.Labels;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.AuditSearch;
 import io.skerry.series.retention.Deletes;
@@ -35,6 +34,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +50,6 @@ record DeleteApi(
     BiConsumer<AdminRequest, HttpExchange> controller) {
   /** A cluster that began at this format level knows every replica label that it has had. */
   private static final int LABELS_NOTED_LEVEL = 4;
-
-  private static final int WHOLE_BUCKETS_LEVEL = 5;
 
   /**
    * One delete.
@@ -77,22 +75,57 @@ record DeleteApi(
   void prometheus(HttpExchange exchange) {
     List<ReadTask.Filter> filters = selection(exchange);
     if (RemovalParameters.isDryRun(exchange)) {
-      reads.inspect(exchange, true, points -> count(filters, points, exchange));
+      dryRun(exchange);
       return;
     }
     var rollups = new ReplicaRollups(filters, settings.get());
-    if (isDoubtful(filters) || rollups.needsValues()) {
-      reads.inspect(exchange, false, points -> checkAndDelete(filters, 0, points, exchange));
+    var cuts = new BucketCuts(filters, settings.get());
+    var spellings = new SecondSpellings(filters);
+    if (isDoubtful(filters)
+        || rollups.needsValues()
+        || cuts.arePossible()
+        || spellings.arePossible()) {
+      reads.inspect(
+          exchange,
+          false,
+          points -> {
+            spellings.refuseIfAny(points);
+            check(filters, points);
+            controller.accept(request(filters, List.of(), 0, exchange), exchange);
+          });
     } else {
-      AdminRequest request = request(filters, 0, exchange);
+      refuseFormerReplicaLabels(filters);
       rollups
           .objection()
           .ifPresent(
               text -> {
                 throw new HttpException(400, text);
               });
-      controller.accept(request, exchange);
+      controller.accept(request(filters, List.of(), 0, exchange), exchange);
     }
+  }
+
+  /**
+   * Answers a delete without an id that has run before. It may be a client's retry or a proxy's
+   * late copy, so it succeeds only if there is nothing to take.
+   */
+  void answerRepeat(AdminRequest.Delete repeat, String refusal, HttpExchange exchange) {
+    Deletion asked = repeat.deletion();
+    List<ReadTask.Filter> filters =
+        asked.selectors().stream()
+            .map(each -> each.compile().between(asked.minNanos(), asked.maxNanos()))
+            .map(ReadTask.Filter::of)
+            .toList();
+    reads.inspect(
+        exchange,
+        false,
+        points -> {
+          if (points.storedValues(filters, Labels.METRIC_NAME, 1).isEmpty()) {
+            controller.accept(new AdminRequest.AuditDelete(repeat), exchange);
+          } else {
+            exchange.fail(409, refusal);
+          }
+        });
   }
 
   private boolean isDoubtful(List<ReadTask.Filter> filters) {
@@ -100,10 +133,8 @@ record DeleteApi(
         .anyMatch(each -> !ReplicaLabelRules.doubtful(each, settings.get()).isEmpty());
   }
 
-  private void checkAndDelete(
-      List<ReadTask.Filter> filters, int spelling, StoredPoints points, HttpExchange exchange)
-      throws IOException {
-    AdminRequest request = request(filters, spelling, exchange);
+  private void check(List<ReadTask.Filter> filters, StoredPoints points) throws IOException {
+    refuseFormerReplicaLabels(filters);
     new ReplicaRollups(filters, settings.get())
         .objection(points)
         .ifPresent(
@@ -119,13 +150,19 @@ record DeleteApi(
         }
       }
     }
-    controller.accept(request, exchange);
+    new BucketCuts(filters, settings.get()).refuseIfAny(points);
   }
 
   /** A dry run under a path of its own, which can never delete. */
   void dryRun(HttpExchange exchange) {
     List<ReadTask.Filter> filters = selection(exchange);
-    reads.inspect(exchange, true, points -> count(filters, points, exchange));
+    reads.inspect(
+        exchange,
+        true,
+        points -> {
+          new SecondSpellings(filters).refuseIfAny(points);
+          count(filters, points, exchange);
+        });
   }
 
   void influx(HttpExchange exchange) {
@@ -138,12 +175,35 @@ record DeleteApi(
           List<ReadTask.Filter> filters = delete.resolve(points);
           if (dryRun) {
             count(filters, points, exchange);
-          } else if (filters.isEmpty()) {
-            exchange.respond(204);
-          } else {
-            checkAndDelete(filters, delete.predicate().spelling(), points, exchange);
+            return;
           }
+          check(filters, points);
+          List<ReadTask.Filter> doubtful = delete.doubtful();
+          if (!doubtful.isEmpty()
+              && !Feature.DOUBTFUL_FILTERS.isOnAt(context.formats().refresh(context.store()))) {
+            refuseIfBackedUp();
+            doubtful = List.of();
+          }
+          if (filters.isEmpty() && doubtful.isEmpty()) {
+            exchange.respond(204);
+            return;
+          }
+          var request = request(filters, doubtful, delete.predicate().spelling(), exchange);
+          controller.accept(
+              filters.isEmpty() ? new AdminRequest.AuditDelete(request) : request, exchange);
         });
+  }
+
+  /** Only a backup can hold a doubtful point, so without one the audit needs no note of them. */
+  private void refuseIfBackedUp() throws IOException {
+    if (!context.store().list(StoreApi.TOKENS).isEmpty()) {
+      throw new QueryException(
+          QueryException.Kind.UNAVAILABLE,
+          Feature.DOUBTFUL_FILTERS.refusal(
+                  "nothing was deleted: a backup may hold other series that this delete means, and"
+                      + " to note those")
+              + ". Until then, use skerry delete --match");
+    }
   }
 
   private static List<ReadTask.Filter> selection(HttpExchange exchange) {
@@ -168,56 +228,58 @@ record DeleteApi(
     }
   }
 
-  private static void count(
-      List<ReadTask.Filter> filters, StoredPoints points, HttpExchange exchange)
+  private void count(List<ReadTask.Filter> filters, StoredPoints points, HttpExchange exchange)
       throws IOException {
+    new BucketCuts(filters, settings.get()).refuseIfAny(points);
     AdminApi.respond(
         exchange, filters.isEmpty() ? PointCount.NONE : points.count(filters, _ -> true));
   }
 
-  private AdminRequest request(List<ReadTask.Filter> asked, int spelling, HttpExchange exchange) {
-    ClusterSettings inForce = settings.get();
-    for (ReadTask.Filter filter : asked) {
+  private void refuseFormerReplicaLabels(List<ReadTask.Filter> filters) {
+    for (ReadTask.Filter filter : filters) {
       Optional<String> objection =
-          ReplicaLabelRules.objectionTo("delete", filter.compile(), inForce);
+          ReplicaLabelRules.objectionTo("delete", filter.compile(), settings.get());
       if (objection.isPresent()) {
         throw new HttpException(400, objection.get());
       }
     }
+  }
+
+  /** There is at least one filter, of either kind. */
+  private AdminRequest.Delete request(
+      List<ReadTask.Filter> asked,
+      List<ReadTask.Filter> doubtful,
+      int spelling,
+      HttpExchange exchange) {
+    ClusterSettings inForce = settings.get();
     ReplicaFilters replicas = ReplicaFilters.of(inForce);
-    List<ReadTask.Filter> filters = replicas.each(asked);
+    List<ReadTask.Filter> all =
+        replicas.each(Stream.concat(asked.stream(), doubtful.stream()).toList());
+    List<Selector> selectors =
+        all.stream().map(filter -> Selector.of(filter.compile().matchers())).toList();
     Deletion deletion =
         new Deletion(
-            filters.stream().map(filter -> Selector.of(filter.compile().matchers())).toList(),
-            filters.getFirst().minNanos(),
-            filters.getFirst().maxNanos());
+            selectors.subList(0, asked.size()),
+            all.getFirst().minNanos(),
+            all.getFirst().maxNanos());
     if (deletion.characters() > Deletion.CHARACTERS_MAX) {
       throw new HttpException(
           400, "the selectors are over " + Deletion.CHARACTERS_MAX + " characters");
     }
-    int level = context.formats().level();
     // The limits on deletes count only their selectors, so the partitions must not outgrow those.
-    long partitionsMax =
-        inForce.has(Splits.SETTING) && context.formats().level() >= Deletes.PARTITIONS_LEVEL
-            ? deletion.characters() / 2
-            : 0;
+    long partitionsMax = inForce.has(Splits.SETTING) ? deletion.characters() / 2 : 0;
     return new AdminRequest.Delete(
-        deletion
-            .takingWholeBuckets(level >= WHOLE_BUCKETS_LEVEL)
-            .ofSpelling(level >= Spelling.LEVEL ? spelling : 0),
-        Whereabouts.reachOf(filters, context.cluster(), partitionsMax),
-        requestKey(deletion, exchange));
+        deletion.takingWholeBuckets(true).ofSpelling(spelling),
+        Whereabouts.reachOf(all, context.cluster(), partitionsMax),
+        requestKey(deletion, exchange),
+        selectors.subList(asked.size(), all.size()));
   }
 
   /** An id that is used again for other points names another delete. */
   private long requestKey(Deletion deletion, HttpExchange exchange) {
     RemovalParameters.refuseEmpty(exchange, "request_id");
     String id = exchange.parameter("request_id");
-    if (id == null) {
-      return 0;
-    }
-    byte[] coded = Codec.of(Deletion.class).encode(deletion);
-    return Hashing.xxh3_64().hashStream().putString(id).putByteArray(coded).getAsLong() | 1;
+    return id == null ? 0 : deletion.requestKey(id);
   }
 
   /** Answers with the deletes, newest first, that are confined to the caller's db. May block. */

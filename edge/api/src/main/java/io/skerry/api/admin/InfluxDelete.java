@@ -106,47 +106,68 @@ record InfluxDelete(
   }
 
   /**
+   * Some points that may be meant, and may not.
+   *
+   * @param label by which the refusal lists those that are stored
+   */
+  private record Doubt(List<ReadTask.Filter> filters, String label, String refusal) {}
+
+  private List<Doubt> doubts() {
+    List<ReadTask.Filter> ambiguous = filters(place, predicate.ambiguous());
+    // A bucket without a policy is every policy to InfluxDB 1, but only its own to InfluxDB 2.
+    var inPolicy = new Condition(Matcher.Type.NOT_EQUAL, "rp", "");
+    return List.of(
+        new Doubt(
+            namesakes.stream().flatMap(other -> mayBeMeant(other).stream()).toList(),
+            "db",
+            "the bucket may also mean a db with a slash in its name, and points of these match: %s."
+                + " In place of bucket, give db=DB and rp=RP for each that you mean"),
+        new Doubt(
+            policyNamed ? List.of() : narrow(mayBeMeant(place), inPolicy),
+            "rp",
+            "the bucket names no retention policy, and points of these match: %s. Delete from each"
+                + " with bucket=DB/RP or with db=DB and rp=RP, where the default one is autogen"),
+        new Doubt(
+            filters(place, predicate.keptApart()),
+            Labels.METRIC_NAME,
+            "lines have given one metric name in two ways, so both it and these may be meant: %s."
+                + " Select the series by name with skerry delete --match"),
+        new Doubt(
+            ambiguous,
+            Labels.METRIC_NAME,
+            "a metric is named measurement_field, so these may be of another measurement or field:"
+                + " %s. Give both _measurement and _field for each that you mean, or select them by"
+                + " name with skerry delete --match"));
+  }
+
+  private List<ReadTask.Filter> mayBeMeant(List<Condition> where) {
+    return Stream.of(predicate.certain(), predicate.ambiguous())
+        .flatMap(series -> filters(where, series).stream())
+        .toList();
+  }
+
+  /** What would have the request refused, if the cluster stored any of it. */
+  List<ReadTask.Filter> doubtful() {
+    return doubts().stream().flatMap(doubt -> doubt.filters.stream()).toList();
+  }
+
+  /**
    * The points to delete, or no filter if there can be none. The filters leave out whatever would
    * have had the request refused, so a series that begins after this look is safe too.
    */
   List<ReadTask.Filter> resolve(StoredPoints points) throws IOException {
-    refuseIfAny(
-        points,
-        namesakes.stream()
-            .flatMap(
-                other ->
-                    Stream.of(predicate.certain(), predicate.ambiguous())
-                        .flatMap(series -> filters(other, series).stream()))
-            .toList(),
-        "db",
-        "the bucket may also mean a db with a slash in its name, and points of these match: %s. In"
-            + " place of bucket, give db=DB and rp=RP for each that you mean");
+    for (Doubt doubt : doubts()) {
+      if (!doubt.filters.isEmpty()) {
+        refuseIfAny(
+            points.values(doubt.filters, doubt.label, CANDIDATES_SHOWN + 1),
+            CANDIDATES_SHOWN,
+            doubt.refusal);
+      }
+    }
     List<ReadTask.Filter> certain = filters(place, predicate.certain());
-    List<ReadTask.Filter> ambiguous = filters(place, predicate.ambiguous());
     if (!policyNamed) {
-      // A bucket without a policy is every policy to InfluxDB 1, but only its own to InfluxDB 2.
-      var inPolicy = new Condition(Matcher.Type.NOT_EQUAL, "rp", "");
-      refuseIfAny(
-          points,
-          narrow(Stream.concat(certain.stream(), ambiguous.stream()).toList(), inPolicy),
-          "rp",
-          "the bucket names no retention policy, and points of these match: %s. Delete from each"
-              + " with bucket=DB/RP or with db=DB and rp=RP, where the default one is autogen");
       certain = narrow(certain, equal("rp", ""));
     }
-    refuseIfAny(
-        points,
-        filters(place, predicate.keptApart()),
-        Labels.METRIC_NAME,
-        "lines have given one metric name in two ways, so both it and these may be meant: %s."
-            + " Select the series by name with skerry delete --match");
-    refuseIfAny(
-        points,
-        ambiguous,
-        Labels.METRIC_NAME,
-        "a metric is named measurement_field, so these may be of another measurement or field: %s."
-            + " Give both _measurement and _field for each that you mean, or select them by name"
-            + " with skerry delete --match");
     String measurement = predicate.measurement();
     if (measurement != null && predicate.hasOtherSpellings()) {
       refuseIfAny(
@@ -157,14 +178,6 @@ record InfluxDelete(
               + " their tags, or select the series by name with skerry delete --match");
     }
     return certain;
-  }
-
-  private static void refuseIfAny(
-      StoredPoints points, List<ReadTask.Filter> filters, String label, String cause)
-      throws IOException {
-    Set<String> found =
-        filters.isEmpty() ? Set.of() : points.values(filters, label, CANDIDATES_SHOWN + 1);
-    refuseIfAny(found, CANDIDATES_SHOWN, cause);
   }
 
   private static void refuseIfAny(Set<String> found, int shown, String cause) {

@@ -32,8 +32,10 @@ public final class StoreApi {
   /** Never the whole of the store's files, which could be millions. */
   private static final Pattern PREFIX = Pattern.compile(KEY.pattern() + "/");
 
+  static final String TOKENS = "cluster/backups/";
+
   /** What a backup leaves in its cluster's store. It is empty, and cannot be deleted from here. */
-  public static final Pattern TOKEN = Pattern.compile("cluster/backups/[0-9]{1,18}-[0-9a-f-]{36}");
+  public static final Pattern TOKEN = Pattern.compile(TOKENS + "[0-9]{1,18}-[0-9a-f-]{36}");
 
   /** The only other objects that can be written from here, which are empty too. */
   private static final Pattern HOLD =

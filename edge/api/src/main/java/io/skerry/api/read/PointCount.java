@@ -19,8 +19,7 @@ public record PointCount(long series, long points, List<String> metrics, String 
 
   /** For a count of times that may be rolled up. */
   PointCount withRollups() {
-    return new PointCount(
-        series, points, metrics, text + " (a rollup counts as one point, and goes whole)");
+    return new PointCount(series, points, metrics, text + " (a rollup counts as one point)");
   }
 
   static PointCount of(long series, long points, SortedSet<String> metrics) {

@@ -1,6 +1,5 @@
 package io.skerry.api.read;
 
-import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryException;
@@ -41,8 +40,7 @@ public final class StoredPoints {
    */
   public PointCount count(List<ReadTask.Filter> filters, Predicate<SeriesKey> wanted)
       throws IOException {
-    TimeRanges always = TimeRanges.NONE.with(Long.MIN_VALUE, Long.MAX_VALUE);
-    return countWithin(filters, key -> wanted.test(key) ? always : TimeRanges.NONE);
+    return countWithin(filters, within(wanted));
   }
 
   /** The same, of some times of each series. */
@@ -50,15 +48,7 @@ public final class StoredPoints {
       List<ReadTask.Filter> filters, Function<SeriesKey, TimeRanges> wanted) throws IOException {
     var counter = new Counter(wanted);
     try {
-      request.gather(
-          new ReadTask.StreamPoints(filters, true, true),
-          _ -> new SeriesStreamReader(counter.reset()),
-          (reader, chunk) -> {
-            for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
-              reader.readEntry(in);
-            }
-            return true;
-          });
+      read(filters, true, counter, Long.MAX_VALUE);
     } catch (QueryException failure) {
       // A count that is too large to finish in time is the one that an operator most needs to see.
       String soFar = counter.points == 0 ? "" : "; they are at least " + counter.count().text();
@@ -67,6 +57,40 @@ public final class StoredPoints {
           "the points could not all be counted: " + request.explain(failure).getMessage() + soFar);
     }
     return request.mayMeetRollups(filters) ? counter.count().withRollups() : counter.count();
+  }
+
+  /**
+   * The name of a series that passes {@code wanted} and has a point that passes a filter. Unless it
+   * gives none, no other question may follow.
+   *
+   * @param filters all with the same range of time
+   * @param wholeBuckets whether a rollup counts if any of its time does, or only by its last point
+   */
+  public Optional<String> anyMetric(
+      List<ReadTask.Filter> filters, boolean wholeBuckets, Predicate<SeriesKey> wanted)
+      throws IOException {
+    var counter = new Counter(within(wanted));
+    read(filters, wholeBuckets, counter, 1);
+    return counter.metrics.stream().findFirst();
+  }
+
+  private void read(
+      List<ReadTask.Filter> filters, boolean wholeBuckets, Counter counter, long pointsMax)
+      throws IOException {
+    request.gather(
+        new ReadTask.StreamPoints(filters, true, wholeBuckets),
+        _ -> new SeriesStreamReader(counter.reset()),
+        (reader, chunk) -> {
+          for (var in = new ByteReader(chunk); in.hasRemaining(); ) {
+            reader.readEntry(in);
+          }
+          return counter.points < pointsMax;
+        });
+  }
+
+  private static Function<SeriesKey, TimeRanges> within(Predicate<SeriesKey> wanted) {
+    TimeRanges always = TimeRanges.NONE.with(Long.MIN_VALUE, Long.MAX_VALUE);
+    return key -> wanted.test(key) ? always : TimeRanges.NONE;
   }
 
   /**
@@ -81,12 +105,18 @@ public final class StoredPoints {
     // A listing goes by each series' first and last time, so it may name one with a gap here.
     if (!values.isEmpty() && hasPoint(filters)) {
       return values;
-    } else if (request.formatLevel() < Spelling.LEVEL) {
-      return new TreeSet<>();
     }
-    // A longer period may show expired points again.
-    var expired = new ReadTask.ListStoredValues(filters, label, limit);
-    return Chunks.readTexts(request.fetch(expired), request.budget());
+    return storedValues(filters, label, limit);
+  }
+
+  /**
+   * The lowest values of a label among the series that store a point for a delete to take. Expired
+   * ones count, since a longer period may show them again.
+   */
+  public SortedSet<String> storedValues(List<ReadTask.Filter> filters, String label, int limit)
+      throws IOException {
+    var listing = new ReadTask.ListStoredValues(filters, label, limit);
+    return Chunks.readTexts(request.fetch(listing), request.budget());
   }
 
   /** The values of a label among a filter's series, whatever their times. */
@@ -114,15 +144,9 @@ public final class StoredPoints {
     return Chunks.readTexts(request.fetchAsItIs(listing), request.budget());
   }
 
-  /**
-   * See {@link ReadTask.ListSpelledOtherwise}. It goes by each series' first and last time. It
-   * gives none before the finalize, when a node may not know the question.
-   */
+  /** See {@link ReadTask.ListSpelledOtherwise}. It goes by each series' first and last time. */
   public SortedSet<String> spelledOtherwise(
       List<ReadTask.Filter> filters, String measurement, int limit) throws IOException {
-    if (request.formatLevel() < Spelling.LEVEL) {
-      return new TreeSet<>();
-    }
     var listing =
         new ReadTask.ListSpelledOtherwise(request.throughBuckets(filters), measurement, limit);
     return Chunks.readTexts(request.fetch(listing), request.budget());

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,7 +66,7 @@ public final class DeleteCommand extends AdminCommand {
           "This deletes for good %s%s. %s."
               .formatted(scope(), unless, preview("That is", client, admin)));
       withProgress(
-          () -> client.post(tsdb + "/delete_series", form()), () -> newest(client.get(listing)));
+          () -> delete(client, tsdb + "/delete_series"), () -> newest(client.get(listing)));
     }
     if (purge) {
       postWithProgress(client, tsdb + "/clean_tombstones", () -> newest(client.get(listing)));
@@ -79,6 +80,23 @@ public final class DeleteCommand extends AdminCommand {
         purge || !selectors.isEmpty() || deletes.isEmpty()
             ? newest(deletes)
             : deletes.valueStream().map(DeleteCommand::describe).collect(Collectors.joining("\n")));
+  }
+
+  /**
+   * An id is drawn only if this delete has run before. Without one, a copy that a proxy still holds
+   * is known for what it is, even after the command has been run again.
+   */
+  private JsonNode delete(ClusterClient client, String url) throws IOException {
+    try {
+      return client.post(url, form());
+    } catch (ClusterClient.Refused refusal) {
+      if (refusal.status != 409 || requestId != null) {
+        throw refusal;
+      }
+    }
+    String drawn = UUID.randomUUID().toString();
+    System.err.println("This delete has run before. It runs again with --request-id " + drawn);
+    return client.post(url, form() + "&request_id=" + drawn);
   }
 
   /** It may have been a repeat, which takes nothing and is not the newest in the list. */

@@ -11,14 +11,18 @@ import io.skerry.storage.backup.LaterErasures;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.node.ObjectNode;
 
-/** What a restore is told about later erasures, and what it says of them. */
+/** What a restore is told about later deletes, and what it says of them. */
 final class ErasureOptions {
+  private static final int DOUBTS_SHOWN = 100;
+
   @Option(
       names = "--erasures-from",
       paramLabel = "STORE",
@@ -47,6 +51,31 @@ final class ErasureOptions {
           "What to do with another cluster's erasures that only the clocks put before the backup.")
   @Nullable String olderErasures;
 
+  @Option(
+      names = "--keep-deletes",
+      description = "Leave out the points of every delete since the backup, purged or not.")
+  boolean keepDeletes;
+
+  @Option(
+      names = "--undo-deletes",
+      description =
+          "Bring back the points of the deletes since the backup that nobody purged, as --match"
+              + " does by default.")
+  boolean undoDeletes;
+
+  @Option(
+      names = "--doubtful-erasures",
+      paramLabel = "apply|ignore",
+      description =
+          "What to do with the backup's series that a later InfluxDB delete may or may not have"
+              + " meant.")
+  @Nullable String doubtfulErasures;
+
+  /** Names some of the points to be restored that a later delete may have meant. */
+  interface DoubtSearch {
+    Collection<String> run(int limit) throws IOException;
+  }
+
   /**
    * Adds the erasures that came after the latest backup, which only their cluster knows of.
    *
@@ -57,6 +86,10 @@ final class ErasureOptions {
       throws IOException {
     if (olderErasures != null && !olderErasures.matches("apply|ignore")) {
       throw new StartupException("--older-erasures is apply or ignore");
+    } else if (doubtfulErasures != null && !doubtfulErasures.matches("apply|ignore")) {
+      throw new StartupException("--doubtful-erasures is apply or ignore");
+    } else if (keepDeletes && undoDeletes) {
+      throw new StartupException("give only one of --keep-deletes and --undo-deletes");
     }
     Catalog latest = erasures.latestBackup().orElse(null);
     boolean intoOriginal =
@@ -106,7 +139,42 @@ final class ErasureOptions {
               .formatted(String.join(", ", erasures.unreadPages())),
           "If a cluster's store has one, give that as --erasures-from");
     }
+    if (keepDeletes) {
+      erasures.keepPlainDeletes();
+    } else if (receiver == null && !undoDeletes && !erasures.plainDeletes().isEmpty()) {
+      throw new StartupException(
+          "these deletes came after the backup:%s%nGive --keep-deletes to leave their points out, or --undo-deletes to bring them back"
+              .formatted(describe(erasures.plainDeletes())));
+    }
     erasures.undo(Set.copyOf(undone));
+  }
+
+  /** Stops if the restore has points that an erasure may have meant, and nobody has said. */
+  void settleDoubts(LaterErasures erasures, DoubtSearch search) throws IOException {
+    if ("apply".equals(doubtfulErasures)) {
+      erasures.takeDoubts();
+    }
+    if (doubtfulErasures != null || erasures.withDoubts().isEmpty()) {
+      return;
+    }
+    String remedy = "Give --doubtful-erasures apply to leave them out, or ignore to restore them";
+    Collection<String> found;
+    try {
+      found = search.run(DOUBTS_SHOWN + 1);
+    } catch (IOException | MalformedException failure) {
+      throw new IOException(
+          "cannot look for series that a later InfluxDB delete may have meant: %s. %s"
+              .formatted(failure.getMessage(), remedy),
+          failure);
+    }
+    if (!found.isEmpty()) {
+      throw new StartupException(
+          "a later InfluxDB delete may have meant these series too, and would have been refused if the cluster had still had them:%n  %s%s%n%s"
+              .formatted(
+                  found.stream().limit(DOUBTS_SHOWN).collect(Collectors.joining("\n  ")),
+                  found.size() > DOUBTS_SHOWN ? "\n  and more" : "",
+                  remedy));
+    }
   }
 
   private void goOnWithout(String unknown, String remedy) {

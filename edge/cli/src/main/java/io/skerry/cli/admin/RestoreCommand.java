@@ -25,6 +25,7 @@ import io.skerry.storage.backup.Restore;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -125,6 +126,8 @@ public final class RestoreCommand extends AdminCommand {
       List<Selection> copies =
           PointRestore.onReplicas(selections, scan.backup().settings(), settings);
       erasures.learn(scan.erasures(), client, s3, receiver);
+      erasures.settleDoubts(
+          scan.erasures(), limit -> scan.doubtfulSeries(copies, limit, new CopyThreads()));
 
       List<Selection> whole = inWholeBuckets(copies, new RolledUpTimes(settings));
       var range = new RestoredRange(copies.getFirst(), scan.backup().settings(), settings);
@@ -242,7 +245,15 @@ public final class RestoreCommand extends AdminCommand {
   private boolean isEmpty(ClusterClient client, String admin, long minNanos, long maxNanos)
       throws IOException {
     String form = ShownPoints.form(points.matches, minNanos, maxNanos);
-    return client.post(admin + "/deletes/dry-run", form).path("points").asLong() == 0;
+    try {
+      return client.post(admin + "/deletes/dry-run", form).path("points").asLong() == 0;
+    } catch (ClusterClient.Refused refusal) {
+      if (refusal.status != 400) {
+        throw refusal;
+      }
+      // Such a delete would cut a bucket or part two spellings, so something is stored.
+      return false;
+    }
   }
 
   private static boolean staysClosed(String reason) {
@@ -265,6 +276,7 @@ public final class RestoreCommand extends AdminCommand {
     }
     List<List<String>> founders = founders(restore.original());
     erasures.learn(restore.erasures(), client, s3, null);
+    erasures.settleDoubts(restore.erasures(), limit -> doubtfulSeries(source, restore, limit));
     StoreCheck.run(target);
     ClusterSpec cluster;
     try {
@@ -308,6 +320,18 @@ public final class RestoreCommand extends AdminCommand {
             + Reviews.describe(Reviews.since(new LevelStore(target).firstLevel())),
         restore.erasures().ids(),
         restore.erasures().plainDeletes());
+  }
+
+  private static Collection<String> doubtfulSeries(ObjectStore source, Restore restore, int limit)
+      throws IOException {
+    Catalog backup =
+        restore.backup().orElseThrow(() -> new IOException("only a backup can be searched"));
+    try (PointRestore files = new PointRestore()) {
+      return files
+          .open(source, OptionalLong.of(backup.number()))
+          .knowing(restore.erasures())
+          .doubtfulSeries(List.of(Selection.of()), limit, new CopyThreads());
+    }
   }
 
   private List<List<String>> founders(ClusterSpec original) {

@@ -175,6 +175,8 @@ public final class Admin {
         }
       }
       case AdminRequest.Delete delete -> deletes.delete(call, delete, reply -> answer(id, reply));
+      case AdminRequest.AuditDelete(AdminRequest.Delete delete) ->
+          deletes.delete(call, delete, reply -> answer(id, reply));
       case AdminRequest.Purge() -> deletes.purge(call, reply -> answer(id, reply));
       case AdminRequest.ListDeletes() -> answer(id, deletes.list());
       case AdminRequest.FlushAll(boolean listManifests) -> {

@@ -3,33 +3,27 @@ package io.skerry.controller.admin;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.codec.Codec;
 import io.skerry.control.admin.AdminRequest;
+import io.skerry.control.admin.AdminRequest.ChangeRetention;
 import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
 import io.skerry.controller.settings.SettingsKeeper;
-import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.Selector;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 
 /**
- * The changes after which a late request would take points that are meant to stay. A delete's rival
- * is its repeat, unless its client gave it an id by which that is known. That of a period is a
- * longer one for the same rule, or for the default.
+ * The changes of retention after which a late request would take points that are meant to stay. A
+ * period's rival is a longer one for the same rule, or for the default.
  */
 final class Rivals {
-  /** As many as there can be deletes that await their purge. */
-  private static final int SUBJECTS_MAX = 65_536;
-
-  /** What rivals have in common, as a digest. */
-  private record Subject(boolean ofDelete, int checksum) {}
+  private static final int RULES_MAX = 65_536;
 
   /**
    * A change that has begun.
@@ -41,8 +35,8 @@ final class Rivals {
   private final Surroundings around;
   private final SettingsKeeper settings;
 
-  /** The latest for each subject, oldest first. */
-  private final SequencedMap<Subject, Begun> begun = new LinkedHashMap<>();
+  /** The latest for each rule, by its digest, oldest first. */
+  private final SequencedMap<Integer, Begun> begun = new LinkedHashMap<>();
 
   Rivals(Surroundings around, SettingsKeeper settings) {
     this.around = around;
@@ -50,10 +44,12 @@ final class Rivals {
   }
 
   void onBegun(AdminRequest request) {
-    subjectOf(request)
-        .ifPresent(
-            subject -> begun.putLast(subject, new Begun(around.ticks().now(), periodOf(request))));
-    if (begun.size() > SUBJECTS_MAX) {
+    if (request instanceof ChangeRetention change) {
+      ruleOf(change)
+          .ifPresent(
+              rule -> begun.putLast(rule, new Begun(around.ticks().now(), periodOf(change))));
+    }
+    if (begun.size() > RULES_MAX) {
       begun.pollFirstEntry();
     }
   }
@@ -64,45 +60,49 @@ final class Rivals {
    * @param ahead the requests that may begin before it, at any moment
    */
   Optional<Long> millisSince(Call call, Stream<AdminRequest> ahead) {
-    AdminRequest late = call.request();
-    Optional<Subject> subject = subjectOf(late);
-    if (subject.isEmpty() || (late instanceof AdminRequest.Delete each && each.requestKey() != 0)) {
-      return Optional.empty();
-    } else if (ahead.anyMatch(other -> isAlike(other, late) && undoes(late, periodOf(other)))) {
-      return Optional.of(0L);
+    Optional<Long> own = Optional.empty();
+    if (call.request() instanceof ChangeRetention late && ruleOf(late).isPresent()) {
+      if (ahead.anyMatch(
+          request ->
+              request instanceof ChangeRetention other
+                  && ruleOf(other).equals(ruleOf(late))
+                  && undoes(late, periodOf(other)))) {
+        return Optional.of(0L);
+      }
+      own =
+          ruleOf(late)
+              .map(begun::get)
+              .filter(latest -> undoes(late, latest.periodMillis))
+              .map(latest -> millisSinceTick(latest.tick));
     }
-    return subject
-        .map(begun::get)
-        .filter(latest -> undoes(late, latest.periodMillis))
-        .map(latest -> millisSinceTick(latest.tick))
-        .or(() -> millisSinceUnknown(late).filter(_ -> !settings.inherited().has(call)));
+    return own.isEmpty() && mayHaveInheritedRival(call.request()) && !settings.inherited().has(call)
+        ? Optional.of(millisSinceTick(settings.claimedAt()))
+        : own;
   }
 
   private long millisSinceTick(long tick) {
     return Math.max(0, around.ticks().since(tick) - 1) * Ticks.PERIOD.toMillis();
   }
 
-  private static boolean isAlike(AdminRequest first, AdminRequest second) {
-    return (first instanceof AdminRequest.Delete one && second instanceof AdminRequest.Delete other)
-        ? one.deletion().equals(other.deletion())
-        : subjectOf(first).equals(subjectOf(second));
-  }
-
-  private boolean undoes(AdminRequest late, long periodMillis) {
-    return !(late instanceof AdminRequest.ChangeRetention change)
-        || (change.confirmed()
-            && (periodOf(late) < periodMillis || change.change().rollups().isPresent()));
+  private boolean undoes(ChangeRetention late, long periodMillis) {
+    return late.confirmed()
+        && (periodOf(late) < periodMillis || late.change().rollups().isPresent());
   }
 
   /**
    * Any change of an earlier controller may be a rival. Each was stored before this one's claim.
+   * That includes a delete, if the settings may not remember it.
    */
-  private Optional<Long> millisSinceUnknown(AdminRequest late) {
-    boolean possible =
-        late instanceof AdminRequest.ChangeRetention(RetentionChange change, _, _)
-            ? settings.inherited().hadController() && undoes(late, inheritedPeriodOf(change))
-            : settings.inherited().hadDeletes();
-    return possible ? Optional.of(millisSinceTick(settings.claimedAt())) : Optional.empty();
+  private boolean mayHaveInheritedRival(AdminRequest late) {
+    return switch (late) {
+      case ChangeRetention change ->
+          ruleOf(change).isPresent()
+              && settings.inherited().hadController()
+              && undoes(change, inheritedPeriodOf(change.change()));
+      case AdminRequest.Delete delete ->
+          delete.requestKey() == 0 && settings.inherited().hadUnkeyedDeletes();
+      default -> false;
+    };
   }
 
   private long inheritedPeriodOf(RetentionChange change) {
@@ -115,28 +115,20 @@ final class Rivals {
   }
 
   /** The removal of a rule leaves its series to the default period. */
-  private long periodOf(AdminRequest request) {
-    return request instanceof AdminRequest.ChangeRetention(RetentionChange change, _, _)
-        ? change
-            .periodMillis()
-            .orElseGet(() -> settings.current().get(Retention.SETTING).policy().periodMillis())
-        : Policy.FOREVER;
+  private long periodOf(ChangeRetention request) {
+    return request
+        .change()
+        .periodMillis()
+        .orElseGet(() -> settings.current().get(Retention.SETTING).policy().periodMillis());
   }
 
-  private static Optional<Subject> subjectOf(AdminRequest request) {
-    return switch (request) {
-      case AdminRequest.Delete(Deletion deletion, _, _) ->
-          Optional.of(subject(true, Codec.of(Deletion.class).encode(deletion)));
-      case AdminRequest.ChangeRetention(RetentionChange change, _, _)
-          when change.removeRule() || change.periodMillis().isPresent() -> {
-        Selector rule = change.selector().orElse(new Selector(List.of()));
-        yield Optional.of(subject(false, Codec.of(Selector.class).encode(rule)));
-      }
-      default -> Optional.empty();
-    };
-  }
-
-  private static Subject subject(boolean ofDelete, byte[] coded) {
-    return new Subject(ofDelete, Bytes.crc32c(coded, 0, coded.length));
+  /** Empty if the request changes no period. */
+  private static Optional<Integer> ruleOf(ChangeRetention request) {
+    RetentionChange change = request.change();
+    if (!change.removeRule() && change.periodMillis().isEmpty()) {
+      return Optional.empty();
+    }
+    byte[] coded = Codec.of(Selector.class).encode(change.selector().orElse(Selector.EVERYTHING));
+    return Optional.of(Bytes.crc32c(coded, 0, coded.length));
   }
 }

@@ -14,8 +14,10 @@ import io.skerry.controller.cluster.RegionMap;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.process.Surroundings;
 import io.skerry.controller.process.Ticks;
+import io.skerry.controller.settings.DeleteBooks.Refusal;
 import io.skerry.series.retention.Deletes;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +66,11 @@ public final class DeleteKeeper {
     }
   }
 
-  private record Asked(Call call, AdminRequest.Delete request, Consumer<AdminReply> onDone) {}
+  private record Asked(Call call, AdminRequest.Delete request, Consumer<AdminReply> onDone) {
+    void refuse(String cause) {
+      onDone.accept(new Failed(Failed.Kind.UNAVAILABLE, cause));
+    }
+  }
 
   private final Surroundings around;
   private final Roster roster;
@@ -137,9 +143,8 @@ public final class DeleteKeeper {
 
   public void purge(Call call, Consumer<AdminReply> onDone) {
     recordAsked();
-    long wallMillis = around.loop().wallMillis();
     change(
-        books -> books.purge(call, wallMillis),
+        books -> books.purge(call),
         reply -> {
           if (reply instanceof AdminReply.Done) {
             traces.lookAgain();
@@ -264,8 +269,7 @@ public final class DeleteKeeper {
     if (!purging && backlog.countedThrough() < now.lastId()) {
       record(_ -> {});
     } else if (!purging && (now.hastenedThrough() > now.purgedThrough() || isPurgeDue())) {
-      long wallMillis = around.loop().wallMillis();
-      record(books -> books.beginPurge(wallMillis));
+      record(DeleteBooks::beginPurge);
     }
     if (purging || now.appliedThrough() < now.lastId() || behind(applied, now.lastId()) > 0) {
       recordProgress(now);
@@ -284,12 +288,11 @@ public final class DeleteKeeper {
     recording = true;
     List<Asked> batch = List.copyOf(asked);
     asked.clear();
-    long wallMillis = around.loop().wallMillis();
-    List<Optional<String>> refusals = new ArrayList<>();
+    List<Optional<Refusal>> refusals = new ArrayList<>();
     change(
         books -> {
           refusals.clear();
-          batch.forEach(each -> refusals.add(books.add(each.call, each.request, wallMillis)));
+          batch.forEach(each -> refusals.add(books.add(each.call, each.request)));
         },
         reply -> {
           recording = false;
@@ -302,7 +305,7 @@ public final class DeleteKeeper {
         });
   }
 
-  private void onRecorded(List<Asked> batch, List<Optional<String>> refusals) {
+  private void onRecorded(List<Asked> batch, List<Optional<Refusal>> refusals) {
     long lastId = current().lastId();
     boolean followed = serving.followersMayAnswer();
     settings.whenInForce(
@@ -312,24 +315,47 @@ public final class DeleteKeeper {
     current().list().forEach(delete -> idOfCall.put(delete.callId(), delete.id()));
     for (int index = 0; index < batch.size(); index++) {
       Asked each = batch.get(index);
-      if (refusals.get(index).isPresent()) {
-        each.onDone.accept(new Failed(Failed.Kind.UNAVAILABLE, refusals.get(index).get()));
-      } else {
-        // A repeat whose delete has left the list is among those applied.
-        long id = idOfCall.getOrDefault(DeleteBooks.idOf(each.call), current().appliedThrough());
-        int selectors = each.request.deletion().selectors().size();
-        LOG.warn(
-            "delete {} by {} is recorded, with {} selectors", id, each.call.asker(), selectors);
-        await(
-            each.call.id(),
-            new Waiter(
-                id,
-                Goal.HIDDEN,
-                around.ticks().now(),
-                each.onDone,
-                each.request.reach().partitions()));
+      switch (refusals.get(index).orElse(null)) {
+        case null -> {
+          // A repeat whose delete has left the list is among those applied.
+          long id = idOfCall.getOrDefault(DeleteBooks.idOf(each.call), current().appliedThrough());
+          int selectors = each.request.deletion().selectors().size();
+          LOG.warn(
+              "delete {} by {} is recorded, with {} selectors", id, each.call.asker(), selectors);
+          awaitHidden(each, id, each.onDone);
+        }
+        case REPEAT -> refuseRepeat(each);
+        case TOO_MANY_IDS ->
+            each.refuse(
+                "the cluster has had its limit of %d request ids in %d days; try again later"
+                    .formatted(StoredCalls.KEYS_MAX, StoredCalls.KEYS_KEPT_FOR.toDays()));
+        case BACKLOG_FULL -> each.refuse("too many deletes wait for their purge; try again later");
       }
     }
+  }
+
+  /** Waits for the delete that ran, so that whatever its gateway then finds is newer. */
+  private void refuseRepeat(Asked repeat) {
+    Optional<Deletes.Delete> ran =
+        current().list().reversed().stream()
+            .filter(delete -> delete.deletion().hasScopeOf(repeat.request.deletion()))
+            .findFirst();
+    String cause =
+        ("a delete with these selectors and bounds has already run%s, and no read shows what it"
+             + " took. This one has no id, so it may be a late copy, and it took nothing. To take"
+             + " what has been written since, give it a new request_id")
+            .formatted(
+                ran.map(delete -> ", at " + Instant.ofEpochMilli(delete.startedAtMillis()))
+                    .orElse(""));
+    awaitHidden(
+        repeat,
+        ran.map(Deletes.Delete::id).orElse(current().appliedThrough()),
+        _ -> repeat.onDone.accept(new Failed(Failed.Kind.CONFLICT, cause)));
+  }
+
+  private void awaitHidden(Asked each, long id, Consumer<AdminReply> onDone) {
+    List<Integer> partitions = each.request.reach().partitions();
+    await(each.call.id(), new Waiter(id, Goal.HIDDEN, around.ticks().now(), onDone, partitions));
   }
 
   private boolean mayShowDeleted(Member node, long id) {
@@ -475,10 +501,10 @@ public final class DeleteKeeper {
   }
 
   private void change(Consumer<DeleteBooks> change, Consumer<AdminReply> onStored) {
+    long wallMillis = around.loop().wallMillis();
     settings.store(
         stored -> {
-          DeleteBooks books =
-              new DeleteBooks(stored, around.cluster().id(), around.context().formats());
+          DeleteBooks books = new DeleteBooks(stored, around.cluster().id(), wallMillis);
           change.accept(books);
           return books.close();
         },

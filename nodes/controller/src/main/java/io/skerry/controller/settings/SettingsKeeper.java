@@ -99,7 +99,7 @@ public final class SettingsKeeper {
   private boolean loaded;
   private boolean claimed;
   private long claimedAt;
-  private Inheritance inherited = new Inheritance(ClusterSettings.NONE);
+  private Inheritance inherited = new Inheritance(ClusterSettings.NONE, 0);
   private boolean superseded;
   private boolean stopped;
 
@@ -182,14 +182,12 @@ public final class SettingsKeeper {
     long wallMillis = around.loop().wallMillis();
     store(
         stored -> {
-          StoredCalls calls = new StoredCalls(stored);
+          StoredCalls calls = new StoredCalls(stored, wallMillis);
           if (calls.has(call)) {
             return stored;
           }
           ClusterSettings changed = change.apply(stored);
           calls.add(call);
-          // One such change is the finalize, which thus starts the time of the keys from before it.
-          calls.dateNewKeys(wallMillis, around.context().formats());
           return calls.storedIn(changed);
         },
         onDone);
@@ -305,7 +303,7 @@ public final class SettingsKeeper {
             stored -> {
               if (claiming) {
                 claimedAt = around.ticks().now();
-                inherited = new Inheritance(found.get());
+                inherited = new Inheritance(found.get(), around.context().formats().level());
               }
               claimed = true;
               adopt(stored);

@@ -1,27 +1,29 @@
 package io.skerry.controller.settings;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.format.Since;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.control.wire.ControlMessage.Serial;
+import io.skerry.series.retention.Deletion;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The calls whose changes the settings already have, as far as anyone can still repeat them. They
  * are stored in the same version as the change, so no call runs twice, whichever controller gets
  * it. An instance serves one change of the settings.
+ *
+ * <p>A proxy may deliver a delete again, as a new call. So each delete also leaves the {@linkplain
+ * Deletion#requestKey keys} of its client's id and of the empty id. For example, a delete of {@code
+ * m} with the id {@code a} stops later deletes of {@code m} with that id or none, but not with
+ * {@code b}.
  */
 final class StoredCalls {
   /** A process is dropped once this many others have changed the settings since it last did. */
@@ -30,22 +32,19 @@ final class StoredCalls {
   /** A client's id has no floor, so it is kept for a time. */
   static final Duration KEYS_KEPT_FOR = Duration.ofDays(7);
 
-  /** With this many that are too young to drop, no more are taken. */
+  /** With this many that are too young to drop, no more ids are taken. */
   static final int KEYS_MAX = 65_536;
 
   /** These stay whatever the clock says. */
   private static final int LATEST_KEYS_KEPT = 4096;
 
   /**
-   * The lists are oldest first.
+   * Callers, and the keys of each kind, are oldest first.
    *
    * @param keyHours when each request key came, in hours since 1970. A key without one is new
    */
   @Since(4)
-  record Stored(
-      List<Caller> callers, List<Long> requestKeys, @Since(HOURS_LEVEL) List<Long> keyHours) {}
-
-  private static final int HOURS_LEVEL = 5;
+  record Stored(List<Caller> callers, List<Long> requestKeys, @Since(5) List<Long> keyHours) {}
 
   /**
    * One gateway process.
@@ -64,16 +63,21 @@ final class StoredCalls {
   }
 
   private final SequencedMap<Long, Window> byProcess = new LinkedHashMap<>();
-  private final SequencedSet<Long> requestKeys;
+  private final long hour;
 
-  /** Those of the first request keys. */
-  private final Deque<Long> keyHours;
+  /** The hour of each request key, oldest first: those of clients' ids, and of the empty id. */
+  private final SequencedMap<Long, Long> namedKeys = new LinkedHashMap<>();
 
-  StoredCalls(ClusterSettings settings) {
+  private final SequencedMap<Long, Long> unnamedKeys = new LinkedHashMap<>();
 
+  StoredCalls(ClusterSettings settings, long wallMillis) {
+    hour = Duration.ofMillis(wallMillis).toHours();
     Stored stored = settings.get(SETTING);
-    requestKeys = new LinkedHashSet<>(stored.requestKeys);
-    keyHours = new ArrayDeque<>(stored.keyHours);
+    for (int index = 0; index < stored.requestKeys.size(); index++) {
+      long key = stored.requestKeys.get(index);
+      (key % 2 == 0 ? unnamedKeys : namedKeys)
+          .put(key, index < stored.keyHours.size() ? stored.keyHours.get(index) : hour);
+    }
     for (Caller caller : stored.callers) {
       Window window = new Window();
       window.floor = caller.floor;
@@ -88,7 +92,7 @@ final class StoredCalls {
   }
 
   boolean has(Call call) {
-    return requestKeys.contains(requestKeyOf(call)) || call.serial().filter(this::has).isPresent();
+    return namedKeys.containsKey(requestKeyOf(call)) || call.serial().filter(this::has).isPresent();
   }
 
   private boolean has(Serial serial) {
@@ -97,25 +101,20 @@ final class StoredCalls {
         && (serial.number() < window.floor || window.numbers.contains(serial.number()));
   }
 
-  /** Drops the request keys that have had their time, and says whether the call's own would fit. */
-  boolean makeRoomFor(Call call, long wallMillis) {
-    long oldestHour = Duration.ofMillis(wallMillis).minus(KEYS_KEPT_FOR).toHours();
-    while (requestKeys.size() > LATEST_KEYS_KEPT
-        && !keyHours.isEmpty()
-        && keyHours.getFirst() < oldestHour) {
-      keyHours.removeFirst();
-      requestKeys.removeFirst();
-    }
-    return requestKeyOf(call) == 0 || requestKeys.size() < KEYS_MAX;
+  /** Whether a delete with these selectors and bounds has run, with whatever id. */
+  boolean hasRun(Deletion deletion) {
+    return unnamedKeys.containsKey(deletion.requestKey(""));
   }
 
-  /**
-   * Starts the time of each new request key. Until the format level allows that, none is dropped.
-   */
-  void dateNewKeys(long wallMillis, FormatLevel formats) {
-    while (formats.level() >= HOURS_LEVEL && keyHours.size() < requestKeys.size()) {
-      keyHours.add(Duration.ofMillis(wallMillis).toHours());
+  /** Drops the request keys that have had their time, and says whether the call's own would fit. */
+  boolean makeRoomFor(Call call) {
+    for (SequencedMap<Long, Long> keys : List.of(namedKeys, unnamedKeys)) {
+      while (keys.size() > LATEST_KEYS_KEPT
+          && keys.firstEntry().getValue() < hour - KEYS_KEPT_FOR.toHours()) {
+        keys.pollFirstEntry();
+      }
     }
+    return requestKeyOf(call) == 0 || namedKeys.size() < KEYS_MAX;
   }
 
   void add(Call call) {
@@ -130,7 +129,15 @@ final class StoredCalls {
     }
     long key = requestKeyOf(call);
     if (key != 0) {
-      requestKeys.add(key);
+      namedKeys.put(key, hour);
+    }
+  }
+
+  /** The oldest gives way, since refusing every delete would be worse than a very late copy. */
+  void addRun(Deletion deletion) {
+    unnamedKeys.putLast(deletion.requestKey(""), hour);
+    if (unnamedKeys.size() > KEYS_MAX) {
+      unnamedKeys.pollFirstEntry();
     }
   }
 
@@ -142,9 +149,10 @@ final class StoredCalls {
                     new Caller(
                         each.getKey(), each.getValue().floor, List.copyOf(each.getValue().numbers)))
             .toList();
-    return callers.isEmpty()
-        ? settings
-        : settings.with(
-            SETTING, new Stored(callers, List.copyOf(requestKeys), List.copyOf(keyHours)));
+    List<Long> keys =
+        Stream.concat(namedKeys.keySet().stream(), unnamedKeys.keySet().stream()).toList();
+    List<Long> hours =
+        Stream.concat(namedKeys.values().stream(), unnamedKeys.values().stream()).toList();
+    return callers.isEmpty() ? settings : settings.with(SETTING, new Stored(callers, keys, hours));
   }
 }

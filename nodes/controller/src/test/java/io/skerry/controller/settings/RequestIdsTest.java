@@ -3,10 +3,10 @@ package io.skerry.controller.settings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.base.cluster.FormatLevel;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.control.wire.ControlMessage.Call;
 import io.skerry.control.wire.ControlMessage.Serial;
+import io.skerry.controller.settings.DeleteBooks.Refusal;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.AuditLog;
 import io.skerry.series.retention.Deletes;
@@ -17,42 +17,78 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestIdsTest {
-  private static final Deletion DELETION =
-      new Deletion(List.of(Selector.of(List.of(Matcher.metric("m")))), 0, 1);
-
   private ClusterSettings settings = ClusterSettings.NONE;
-  private FormatLevel formats = new FormatLevel(5);
   private long wallMillis = 1_800_003_599_999L;
   private long calls;
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void aBatchJobThatIsRunAgainDeletesNothingMore(int level) {
-    formats = new FormatLevel(level);
+  @Test
+  void aBatchJobThatIsRunAgainDeletesNothingMore() {
     assertThat(delete(1, 10_000)).isEmpty();
     long last = lastId();
     wallMillis += Duration.ofDays(7).toMillis();
     assertThat(delete(1, 10_000)).isEmpty();
     assertThat(lastId()).isEqualTo(last);
-    assertThat(settings.get(StoredCalls.SETTING).keyHours()).hasSize(level == 4 ? 0 : 10_000);
   }
 
   @Test
   void atTheLimitANewIdIsRefusedUntilOldOnesHaveHadTheirWeek() {
     assertThat(delete(1, 65_536)).isEmpty();
     wallMillis += Duration.ofDays(7).toMillis();
-    assertThat(delete(70_000, 70_000)).singleElement().asString().contains("65536 request ids");
+    assertThat(delete(70_000, 70_000)).containsExactly(Refusal.TOO_MANY_IDS);
     assertThat(runs(1)).isFalse();
-    assertThat(runs(0)).as("one without an id").isTrue();
+    assertThat(record(List.of(unnamed(0)))).as("one without an id").isEmpty();
 
     wallMillis += Duration.ofHours(1).toMillis();
     assertThat(runs(70_000)).isTrue();
     assertThat(runs(65_536 - 4_095)).as("the latest stay whatever the clock says").isFalse();
-    assertThat(settings.get(StoredCalls.SETTING).requestKeys()).hasSize(4_097);
+    assertThat(settings.get(StoredCalls.SETTING).requestKeys()).hasSize(2 * 4_097);
+  }
+
+  @Test
+  void aDeleteWithoutAnIdRunsOnlyIfNoneHasHadItsScope() {
+    assertThat(record(List.of(unnamed(1), unnamed(1), unnamed(2)))).containsExactly(Refusal.REPEAT);
+    assertThat(runs(1)).as("with an id").isTrue();
+    assertThat(runs(3)).isTrue();
+    long last = lastId();
+    assertThat(record(List.of(unnamed(3)))).containsExactly(Refusal.REPEAT);
+    assertThat(lastId()).isEqualTo(last);
+  }
+
+  @Test
+  void deletesWithoutIdsAreNeverTooManyAndTheOldestIsForgotten() {
+    for (long from = 0; from < 66_000; from += 2_000) {
+      assertThat(record(LongStream.range(from, from + 2_000).mapToObj(this::unnamed).toList()))
+          .isEmpty();
+    }
+    assertThat(settings.get(StoredCalls.SETTING).requestKeys()).hasSize(65_536);
+    assertThat(record(List.of(unnamed(66_000 - 65_536)))).containsExactly(Refusal.REPEAT);
+    assertThat(record(List.of(unnamed(0)))).isEmpty();
+  }
+
+  @Test
+  void aDeleteThatIsOnlyAuditedGivesItsRegionsNoSelector() {
+    var books = new DeleteBooks(settings, "salt", wallMillis);
+    assertThat(books.add(callOf(new AdminRequest.AuditDelete(unnamed(1))), unnamed(1))).isEmpty();
+    settings = books.close();
+    assertThat(settings.get(Deletes.SETTING).list())
+        .singleElement()
+        .matches(delete -> delete.deletion().isEmpty());
+    assertThat(settings.get(AuditLog.RECENT).lines())
+        .singleElement()
+        .asString()
+        .contains("{__name__=\"m\"}");
+  }
+
+  private AdminRequest.Delete unnamed(long scope) {
+    var deletion = new Deletion(List.of(Selector.of(List.of(Matcher.metric("m")))), 0, scope);
+    return new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE);
+  }
+
+  private AdminRequest.Delete named(long scope) {
+    Deletion deletion = unnamed(scope).deletion();
+    return new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE, deletion.requestKey("id"));
   }
 
   private boolean runs(long key) {
@@ -66,22 +102,23 @@ class RequestIdsTest {
   }
 
   /** Asks for, applies and purges a delete for each key, and returns the refusals. */
-  private List<String> delete(long firstKey, long lastKey) {
+  private List<Refusal> delete(long firstKey, long lastKey) {
     return LongStream.iterate(firstKey, from -> from <= lastKey, from -> from + 500)
         .boxed()
         .flatMap(from -> deleteInOneChange(from, Math.min(lastKey, from + 499)).stream())
         .toList();
   }
 
-  private List<String> deleteInOneChange(long firstKey, long lastKey) {
+  private List<Refusal> deleteInOneChange(long firstKey, long lastKey) {
+    return record(LongStream.rangeClosed(firstKey, lastKey).mapToObj(this::named).toList());
+  }
+
+  private List<Refusal> record(List<AdminRequest.Delete> requests) {
     var books =
         new DeleteBooks(
-            settings.without(AuditLog.RECENT).without(DeleteBacklog.SETTING), "salt", formats);
-    List<String> refusals =
-        LongStream.rangeClosed(firstKey, lastKey)
-            .mapToObj(key -> new AdminRequest.Delete(DELETION, Deletes.Reach.EVERYWHERE, key))
-            .flatMap(request -> books.add(callOf(request), request, wallMillis).stream())
-            .toList();
+            settings.without(AuditLog.RECENT).without(DeleteBacklog.SETTING), "salt", wallMillis);
+    List<Refusal> refusals =
+        requests.stream().flatMap(request -> books.add(callOf(request), request).stream()).toList();
     settings = books.close();
     settings =
         settings.with(Deletes.SETTING, settings.get(Deletes.SETTING).reached(lastId(), lastId()));

@@ -21,20 +21,24 @@ import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RolledUpTimes;
+import io.skerry.series.retention.Selector;
 import io.skerry.storage.data.LineSpellings;
 import io.skerry.storage.manifest.StoredManifest;
 import io.skerry.storage.services.Lineage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -64,7 +68,7 @@ public final class BackupScan {
   private final ObjectStore rewritable;
   private final FileStore files;
   private final Catalog catalog;
-  private final LaterErasures erasures;
+  private LaterErasures erasures;
   private final Lineage lineage;
   private final Cutoffs visible;
   private final Cutoffs pastGrace;
@@ -116,6 +120,12 @@ public final class BackupScan {
     return erasures;
   }
 
+  /** Takes the erasures that another restore of the same backup has learnt. */
+  public BackupScan knowing(LaterErasures known) {
+    erasures = known;
+    return this;
+  }
+
   /** Whether a run may give a pair's copies apart. */
   public boolean mayGiveCopies(List<Selection> asked) {
     var later = new UndoneDeletes(erasures.plainDeletes(), 0);
@@ -139,23 +149,89 @@ public final class BackupScan {
       throws IOException {
     List<Selection> selections =
         asked.stream().sorted(Comparator.comparing(Selection::namesReplica)).toList();
-    Duration pairInterval = Duration.ofMillis(catalog.settings().get(ReplicaMarks.INTERVAL));
-    Map<Integer, ManifestKey> regions = Catalog.byLeaf(lineage.layout(), catalog.manifests());
-    Deletes listed = catalog.settings().get(Deletes.SETTING);
-    List<ManifestKey> manifests = regions.values().stream().distinct().toList();
-    Collection<Deletes.Delete> deletes =
-        RestoredDeletes.late(
-            listed, erasures.deletesFor(catalog.cluster(), listed, store, manifests, workforce));
-    MissedDeletes missed = new MissedDeletes(catalog.cluster(), catalog.settings());
     undone =
         new UndoneDeletes(
             erasures.plainDeletes(), new RolledUpTimes(catalog.settings()).coarsestMillis());
     AtomicLong series = new AtomicLong();
+    forEachRegion(
+        workforce,
+        (stored, view) -> {
+          Sink sink = spelling(view, selections, stored.spellings(), sinks.get());
+          series.addAndGet(scan(view, selections, receiver, sink));
+        });
+    return series.get();
+  }
+
+  /**
+   * Some of the series that a run would give, and that a later delete may have meant: see {@link
+   * AuditLine.Masked#doubtful}. Each text has a delete's id and a series.
+   */
+  public SortedSet<String> doubtfulSeries(List<Selection> asked, int limit, Workforce workforce)
+      throws IOException {
+    List<Deletes.Delete> doubts =
+        erasures.doubtsFor(catalog.cluster(), listedDeletes(), store, manifests(), workforce);
+    SortedSet<String> found = new ConcurrentSkipListSet<>();
+    forEachRegion(
+        workforce,
+        (stored, view) -> {
+          for (Deletes.Delete doubt : doubts.stream().filter(stored::lacks).toList()) {
+            for (Selection both : overlaps(doubt.deletion(), asked)) {
+              try (SeriesCursor cursor = view.open(both, IN_PARTS)) {
+                while (found.size() < limit && cursor.next()) {
+                  if (hasPoint(cursor)) {
+                    found.add("delete " + doubt.id() + ": " + cursor.key());
+                  }
+                }
+              }
+            }
+          }
+        });
+    return found;
+  }
+
+  private static List<Selection> overlaps(Deletion doubt, List<Selection> asked) {
+    List<Selection> overlaps = new ArrayList<>();
+    for (Selection each : asked) {
+      long minNanos = Math.max(each.minNanos(), doubt.minNanos());
+      long maxNanos = Math.min(each.maxNanos(), doubt.maxNanos());
+      for (Selector selector : minNanos > maxNanos ? List.<Selector>of() : doubt.selectors()) {
+        overlaps.add(
+            selector
+                .compile()
+                .and(each.matchers())
+                .between(minNanos, maxNanos)
+                .withUse(Selection.Use.REMOVAL));
+      }
+    }
+    return overlaps;
+  }
+
+  private static boolean hasPoint(SeriesCursor cursor) {
+    while (cursor.points().size() == 0) {
+      if (!cursor.nextPart()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private interface RegionJob {
+    /** The view is without the points of the deletes that the stored manifest lacks. */
+    void run(StoredManifest stored, SeriesSnapshot view) throws IOException;
+  }
+
+  private void forEachRegion(Workforce workforce, RegionJob job) throws IOException {
+    Duration pairInterval = Duration.ofMillis(catalog.settings().get(ReplicaMarks.INTERVAL));
+    Deletes listed = listedDeletes();
+    Collection<Deletes.Delete> deletes =
+        RestoredDeletes.late(
+            listed, erasures.deletesFor(catalog.cluster(), listed, store, manifests(), workforce));
+    MissedDeletes missed = new MissedDeletes(catalog.cluster(), catalog.settings());
     workforce.map(
-        List.copyOf(regions.entrySet()),
+        List.copyOf(Catalog.byLeaf(lineage.layout(), catalog.manifests()).entrySet()),
         region -> {
-          StoredManifest manifest =
-              missed.apply(deletes, StoredManifest.load(store, region.getValue()), rewritable);
+          StoredManifest stored = StoredManifest.load(store, region.getValue());
+          StoredManifest manifest = missed.apply(deletes, stored, rewritable);
           Erasures hidden =
               new Erasures(
                   pastGrace,
@@ -171,13 +247,22 @@ public final class BackupScan {
                   pairInterval,
                   hidden,
                   () -> {})) {
-            Sink sink = spelling(view, selections, manifest.spellings(), sinks.get());
-            return series.addAndGet(scan(view, selections, receiver, sink));
+            job.run(stored, view);
+            return region;
           } catch (UncheckedIOException failure) {
             throw new IOException(failure.getMessage(), failure);
           }
         });
-    return series.get();
+  }
+
+  private Deletes listedDeletes() {
+    return catalog.settings().get(Deletes.SETTING);
+  }
+
+  private List<ManifestKey> manifests() {
+    return Catalog.byLeaf(lineage.layout(), catalog.manifests()).values().stream()
+        .distinct()
+        .toList();
   }
 
   /** Gives each key its spelling, since the receiver may have given its name to another. */

@@ -23,12 +23,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a restore must not bring back. An <i>erasure</i> is a delete after which an operator asked
- * for a purge. Any other delete may have been a mistake, and a restore undoes it.
+ * for a purge. Any other delete may have been a mistake, and a restore undoes it unless it is told
+ * to {@linkplain #keepPlainDeletes keep} it.
  */
 public final class LaterErasures {
   private final String clusterId;
@@ -65,6 +67,8 @@ public final class LaterErasures {
   private final Set<String> ownGaps = new HashSet<>();
 
   private Set<Long> undone = Set.of();
+  private boolean keepsPlainDeletes;
+  private boolean takesDoubts;
 
   /** The deletes up to {@code afterId} had finished when the copy began, so none is later. */
   private LaterErasures(
@@ -169,13 +173,29 @@ public final class LaterErasures {
     foreign.removeAll(older);
   }
 
+  /** Has every delete since the backup count as an erasure. All stores must be known by now. */
+  public void keepPlainDeletes() {
+    keepsPlainDeletes = true;
+    foreign.addAll(foreignPlainDeletes);
+  }
+
+  /** Those that will be applied, and that left it open whether they meant some other series. */
+  public List<AuditLine> withDoubts() {
+    return Stream.concat(ownErasures().values().stream(), foreignErasures().stream())
+        .filter(line -> line.hasDoubts() && !undone.contains(line.id()))
+        .toList();
+  }
+
+  /** Has those take all that they may have meant. */
+  public void takeDoubts() {
+    takesDoubts = true;
+  }
+
   /** The deletes since the backup that were never purged, and that the restore undoes. */
   public List<AuditLine> plainDeletes() {
     Set<AuditLine> erased = new HashSet<>(ownErasures().values());
     erased.addAll(foreign);
-    return Stream.concat(
-            own.stream().filter(line -> !line.isPurge() && line.id() > copiedThrough),
-            foreignPlainDeletes.stream())
+    return Stream.concat(own.stream().filter(this::isLaterDelete), foreignPlainDeletes.stream())
         .filter(line -> !erased.contains(line))
         .sorted(AuditLog.OLDEST_FIRST)
         .toList();
@@ -235,7 +255,14 @@ public final class LaterErasures {
   private NavigableMap<Long, AuditLine> ownErasures() {
     NavigableMap<Long, AuditLine> byId = new TreeMap<>();
     AuditLog.erasuresAmong(List.copyOf(own)).forEach(line -> byId.put(line.id(), line));
+    if (keepsPlainDeletes) {
+      own.stream().filter(this::isLaterDelete).forEach(line -> byId.put(line.id(), line));
+    }
     return byId.tailMap(afterId, false);
+  }
+
+  private boolean isLaterDelete(AuditLine line) {
+    return !line.isPurge() && line.id() > copiedThrough;
   }
 
   private List<AuditLine> foreignErasures() {
@@ -283,6 +310,35 @@ public final class LaterErasures {
       List<ManifestKey> manifests,
       Workforce workforce)
       throws IOException {
+    Set<AuditLine> widened = takesDoubts ? Set.copyOf(withDoubts()) : Set.of();
+    return unmask(
+        line -> widened.contains(line) ? line.withDoubtsTaken() : line,
+        cluster,
+        listed,
+        store,
+        manifests,
+        workforce);
+  }
+
+  /** The same deletes, of nothing but what they left in doubt. */
+  List<Delete> doubtsFor(
+      ClusterSpec cluster,
+      Deletes listed,
+      ObjectStore store,
+      List<ManifestKey> manifests,
+      Workforce workforce)
+      throws IOException {
+    return unmask(AuditLine::onlyDoubts, cluster, listed, store, manifests, workforce);
+  }
+
+  private List<Delete> unmask(
+      UnaryOperator<AuditLine> reading,
+      ClusterSpec cluster,
+      Deletes listed,
+      ObjectStore store,
+      List<ManifestKey> manifests,
+      Workforce workforce)
+      throws IOException {
     NavigableMap<Long, AuditLine> lines = new TreeMap<>(ownErasures());
     Set<Long> blank = new HashSet<>(undone);
     blank.retainAll(lines.keySet());
@@ -292,13 +348,15 @@ public final class LaterErasures {
                 AuditedDeletes.isUnlisted(line, listed)
                     || AuditedDeletes.isPurgedSince(line, afterId, listed))
         .forEach(line -> lines.put(line.id(), line));
+    lines.replaceAll((_, line) -> reading.apply(line));
     for (AuditLine line : foreignErasures()) {
       // No manifest may seem to have it already, and it must displace no other.
       long id = Math.max(line.id(), listed.lastId() + 1);
       while (lines.containsKey(id)) {
         id++;
       }
-      lines.put(id, new AuditLine(id, line.askedAtMillis(), line.asker(), line.deleted()));
+      lines.put(
+          id, new AuditLine(id, line.askedAtMillis(), line.asker(), reading.apply(line).deleted()));
       if (undone.contains(line.id())) {
         blank.add(id);
       }

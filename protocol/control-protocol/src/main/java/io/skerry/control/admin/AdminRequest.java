@@ -2,9 +2,12 @@ package io.skerry.control.admin;
 
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.codec.Tag;
+import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.RetentionChange;
+import io.skerry.series.retention.Selector;
+import java.util.List;
 
 /** Something an operator asks for. */
 public sealed interface AdminRequest {
@@ -22,7 +25,7 @@ public sealed interface AdminRequest {
       case ListRegions _, ListNodes _, ListTopics _, ListMoves _, ListProblems _ -> Effect.NONE;
       case ListDeletes _, FlushAll _ -> Effect.NONE;
       case Move _, Drain _, Undrain _, Forget _ -> Effect.PLACEMENT;
-      case Split _, Configure _, Delete _, Purge _ -> Effect.SETTINGS;
+      case Split _, Configure _, Delete _, AuditDelete _, Purge _ -> Effect.SETTINGS;
       case ChangeRetention change -> change.dryRun() ? Effect.NONE : Effect.SETTINGS;
     };
   }
@@ -100,16 +103,31 @@ public sealed interface AdminRequest {
       implements AdminRequest {}
 
   /**
-   * Gets {@link AdminReply.Done} once the delete is durable and no read shows its points.
+   * Gets {@link AdminReply.Done} once the delete is durable and no read shows its points. One
+   * without a key does not run if another has had its selectors and bounds. It then gets {@link
+   * AdminReply.Failed.Kind#CONFLICT}, once no read shows that one's points.
    *
    * @param requestKey the same for each copy of a request that its client gave an id; otherwise 0
+   * @param doubtful only for the audit: see {@link AuditLine.Masked}
    */
   @Tag(32)
-  record Delete(Deletion deletion, Deletes.Reach reach, long requestKey) implements AdminRequest {
+  record Delete(Deletion deletion, Deletes.Reach reach, long requestKey, List<Selector> doubtful)
+      implements AdminRequest {
+    public Delete(Deletion deletion, Deletes.Reach reach, long requestKey) {
+      this(deletion, reach, requestKey, List.of());
+    }
+
     public Delete(Deletion deletion, Deletes.Reach reach) {
       this(deletion, reach, 0);
     }
   }
+
+  /**
+   * Gives a delete that found nothing to take its line in the audit, since a backup may hold what
+   * it selects. It takes no point. Gets {@link AdminReply.Done}.
+   */
+  @Tag(35)
+  record AuditDelete(Delete delete) implements AdminRequest {}
 
   /** Gets {@link AdminReply.Done} once the store holds nothing of the deletes so far. */
   @Tag(33)

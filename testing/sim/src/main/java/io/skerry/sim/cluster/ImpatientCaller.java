@@ -109,7 +109,7 @@ public final class ImpatientCaller {
           };
       Consumer<AdminReply> onReply =
           reply -> {
-            if (reply instanceof AdminReply.Failed) {
+            if (reply instanceof AdminReply.Failed && !Remover.hasRun(request, reply)) {
               giveUp.run();
             } else if (number == own) {
               number++;

@@ -114,7 +114,13 @@ public final class Remover {
     delete(
         (plain, onDone) -> {
           var request = new AdminRequest.Delete(plain.deletion(), plain.reach(), key);
-          caller.insist(request, request, _ -> onDone.run());
+          caller.insist(
+              request,
+              request,
+              _ -> {
+                onDone.run();
+                deliverLate(plain, () -> {});
+              });
         });
   }
 
@@ -237,7 +243,8 @@ public final class Remover {
     operator.await(
         new AdminRequest.Delete(
             new Deletion(List.of(customer), Long.MIN_VALUE, Long.MAX_VALUE),
-            Deletes.Reach.EVERYWHERE),
+            Deletes.Reach.EVERYWHERE,
+            world.random().nextLong() | 1),
         limit,
         reply -> reply instanceof AdminReply.Done);
     write();
@@ -288,8 +295,39 @@ public final class Remover {
                 reply -> {
                   if (reply instanceof AdminReply.Done) {
                     onDone.run();
+                    deliverLate(
+                        request,
+                        () -> operator.call(new AdminRequest.AuditDelete(request), _ -> {}));
                   }
                 }));
+  }
+
+  /** Plays a proxy that has held a copy without an id, and sends it on a new connection. */
+  private void deliverLate(AdminRequest.Delete copy, Runnable onRefused) {
+    long sinceNanos = restoredNanos;
+    world.after(
+        Duration.ofMillis(world.random().nextInt(6_000)),
+        () -> {
+          // A restored cluster is another, which may never have had the delete.
+          if (restoredNanos == sinceNanos) {
+            operator.call(
+                copy,
+                reply -> {
+                  if (reply instanceof AdminReply.Done) {
+                    throw world.failure("DeletesRunOnce: a late copy has run: " + copy);
+                  } else if (hasRun(copy, reply)) {
+                    onRefused.run();
+                  }
+                });
+          }
+        });
+  }
+
+  /** Whether the reply says that another copy of a delete has taken effect. */
+  static boolean hasRun(AdminRequest request, AdminReply reply) {
+    return request instanceof AdminRequest.Delete
+        && reply instanceof AdminReply.Failed failed
+        && failed.kind() == AdminReply.Failed.Kind.CONFLICT;
   }
 
   /** Some of the series, at some of the times that have been written or soon will be. */
@@ -314,8 +352,11 @@ public final class Remover {
                     && cell.timestamp() >= from
                     && cell.timestamp() <= to,
             world.nowNanos());
-    removals.add(removal);
     Deletion deletion = new Deletion(List.of(Selector.of(matchers)), from, to);
+    if (deletions.containsValue(deletion)) {
+      return;
+    }
+    removals.add(removal);
     deletions.put(removal, deletion);
     send.accept(
         new AdminRequest.Delete(
@@ -329,9 +370,7 @@ public final class Remover {
   /** No split divides a range, so any of its partitions stands for a device's. */
   private Deletes.Reach reachOf(int range) {
     try {
-      boolean pinned =
-          world.hosts().stream().allMatch(host -> host.formatLevel() >= Deletes.PARTITIONS_LEVEL)
-              && SettingsStore.load(world.store()).has(Splits.SETTING);
+      boolean pinned = SettingsStore.load(world.store()).has(Splits.SETTING);
       return new Deletes.Reach(
           List.of(cluster.shape().regionOf(range)),
           cluster.shape().regions(),

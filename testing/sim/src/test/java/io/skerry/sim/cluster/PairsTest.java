@@ -349,7 +349,8 @@ final class PairsTest {
             List.of(copy(replica)),
             ofSeconds(15L * first).toNanos(),
             ofSeconds(15L * last).toNanos());
-    call(new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE));
+    String id = "at " + world.nowNanos();
+    call(new AdminRequest.Delete(deletion, Deletes.Reach.EVERYWHERE, deletion.requestKey(id)));
   }
 
   private void write(String replica, int scrape, int value, int devices) {
