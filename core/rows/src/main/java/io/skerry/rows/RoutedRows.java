@@ -12,6 +12,9 @@ import java.util.function.UnaryOperator;
  * kept in the form in which it was sent. Immutable.
  */
 public final class RoutedRows {
+  /** The most {@link #spelledBytes} of one batch, which becomes one log entry. */
+  public static final int BATCH_BYTES_MAX = 48 << 20;
+
   // A row's words. The first two are those of its key's digest.
   static final int LOW = 0;
   static final int HIGH = 1;

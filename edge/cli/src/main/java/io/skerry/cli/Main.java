@@ -11,6 +11,7 @@ import io.skerry.cli.admin.ImportCommand;
 import io.skerry.cli.admin.LimitsCommand;
 import io.skerry.cli.admin.LookbackCommand;
 import io.skerry.cli.admin.MoveCommand;
+import io.skerry.cli.admin.OtlpCommand;
 import io.skerry.cli.admin.ReplicaLabelCommand;
 import io.skerry.cli.admin.RestoreCommand;
 import io.skerry.cli.admin.RetentionCommand;
@@ -71,6 +72,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DeleteCommand.class,
       LimitsCommand.class,
       LookbackCommand.class,
+      OtlpCommand.class,
       ReplicaLabelCommand.class,
       UpgradeCommand.class,
       BackupCommand.class,

@@ -6,6 +6,7 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.PointWriter.Flaw;
 import io.skerry.rows.Keys;
+import io.skerry.rows.Partitioner;
 import io.skerry.rows.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Labels in the order of a key, for a format in which a series gets them from several levels. */
 final class LabelSet {
@@ -49,6 +51,22 @@ final class LabelSet {
 
   int size() {
     return labels.size();
+  }
+
+  LabelSet only(Predicate<Label> test) {
+    List<Label> kept = new ArrayList<>(labels);
+    kept.removeIf(test.negate());
+    return new LabelSet(kept);
+  }
+
+  long hash() {
+    long hash = 0;
+    for (Label label : labels) {
+      hash = 31 * hash + Partitioner.hash(label.name, 0, label.name.length);
+      Slice value = label.value;
+      hash = 31 * hash + Partitioner.hash(value.array(), value.offset(), value.length());
+    }
+    return hash;
   }
 
   /** The size of a key with these labels. */

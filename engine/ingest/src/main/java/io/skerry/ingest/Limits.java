@@ -1,5 +1,7 @@
 package io.skerry.ingest;
 
+import io.skerry.rows.RoutedRows;
+
 /** The sizes past which input is refused. */
 public final class Limits {
   /** A body, both as sent and after decompression. */
@@ -10,9 +12,9 @@ public final class Limits {
 
   /**
    * A request's rows, with labels and names spelled out in each, but for a key that neighbours
-   * share. Of any protocol but lines it is the rows for one region, which become one log entry.
+   * share. Protocols other than lines have {@link #repeatingRowsBytes}.
    */
-  public static final int ROWS_BYTES = 48 << 20;
+  public static final int ROWS_BYTES = RoutedRows.BATCH_BYTES_MAX;
 
   /** More than fit in {@link #ROWS_BYTES}. Each takes memory besides its bytes. */
   public static final int ROWS = 1 << 21;

@@ -46,6 +46,8 @@ final class OtlpAttributes {
 
   private final byte[] text;
   private final String prefix;
+  private final OtlpNaming naming;
+  private final CommandLines commandLines;
   private final Effort effort;
   private final StringBuilder spelled = new StringBuilder();
   private final Protobuf in = new Protobuf();
@@ -53,7 +55,9 @@ final class OtlpAttributes {
   private final List<Attribute> attributes = new ArrayList<>();
 
   /** The prefix goes before the name of each label. */
-  OtlpAttributes(byte[] text, String prefix, Effort effort) {
+  OtlpAttributes(byte[] text, String prefix, OtlpSettings settings, Effort effort) {
+    naming = settings.naming();
+    commandLines = new CommandLines(settings.secret());
     this.effort = effort;
     this.text = text;
     this.prefix = prefix;
@@ -67,6 +71,15 @@ final class OtlpAttributes {
     while (in.seek(attributeTag, fields.end())) {
       readAttribute(in.readEnd(fields.end()));
     }
+  }
+
+  boolean has(Slice key) {
+    for (Attribute attribute : attributes) {
+      if (attribute.key.equals(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Takes out the attribute with this key, and returns its value or else an empty text. */
@@ -127,15 +140,21 @@ final class OtlpAttributes {
 
   private void readAttribute(int end) throws Flaw {
     Slice key = Slice.EMPTY;
-    Slice value = Slice.EMPTY;
+    Slice coded = Slice.EMPTY;
     while (in.hasField(end)) {
       int tag = in.readTag();
       switch (tag) {
         case KEY -> key = in.readSlice(end);
-        case VALUE -> value = readValue(in.readEnd(end));
+        case VALUE -> coded = in.readSlice(end);
         default -> in.skip(tag, end);
       }
     }
+    in.position = coded.offset();
+    Slice value =
+        naming == OtlpNaming.EXACT && CommandLines.isKey(key)
+            ? commandLines.digestOf(coded)
+            : readValue(coded.end());
+    in.position = end;
     if (attributes.size() == Limits.LABELS) {
       throw new Flaw(Output.TOO_MANY_LABELS);
     } else if (value.length() > Rows.MAX_KEY_BYTES) {
@@ -173,7 +192,7 @@ final class OtlpAttributes {
       if (key.length() > Limits.NAME_BYTES) {
         throw new Flaw(Output.NAME_TOO_LONG);
       }
-      String label = OtlpNames.label(prefix + checkedString(key));
+      String label = naming.label(prefix + checkedString(key));
       if (label.isEmpty() || label.equals("__name__")) {
         throw new Flaw("a label cannot have the name '" + label + "'");
       }

@@ -1,66 +1,46 @@
 package io.skerry.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.skerry.base.bytes.ByteWriter;
-import io.skerry.base.bytes.Slice;
-import io.skerry.rows.Partitioner;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds two metrics of one service and scope that get one name, anywhere in a request. Their labels
- * may differ, so the sender is warned and no point is left out.
+ * Finds two metrics of one resource and scope that get one name, anywhere in a request. With exact
+ * names they can differ only in their unit or kind, as a gauge in seconds and one in milliseconds.
  */
 final class OtlpNamesakes {
   /** As many as a request can hold at 64 bytes a metric. Further ones are not compared. */
   private static final int NAMES_MAX = 1 << 17;
 
-  /** By a hash of the service, scope and name, a hash of the name as it was first sent. */
-  private final TextTable firstSent = new TextTable();
+  /** By a scope's hash and a name, the hash of the metric that had it first. */
+  private final TextTable firsts = new TextTable();
 
   private final ByteWriter entry = new ByteWriter();
-  private long service;
   private long scope;
-  private String warning = "";
 
-  void beginService(String namespace, String name, String instance) {
-    service = hash(String.join("\n", namespace, name, instance));
+  /** Takes a hash of the labels of the resource and the scope. */
+  void beginScope(long hash) {
+    scope = hash;
   }
 
-  void beginScope(Slice name) {
-    scope = 31 * service + hash(name);
-  }
-
-  /** Takes a metric of the current scope, and the names of its series. */
-  void add(Slice sent, Iterable<String> names) {
-    int spelling = (int) hash(sent) & Integer.MAX_VALUE;
-    for (String name : names) {
-      if (!warning.isEmpty() || firstSent.size() == NAMES_MAX) {
-        return;
-      }
+  /** Returns one of a metric's names that another has taken, or else takes them and gives null. */
+  @Nullable String take(int metricHash, List<String> names) {
+    int metric = metricHash & Integer.MAX_VALUE;
+    int[] places = new int[firsts.size() < NAMES_MAX ? names.size() : 0];
+    for (int index = 0; index < places.length; index++) {
       entry.reset();
-      entry.writeLong(31 * scope + hash(name));
-      int place = firstSent.entryOf(entry.slice());
-      if (firstSent.get(place) == TextTable.ABSENT) {
-        firstSent.set(place, spelling);
-      } else if (firstSent.get(place) != spelling) {
-        warning =
-            ("metric %s and another of its service and scope both become %s. Where their labels are"
-                    + " the same, they share a series, so give one another name")
-                .formatted(OtlpAttributes.string(sent), name);
+      entry.writeLong(scope);
+      entry.writeLong(Hashing.xxh3_64().hashCharsToLong(names.get(index)));
+      places[index] = firsts.entryOf(entry.slice());
+      int first = firsts.get(places[index]);
+      if (first != TextTable.ABSENT && first != metric) {
+        return names.get(index);
       }
     }
-  }
-
-  /** Of the first such pair, or an empty text. */
-  String warning() {
-    return warning;
-  }
-
-  private static long hash(String text) {
-    return hash(Slice.of(text.getBytes(UTF_8)));
-  }
-
-  private static long hash(Slice text) {
-    return Partitioner.hash(text.array(), text.offset(), text.length());
+    for (int place : places) {
+      firsts.set(place, metric);
+    }
+    return null;
   }
 }

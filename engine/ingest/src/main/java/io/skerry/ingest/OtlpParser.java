@@ -3,7 +3,6 @@ package io.skerry.ingest;
 import static io.skerry.ingest.OtlpAttributes.checkedString;
 import static io.skerry.ingest.Protobuf.SIZED;
 import static io.skerry.ingest.Protobuf.VARINT;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.opentelemetry.proto.collector.metrics.v1.ExportMetricsServiceRequest;
 import io.opentelemetry.proto.common.v1.InstrumentationScope;
@@ -21,6 +20,7 @@ import io.skerry.rows.Rows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * message is searched for what describes it before its list is read.
  */
 final class OtlpParser {
-  private record Naming(Slice name, Slice unit, Kind kind) {}
+  private record SentMetric(Slice name, Slice unit, Kind kind) {}
 
   private static final int RESOURCES =
       ExportMetricsServiceRequest.RESOURCE_METRICS_FIELD_NUMBER << 3 | SIZED;
@@ -58,38 +58,48 @@ final class OtlpParser {
   private static final int TEMPORALITY = Sum.AGGREGATION_TEMPORALITY_FIELD_NUMBER << 3 | VARINT;
   private static final int MONOTONIC = Sum.IS_MONOTONIC_FIELD_NUMBER << 3 | VARINT;
 
-  private static final Slice SERVICE = Slice.of("service.name".getBytes(UTF_8));
-  private static final Slice NAMESPACE = Slice.of("service.namespace".getBytes(UTF_8));
-  private static final Slice INSTANCE = Slice.of("service.instance.id".getBytes(UTF_8));
+  private static final String ANONYMOUS_DELTAS =
+      "the deltas of two processes would replace each other, as nothing tells them apart; give each"
+          + " process its own service.instance.id, as in OTEL_RESOURCE_ATTRIBUTES";
 
   private static final int NAMES_KEPT = 10_000;
   private static final int NAME_SHOWN_BYTES = 100;
 
   private final Input input;
   private final PointWriter points;
+  private final OtlpNaming naming;
   private final Protobuf in = new Protobuf();
   private final OtlpAttributes attributes;
   private final OtlpAttributes scopeAttributes;
   private final OtlpPoint point;
   private final OtlpRows rows;
   private final OtlpSeries series;
-  private final Map<Naming, Names> names = new HashMap<>();
+  private final Map<SentMetric, Names> names = new HashMap<>();
   private final OtlpNamesakes namesakes = new OtlpNamesakes();
+
+  private OtlpResource resource = OtlpResource.NONE;
+  private String warning = "";
 
   /** Why no point of the current resource and scope can be stored, if that is so. */
   private @Nullable String refusal;
 
-  OtlpParser(Input input, PointWriter points, OtlpRows rows, long lookbackNanos) {
+  OtlpParser(Input input, PointWriter points, OtlpRows rows, OtlpSettings settings) {
+    naming = settings.naming();
     this.input = input;
     this.points = points;
     in.reset(input.array());
-    attributes = new OtlpAttributes(input.array(), "", points.effort());
-    scopeAttributes = new OtlpAttributes(input.array(), "otel_scope_", points.effort());
+    attributes = new OtlpAttributes(input.array(), "", settings, points.effort());
+    scopeAttributes = new OtlpAttributes(input.array(), "otel_scope_", settings, points.effort());
     point = new OtlpPoint(input.array());
     this.rows = rows;
     rows.beginRequest(points.replicaLabel());
     series =
-        new OtlpSeries(points, rows, attributes, LabelSet.of(input.requestLabels()), lookbackNanos);
+        new OtlpSeries(
+            points,
+            rows,
+            attributes,
+            LabelSet.of(input.requestLabels()),
+            settings.lookback().toNanos());
   }
 
   /** Returns a warning for the sender, or an empty text. */
@@ -98,16 +108,17 @@ final class OtlpParser {
       readResource(in.readEnd(input.end()));
     }
     rows.finish(points);
-    return namesakes.warning();
+    return warning;
   }
 
   private void readResource(int end) {
     points.effort().step();
     String resourceRefusal = null;
     try {
-      beginResource(in.find(RESOURCE, in.position, end));
+      attributes.read(in.find(RESOURCE, in.position, end), RESOURCE_ATTRIBUTES);
+      resource = OtlpResource.of(attributes, naming, points::isRouting);
+      series.beginResource(resource);
     } catch (Flaw flaw) {
-      series.beginResource(LabelSet.NONE, LabelSet.NONE);
       resourceRefusal = "its resource is refused: " + flaw.getMessage();
     }
     while (in.seek(SCOPES, end)) {
@@ -115,18 +126,6 @@ final class OtlpParser {
       readScope(in.readEnd(end));
     }
     series.endResource();
-  }
-
-  private void beginResource(Slice resource) throws Flaw {
-    attributes.read(resource, RESOURCE_ATTRIBUTES);
-    String name = attributes.remove(SERVICE);
-    String namespace = name.isEmpty() ? "" : attributes.remove(NAMESPACE);
-    String instance = attributes.remove(INSTANCE);
-    LabelSet service =
-        LabelSet.of("job", namespace.isEmpty() ? name : namespace + "/" + name)
-            .over(LabelSet.of("instance", instance));
-    namesakes.beginService(namespace, name, instance);
-    series.beginResource(service, attributes.labels());
   }
 
   private void readScope(int end) {
@@ -149,13 +148,15 @@ final class OtlpParser {
     }
     Slice name = in.find(SCOPE_NAME, scope.offset(), scope.end());
     Slice version = in.find(SCOPE_VERSION, scope.offset(), scope.end());
-    namesakes.beginScope(name);
     scopeAttributes.read(scope, SCOPE_ATTRIBUTES);
-    series.beginScope(
+    LabelSet labels =
         LabelSet.of("otel_scope_name", checkedString(name))
             .over(LabelSet.of("otel_scope_version", checkedString(version)))
             .over(LabelSet.of("otel_scope_schema_url", checkedString(schemaUrl)))
-            .over(scopeAttributes.labels()));
+            .over(scopeAttributes.labels());
+    series.beginScope(labels);
+    long sender = 31 * resource.service().hash() + resource.onSeries().hash();
+    namesakes.beginScope(31 * sender + labels.hash());
   }
 
   private void readMetric(int end) {
@@ -182,7 +183,11 @@ final class OtlpParser {
     try {
       Kind kind = kindOf(type, end);
       rows.beginMetric(kind == Kind.DELTA);
-      metric = namesOf(new Naming(name, unit, kind));
+      var sent = new SentMetric(name, unit, kind);
+      metric = namesOf(sent);
+      if (hasPoints(end)) {
+        checkNamesakes(type, sent, metric);
+      }
     } catch (Flaw flaw) {
       while (in.seek(POINTS, end)) {
         in.position = in.readEnd(end);
@@ -190,25 +195,43 @@ final class OtlpParser {
       }
       return;
     }
-    boolean stored = false;
     while (in.seek(POINTS, end)) {
       int pointEnd = in.readEnd(end);
       try {
         readPoint(type, metric, in.position, pointEnd);
-        stored = true;
       } catch (Flaw flaw) {
         reject(name, flaw.getMessage());
       }
       in.position = pointEnd;
     }
-    if (stored) {
-      namesakes.add(
-          name,
-          switch (type) {
-            case HISTOGRAM -> List.of(metric.count(), metric.sum(), metric.bucket());
-            case SUMMARY -> List.of(metric.count(), metric.sum(), metric.plain());
-            default -> List.of(metric.plain());
-          });
+  }
+
+  private boolean hasPoints(int end) {
+    int start = in.position;
+    boolean found = in.seek(POINTS, end);
+    in.position = start;
+    return found;
+  }
+
+  /** Translated names have always been shared, and labels may keep their series apart. */
+  private void checkNamesakes(int type, SentMetric sent, Names metric) throws Flaw {
+    boolean exact = naming == OtlpNaming.EXACT;
+    String taken =
+        namesakes.take(
+            exact ? Objects.hash(sent.unit, sent.kind.ordinal(), type) : sent.name.hashCode(),
+            switch (type) {
+              case HISTOGRAM -> List.of(metric.count(), metric.sum(), metric.bucket());
+              case SUMMARY -> List.of(metric.count(), metric.sum(), metric.plain());
+              default -> List.of(metric.plain());
+            });
+    if (taken != null && exact) {
+      throw new Flaw(
+          "an earlier metric of its scope has this name with another unit or kind; rename one");
+    } else if (taken != null && warning.isEmpty()) {
+      warning =
+          ("metric %s and another of its service and scope both become %s. Where their labels are"
+                  + " the same, they share a series, so give one another name")
+              .formatted(OtlpAttributes.string(sent.name), taken);
     }
   }
 
@@ -236,6 +259,9 @@ final class OtlpParser {
     }
     long temporality = in.findVarint(TEMPORALITY, end);
     if (temporality == AggregationTemporality.AGGREGATION_TEMPORALITY_DELTA_VALUE) {
+      if (!resource.isOneProcess()) {
+        throw new Flaw(ANONYMOUS_DELTAS);
+      }
       return Kind.DELTA;
     } else if (temporality != AggregationTemporality.AGGREGATION_TEMPORALITY_CUMULATIVE_VALUE) {
       throw new Flaw("its temporality is neither cumulative nor delta");
@@ -243,16 +269,14 @@ final class OtlpParser {
     return type == SUM && in.findVarint(MONOTONIC, end) != 0 ? Kind.COUNTER : Kind.OTHER;
   }
 
-  private Names namesOf(Naming naming) throws Flaw {
-    Names known = names.get(naming);
+  private Names namesOf(SentMetric sent) throws Flaw {
+    Names known = names.get(sent);
     if (known == null) {
-      if (naming.name.length() + naming.unit.length() > 2 * Limits.NAME_BYTES) {
+      if (sent.name.length() + sent.unit.length() > 2 * Limits.NAME_BYTES) {
         throw new Flaw(Output.NAME_TOO_LONG);
       }
       known =
-          new Names(
-              OtlpNames.metric(
-                  checkedString(naming.name), checkedString(naming.unit), naming.kind));
+          new Names(naming.metric(checkedString(sent.name), checkedString(sent.unit), sent.kind));
       if (known.plain().isEmpty()) {
         throw new Flaw("the series has no metric name");
       } else if (PointWriter.utf8(known.bucket()).length > Limits.NAME_BYTES) {
@@ -261,7 +285,7 @@ final class OtlpParser {
       if (names.size() == NAMES_KEPT) {
         names.clear();
       }
-      names.put(naming, known);
+      names.put(sent, known);
     }
     return known;
   }

@@ -10,9 +10,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the series of OTLP's data points, as Prometheus does when it promotes every attribute of
- * the resource and the scope. A point's labels come, in falling order of rank, from the request,
- * the service, its bucket or quantile, its own attributes, its scope and its resource.
+ * Makes the series of OTLP's data points. A point's labels come, in falling order of rank, from the
+ * request, the service, its bucket or quantile, its own attributes, its scope and its resource.
  */
 final class OtlpSeries {
   private static final String TARGET_INFO = "target_info";
@@ -44,10 +43,7 @@ final class OtlpSeries {
   private int attributeTag;
   private @Nullable LabelSet pointLabels;
 
-  /** The service's {@code job} and {@code instance}. */
-  private LabelSet service = LabelSet.NONE;
-
-  private LabelSet resource = LabelSet.NONE;
+  private OtlpResource resource = OtlpResource.NONE;
   private LabelSet scopeAndResource = LabelSet.NONE;
 
   /** The times of the current resource's points, of which neighbours differ. */
@@ -68,15 +64,17 @@ final class OtlpSeries {
     this.lookbackNanos = lookbackNanos;
   }
 
-  void beginResource(LabelSet service, LabelSet others) {
-    this.service = service;
-    resource = others;
-    timeCount = 0;
+  /** Throws if the resource is too large for its {@code target_info}. */
+  void beginResource(OtlpResource next) throws Flaw {
+    resource = next;
+    if (next.onInfo().size() > next.onSeries().size()) {
+      keyOf(next.onInfo());
+    }
   }
 
   /** Throws if no point of the scope could be stored. */
   void beginScope(LabelSet scope) throws Flaw {
-    scopeAndResource = scope.over(resource);
+    scopeAndResource = scope.over(resource.onSeries());
     if (scopeAndResource.size() > Limits.LABELS) {
       throw new Flaw(Output.TOO_MANY_LABELS);
     }
@@ -115,8 +113,12 @@ final class OtlpSeries {
     long cumulative = 0;
     for (int index = 0; index < count; index++) {
       cumulative += point.stale ? 0 : point.amounts.get(index);
-      int bucket = boundGroup(buckets, point.bounds.getFloat(index));
-      addCount(bucket, names.bucket, point, cumulative);
+      double bound = point.bounds.getFloat(index);
+      // The next bucket has this one's count too, and would seem to replace it.
+      if (bound
+          != (index + 1 < count ? point.bounds.getFloat(index + 1) : Double.POSITIVE_INFINITY)) {
+        addCount(boundGroup(buckets, bound), names.bucket, point, cumulative);
+      }
     }
     int last = boundGroup(buckets, Double.POSITIVE_INFINITY);
     addCount(last, names.bucket, point, point.count);
@@ -140,9 +142,13 @@ final class OtlpSeries {
    * cause millions of samples.
    */
   void endResource() {
-    if (timeCount == 0 || service.size() == 0 || resource.size() == 0) {
-      return;
+    if (timeCount > 0 && resource.onInfo().size() > 0) {
+      addTargetInfos();
     }
+    timeCount = 0;
+  }
+
+  private void addTargetInfos() {
     Arrays.sort(times, 0, timeCount);
     long step = Math.max(1, lookbackNanos / 2);
     long last = times[timeCount - 1];
@@ -161,7 +167,8 @@ final class OtlpSeries {
     flushIfFull();
     try {
       rows.beginAddedPoint();
-      store(rows.group(keyOf(resource)), TARGET_INFO, nanos, Values.putDouble(value, 0, 1));
+      store(
+          rows.group(keyOf(resource.onInfo())), TARGET_INFO, nanos, Values.putDouble(value, 0, 1));
     } catch (Flaw _) {
       // Only its own retention can refuse it. It is no point of the sender's, so none is lost.
     }
@@ -242,7 +249,7 @@ final class OtlpSeries {
   }
 
   private Slice keyOf(LabelSet labels) throws Flaw {
-    LabelSet own = service.over(labels);
+    LabelSet own = resource.service().over(labels);
     points.effort().spell(Math.min(own.keyLength(), Rows.MAX_KEY_BYTES));
     if (own.size() > Limits.LABELS) {
       throw new Flaw(Output.TOO_MANY_LABELS);

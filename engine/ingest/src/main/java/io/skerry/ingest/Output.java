@@ -65,7 +65,7 @@ final class Output {
     return effort;
   }
 
-  /** Lets this request's rows pass {@link Limits#ROWS_BYTES}, if no region's do. */
+  /** Lets this request's rows pass {@link Limits#ROWS_BYTES}. */
   void allowRows(int bytes) {
     rowsBytesMax = bytes;
   }
@@ -82,6 +82,11 @@ final class Output {
   /** The partition label that a key would hold first, or none if whole keys are partitioned. */
   String firstPartitionLabel() {
     return partitioner.partitionBy().stream().min(Keys.NAME_ORDER).orElse("");
+  }
+
+  /** Whether a label chooses a row's region, or names its replica. */
+  boolean isRouting(String label) {
+    return label.equals(replicaLabel) || partitioner.partitionBy().contains(label);
   }
 
   void setReplicaLabel(String name) {
@@ -200,9 +205,6 @@ final class Output {
   /** See {@link RowsBuilder#build(UnaryOperator)}. */
   Parsed build(UnaryOperator<Slice> parseKey) {
     RoutedRows built = rows.build(parseKey);
-    if (rows.batchBytes() > Limits.ROWS_BYTES) {
-      RegionShares.check(built, partitioner);
-    }
     return new Parsed(built, rejected, List.copyOf(causes));
   }
 

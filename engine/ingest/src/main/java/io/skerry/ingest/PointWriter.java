@@ -41,6 +41,11 @@ final class PointWriter {
     return output.replicaLabel();
   }
 
+  /** See {@link Output#isRouting}. */
+  boolean isRouting(String label) {
+    return output.isRouting(label);
+  }
+
   /** Whether the request gives every series this label. */
   boolean isAdded(String label) {
     return requestLabels.byName().containsKey(label);

@@ -3,7 +3,6 @@ package io.skerry.ingest;
 import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Partitioner;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,13 +125,13 @@ public final class WriteParser {
     return output.build();
   }
 
-  /**
-   * Parses OpenTelemetry's metrics. What the result counts as rejected are data points.
-   *
-   * @param lookback that of queries, which must find {@code target_info} beside every point
-   */
+  /** Parses OpenTelemetry's metrics. What the result counts as rejected are data points. */
   public Parsed otlp(
-      Slice body, boolean gzip, OtlpEncoding encoding, RequestLabels labels, Duration lookback) {
+      Slice body,
+      boolean gzip,
+      OtlpEncoding encoding,
+      RequestLabels labels,
+      OtlpSettings settings) {
     load(body, gzip, labels);
     if (input.end() > Limits.OTLP_BODY_BYTES) {
       throw BodyException.overLimit("the decompressed body", Limits.OTLP_BODY_BYTES, "bytes");
@@ -140,8 +139,7 @@ public final class WriteParser {
       load(OtlpJson.toProtobuf(input), false, labels);
     }
     output.allowRows(repeatingRowsBytes);
-    var parser =
-        new OtlpParser(input, new PointWriter(output, labels), otlpRows, lookback.toNanos());
+    var parser = new OtlpParser(input, new PointWriter(output, labels), otlpRows, settings);
     String warning = parser.parse();
     return output.build().with(otlpRows.takeDataPoints(), warning);
   }

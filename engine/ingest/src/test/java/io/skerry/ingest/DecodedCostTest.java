@@ -11,12 +11,10 @@ import io.opentelemetry.proto.metrics.v1.AggregationTemporality;
 import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.RemoteWrites.Series;
-import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -86,7 +84,7 @@ class DecodedCostTest {
   }
 
   @Test
-  void aCollectorsBatchOfHistogramsIsTakenUnlessOneRegionWouldGetItAll() {
+  void aCollectorsBatchOfHistogramsIsTakenEvenByOneRegionIfTheGatewayHasRoom() {
     var resource = ResourceMetrics.newBuilder();
     addAttribute(resource, "process.command_args", "x".repeat(900));
     var histogram =
@@ -98,10 +96,6 @@ class DecodedCostTest {
       IntStream.range(0, 14).forEach(bound -> point.addExplicitBounds(bound).addBucketCounts(1));
     }
     Slice body = request(resource);
-    parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(512 << 20));
-    assertTooLarge(() -> otlp(body), "one region's share");
-
-    parser = new WriteParser(new Partitioner(4, List.of()));
     parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(512 << 20));
     assertThat(otlp(body).rows().points()).isEqualTo(4096 * 16);
     parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(64 << 20));
@@ -170,7 +164,7 @@ class DecodedCostTest {
 
   private Parsed otlp(Slice body) {
     return parser.otlp(
-        body, false, OtlpEncoding.PROTOBUF, RequestLabels.NONE, Duration.ofMinutes(5));
+        body, false, OtlpEncoding.PROTOBUF, RequestLabels.NONE, Point.otlp(OtlpNaming.PROMETHEUS));
   }
 
   private Parsed lines(byte[] body, boolean gzip) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.RemoteWrites.Sample;
 import io.skerry.ingest.RemoteWrites.Series;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -114,7 +113,8 @@ class ExpiryTest {
             .formatted(histogram.formatted("b"), histogram.formatted("s"));
     Slice bytes = Slice.of(body.replace('\'', '"').getBytes(UTF_8));
     Parsed parsed =
-        parser.otlp(bytes, false, OtlpEncoding.JSON, RequestLabels.NONE, Duration.ofMinutes(5));
+        parser.otlp(
+            bytes, false, OtlpEncoding.JSON, RequestLabels.NONE, Point.otlp(OtlpNaming.PROMETHEUS));
     assertThat(parsed.rejected()).isEqualTo(3);
     assertThat(Point.all(parsed)).isEmpty();
   }

@@ -10,7 +10,6 @@ import io.opentelemetry.proto.metrics.v1.ScopeMetrics;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.RoutedRows;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OtlpTest {
+  private static final String PROCESS = attribute("service.instance.id", "i");
+
   private final WriteParser parser = new WriteParser(Point.PARTITIONER);
 
   @ParameterizedTest
@@ -227,7 +228,7 @@ class OtlpTest {
         {'name':'h','histogram':{'aggregationTemporality':1,
           'dataPoints':[{'timeUnixNano':1,'count':2,'sum':1.5,'bucketCounts':[2]}]}}
         """;
-    assertThat(Point.all(parse("", metrics)))
+    assertThat(Point.all(parse(PROCESS, metrics)))
         .extracting(point -> point.metric() + "=" + point.value())
         .containsExactlyInAnyOrder(
             "d_bytes_delta=5",
@@ -403,7 +404,7 @@ class OtlpTest {
             .collect(Collectors.joining());
     Parsed parsed =
         parse(
-            "",
+            PROCESS,
             sum.formatted(temporality, first) + "," + others + sum.formatted(temporality, second));
     assertThat(parsed.rejected()).isEqualTo(rejected);
   }
@@ -432,6 +433,43 @@ class OtlpTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"'1,2,\"Infinity\"', '5,2,3,0'", "'1,2,\"Infinity\"', '5,2,3'", "'1,1,2', '4,1,2,3'"})
+  void aBucketThatRepeatsTheNextOnesBoundIsNotReportedAsLost(String bounds, String counts) {
+    String metric =
+        """
+        {'name':'h','histogram':{'aggregationTemporality':1,'dataPoints':[{'timeUnixNano':1,
+          'count':10,'explicitBounds':[%s],'bucketCounts':[%s]}]}}
+        """;
+    Parsed parsed = parse(PROCESS, metric.formatted(bounds, counts));
+    assertThat(parsed.causes()).isEmpty();
+    assertThat(Point.all(parsed))
+        .extracting(point -> point.labels().get("le") + "=" + point.value())
+        .containsExactly("null=10", "1=5", "2=7", "+Inf=10");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "service.name, 2",
+    "service.name host.name, 2",
+    "service.name process.pid, 2",
+    "service.instance.id, 0",
+    "faas.instance, 0",
+    "process.pid host.name, 0",
+    "process.pid container.id, 0"
+  })
+  void deltasAreRefusedUnlessTheirResourceIsOneProcess(String keys, int rejected) {
+    String metrics =
+        """
+        {'name':'d','sum':{'aggregationTemporality':1,'dataPoints':[{'timeUnixNano':1,'asInt':5}]}},
+        {'name':'h','histogram':{'aggregationTemporality':1,'dataPoints':[{'timeUnixNano':1}]}},
+        """;
+    String resource = keys.replaceAll("\\S+", attribute("$0", "1")).replace(' ', ',');
+    Parsed parsed = parse(resource, metrics + counter("kept", 1));
+    assertThat(parsed.causes()).hasSize(rejected).allMatch(why -> why.contains("instance.id"));
+    assertThat(Point.all(parsed)).extracting(Point::metric).contains("kept_total");
+  }
+
   private static String counter(String name, int nanos) {
     return """
     {'name':'%s','sum':{'aggregationTemporality':2,'isMonotonic':true,
@@ -447,7 +485,7 @@ class OtlpTest {
         {'name':'d','sum':{'aggregationTemporality':1,
           'dataPoints':[{'startTimeUnixNano':7000000,'timeUnixNano':90000000,'asInt':1}]}}
         """;
-    assertThat(parse("", delta).rows().nanos(0)).isEqualTo(90_000_000);
+    assertThat(parse(PROCESS, delta).rows().nanos(0)).isEqualTo(90_000_000);
   }
 
   @Test
@@ -565,7 +603,11 @@ class OtlpTest {
     Supplier<Parsed> parse =
         () ->
             parser.otlp(
-                body, false, OtlpEncoding.PROTOBUF, RequestLabels.NONE, Duration.ofMinutes(5));
+                body,
+                false,
+                OtlpEncoding.PROTOBUF,
+                RequestLabels.NONE,
+                Point.otlp(OtlpNaming.PROMETHEUS));
     assertThat(Point.all(parse.get()))
         .allMatch(point -> point.labels().equals(Map.of("device_id", "d" + point.value())))
         .satisfies(all -> assertThat(Set.copyOf(all)).hasSize(120_000));
@@ -606,6 +648,7 @@ class OtlpTest {
 
   private Parsed parse(String body) {
     Slice bytes = Slice.of(body.replace('\'', '"').getBytes(UTF_8));
-    return parser.otlp(bytes, false, OtlpEncoding.JSON, RequestLabels.NONE, Duration.ofMinutes(5));
+    return parser.otlp(
+        bytes, false, OtlpEncoding.JSON, RequestLabels.NONE, Point.otlp(OtlpNaming.PROMETHEUS));
   }
 }

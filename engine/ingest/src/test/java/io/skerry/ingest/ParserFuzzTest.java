@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.RemoteWrites.Series;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -102,7 +101,9 @@ class ParserFuzzTest {
   void otlp(byte[] body) {
     if (body != null) {
       for (OtlpEncoding encoding : OtlpEncoding.values()) {
-        check(parser -> parser.otlp(Slice.of(body), false, encoding, GRID, Duration.ofMinutes(5)));
+        check(
+            parser ->
+                parser.otlp(Slice.of(body), false, encoding, GRID, Point.otlp(OtlpNaming.EXACT)));
       }
     }
   }

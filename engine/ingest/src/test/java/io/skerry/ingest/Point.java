@@ -10,6 +10,7 @@ import io.skerry.rows.RoutedRows;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,10 @@ import java.util.Map;
 /** A parsed point, whose value is a Double, a Long, a String or (unsigned) a BigInteger. */
 record Point(String metric, Map<String, String> labels, long nanos, Object value) {
   static final Partitioner PARTITIONER = new Partitioner(1, List.of());
+
+  static OtlpSettings otlp(OtlpNaming naming) {
+    return new OtlpSettings(naming, Duration.ofMinutes(5), "secret");
+  }
 
   /** Decodes rows, checking all that the row format promises on the way. */
   static List<Point> all(Parsed parsed) {

@@ -185,7 +185,7 @@ final class Cut {
     int[] counts = new int[writes.length];
     for (int run = 0; run < firstRuns[parts()]; run++) {
       Write write = write(run);
-      if (2 * write.openRows <= write.rows.count()) {
+      if (!write.inPieces && 2 * write.openRows <= write.rows.count()) {
         int index = runs[run * RUN_INTS + WRITE];
         if (places[index] == null) {
           places[index] = new int[write.openRows];

@@ -3,10 +3,12 @@ package io.skerry.gateway;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
 
 /** Makes a tick's writes into cuts, by a counting sort of their runs. */
 final class Cutter {
-  /** Once a part is this large, later writes go in the next cut. A write is never split. */
+  /** Once a part is this large, later writes go in the next cut. */
   private static final int FULL_PART_BYTES = 1 << 20;
 
   /** The regions that the cut in hand touches. The two arrays are zero for all others. */
@@ -26,12 +28,40 @@ final class Cutter {
     List<Cut> cuts = new ArrayList<>(1);
     int first = 0;
     for (int end = 1; end <= writes.size(); end++) {
-      if (count(writes.get(end - 1).packed) >= FULL_PART_BYTES || end == writes.size()) {
+      Write write = writes.get(end - 1);
+      List<SortedMap<Integer, WritePieces.Span>> pieces = WritePieces.of(write.packed);
+      if (!pieces.isEmpty()) {
+        if (first < end - 1) {
+          cuts.add(sort(writes.subList(first, end - 1).toArray(new Write[0]), nowNanos));
+        }
+        write.inPieces = true;
+        pieces.forEach(piece -> cuts.add(cutOf(write, piece, nowNanos)));
+        first = end;
+      } else if (count(write.packed) >= FULL_PART_BYTES || end == writes.size()) {
         cuts.add(sort(writes.subList(first, end).toArray(new Write[0]), nowNanos));
         first = end;
       }
     }
     return cuts;
+  }
+
+  private Cut cutOf(Write write, SortedMap<Integer, WritePieces.Span> piece, long nowNanos) {
+    int[] runs = new int[piece.size() * Cut.RUN_INTS];
+    int at = 0;
+    for (WritePieces.Span span : piece.values()) {
+      runs[at + Cut.FIRST_PLACE] = span.firstPlace();
+      runs[at + Cut.END_PLACE] = span.endPlace();
+      runs[at + Cut.OFFSET] = PackedRows.LOOSE;
+      at += Cut.RUN_INTS;
+    }
+    return new Cut(
+        ++lastNumber,
+        nowNanos,
+        new Write[] {write},
+        runs,
+        piece.keySet().stream().mapToInt(Integer::intValue).toArray(),
+        IntStream.rangeClosed(0, piece.size()).toArray(),
+        piece.values().stream().mapToInt(WritePieces.Span::weight).toArray());
   }
 
   /** Returns the size of the largest part that the rows join. */

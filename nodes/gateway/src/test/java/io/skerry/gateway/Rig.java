@@ -158,7 +158,7 @@ final class Rig {
     return regions.get(region).timestamps.stream().filter(time -> time == sent.number).count();
   }
 
-  private Map<String, String> labelsFor(int region) {
+  Map<String, String> labelsFor(int region) {
     return IntStream.range(0, 1000)
         .mapToObj(id -> Map.of("id", "d" + id))
         .filter(candidate -> gateway.partitioner().regionOf(candidate) == region)

@@ -84,6 +84,7 @@ class ClashingNamesTest {
   @Test
   void noPointIsLostAndOnlySeriesThatClashAreRenamed() throws Exception {
     cluster = LocalCluster.start(dir, "--small --storage 2 --controllers 1 --regions 3");
+    cluster.client().post("/admin/otlp?names=prometheus");
     List<Step> steps = Arrays.asList(Step.values());
     Collections.shuffle(steps, random);
     sendSome();

@@ -363,7 +363,11 @@ class InAndOutTest {
     try (SdkMeterProvider sdk =
         SdkMeterProvider.builder()
             .setResource(
-                Resource.builder().put("service.name", "scada").put("host.name", "h1").build())
+                Resource.builder()
+                    .put("service.name", "scada")
+                    .put("host.name", "h1")
+                    .put("process.pid", 41)
+                    .build())
             .registerMetricReader(PeriodicMetricReader.create(exporter))
             .build()) {
       Meter meter = sdk.get("test");
@@ -380,13 +384,10 @@ class InAndOutTest {
           .record(1.5);
       assertThat(sdk.forceFlush().join(60, TimeUnit.SECONDS).isSuccess()).isTrue();
     }
-    assertThat(
-            get(
-                "/api/v1/query?query=",
-                "grid_energy_joules_total{grid_site='s1'} * on (job) group_left (host_name)"
-                    + " target_info"))
-        .contains("\"job\":\"scada\"", "\"host_name\":\"h1\"", "\"5120\"");
-    assertThat(get("/api/v1/query?query=", "histogram_quantile(0.5, poll_duration_seconds_bucket)"))
+    assertThat(get("/api/v1/query?query=", "info({'grid.energy', 'grid.site'='s1'})"))
+        .contains(
+            "\"job\":\"scada\"", "\"host.name\":\"h1\"", "\"process.pid\":\"41\"", "\"5120\"");
+    assertThat(get("/api/v1/query?query=", "histogram_quantile(0.5, {'poll.duration_bucket'})"))
         .contains("\"1.5\"");
   }
 
@@ -408,7 +409,8 @@ class InAndOutTest {
   void resentDeltasCountOnceAndWhatIsLeftOutIsAProblemAtEveryGateway() throws Exception {
     String body =
         """
-        {"resourceMetrics":[{"scopeMetrics":[{"metrics":[
+        {"resourceMetrics":[{"resource":{"attributes":[
+          {"key":"service.instance.id","value":{"stringValue":"i"}}]},"scopeMetrics":[{"metrics":[
           {"name":"reads","sum":{"aggregationTemporality":1,"isMonotonic":true,"dataPoints":[
             {"timeUnixNano":"170000000?000000000","asInt":5}]}},
           {"name":"latency","exponentialHistogram":{"dataPoints":[{}]}}]}]}]}

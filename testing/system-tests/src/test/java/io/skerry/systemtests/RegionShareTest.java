@@ -3,21 +3,23 @@ package io.skerry.systemtests;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.bench.store.StoreClient;
 import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.LocalCluster;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The limit on a region's share of a request holds for the region that its rows really go to. */
+/** A request is stored though one region gets more of it than a log entry holds. */
 class RegionShareTest {
   @Test
-  void replicasOfOneSeriesCountTogether(@TempDir Path dir) throws Exception {
+  void thousandsOfReplicasOfOneSeriesAreStored(@TempDir Path dir) throws Exception {
     String points =
         IntStream.range(0, 3400)
             .mapToObj(
@@ -42,8 +44,12 @@ class RegionShareTest {
             answer.set(http.send(request, HttpResponse.BodyHandlers.ofString()));
             return answer.get().statusCode() < 500;
           });
-      assertThat(answer.get().statusCode()).isEqualTo(413);
-      assertThat(answer.get().body()).contains("one region's share");
+      assertThat(answer.get().statusCode()).isEqualTo(200);
+      assertThat(answer.get().body()).doesNotContain("rejected");
+      for (String replica : List.of("r0", "r1700", "r3399")) {
+        String path = "/api/v1/export?match=" + StoreClient.escape("g{replica='" + replica + "'}");
+        assertThat(cluster.client().get(path).path("values")).hasSize(1);
+      }
     }
   }
 

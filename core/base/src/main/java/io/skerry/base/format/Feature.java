@@ -41,7 +41,10 @@ public enum Feature {
   DOUBTFUL_FILTERS(6),
 
   /** An anchored increase finds its first reading at any age, and refuses a doubtful fall. */
-  ANCHORS_ANYWHERE(6);
+  ANCHORS_ANYWHERE(6),
+
+  /** The setting of how OTLP's names are stored, which a gateway of 0.8.0 would not obey. */
+  OTLP_NAMES(6);
 
   private final int level;
 

@@ -23,6 +23,8 @@ import io.skerry.ingest.KnownLabels;
 import io.skerry.ingest.Limits;
 import io.skerry.ingest.LineClock;
 import io.skerry.ingest.OtlpEncoding;
+import io.skerry.ingest.OtlpNaming;
+import io.skerry.ingest.OtlpSettings;
 import io.skerry.ingest.Parsed;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.WriteParser;
@@ -65,6 +67,7 @@ public final class WriteApi {
   private final LineClock lineClock = new GatewayClock();
   private final Semaphore notes = new Semaphore(NOTES_MAX);
   private final Loop loop;
+  private final String clusterId;
   private final Limiter limiter;
   private final Parsers parsers;
 
@@ -82,12 +85,13 @@ public final class WriteApi {
   private final Metrics.Counter rejectedBodies;
   private volatile ClusterSettings settings;
   private volatile String replicaLabel = "";
-  private volatile Duration lookback = Duration.ZERO;
+  private volatile OtlpSettings otlp;
 
   /** It takes requests that suit a buffer of {@code nominalBufferBytes}. */
   public WriteApi(
       NodeContext context, GatewayNode gateway, Limiter limiter, long nominalBufferBytes) {
     loop = context.loop();
+    clusterId = context.cluster().id();
     this.limiter = limiter;
     link = gateway.controlLink();
     Handover handover = new Handover(gateway.settings().memoryBytes() / 4);
@@ -110,14 +114,20 @@ public final class WriteApi {
     rejectedBodies =
         metrics.counter("skerry_gateway_bad_requests_total", "Writes that could not be decoded");
     settings = link.settings();
+    otlp = otlpOf(settings);
     update(settings);
     link.watchSettings(this::update);
   }
 
   private void update(ClusterSettings settings) {
-    lookback = Duration.ofMillis(settings.get(Lookback.SETTING));
+    otlp = otlpOf(settings);
     replicaLabel = settings.get(Replicas.LABEL);
     this.settings = settings;
+  }
+
+  private OtlpSettings otlpOf(ClusterSettings settings) {
+    return new OtlpSettings(
+        OtlpNaming.of(settings), Duration.ofMillis(settings.get(Lookback.SETTING)), clusterId);
   }
 
   /** The loop reads every key of such a token's writes, so they are better parsed beforehand. */
@@ -236,7 +246,7 @@ public final class WriteApi {
     OtlpEncoding encoding = new WriteParameters(exchange).otlpEncoding();
     Decoder decoder =
         (parser, parameters, body) ->
-            parser.otlp(body, parameters.isGzip(), encoding, parameters.labels(), lookback);
+            parser.otlp(body, parameters.isGzip(), encoding, parameters.labels(), otlp);
     write(exchange, decoder, new Style.Otlp(encoding));
   }
 

@@ -12,6 +12,7 @@ import io.skerry.base.format.Levels;
 import io.skerry.cli.options.RetentionFlag;
 import io.skerry.cli.options.TimeSpan;
 import io.skerry.gateway.replicas.Replicas;
+import io.skerry.ingest.OtlpNaming;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.StoreCheck;
 import io.skerry.storage.backup.Claims;
@@ -127,6 +128,7 @@ final class FormatOptions {
           old ->
               old.version() == seen.version()
                   ? RetentionFlag.foundedWith(old, retention)
+                      .with(OtlpNaming.SETTING, OtlpNaming.EXACT.toString())
                       .with(
                           Splits.SETTING, old.get(Splits.SETTING).withSpread(Splits.ALL_PARTITIONS))
                   : old);

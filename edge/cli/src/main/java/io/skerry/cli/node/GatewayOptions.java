@@ -2,6 +2,7 @@ package io.skerry.cli.node;
 
 import io.skerry.api.admin.AdminApi;
 import io.skerry.api.admin.LimitsApi;
+import io.skerry.api.admin.OtlpApi;
 import io.skerry.api.admin.StoreApi;
 import io.skerry.api.admin.UpgradeApi;
 import io.skerry.api.console.ConsoleApi;
@@ -215,6 +216,7 @@ public final class GatewayOptions implements RoleOptions {
     gateway.fitNumbersInto(() -> halfOfHeap - readApi.usedBytes() - writeApi.queuedBytes());
     routes.addAll(new RulesApi(rulesUrl).routes());
     routes.addAll(new AdminApi(context, gateway.controlLink(), readApi, limiter).routes());
+    routes.addAll(new OtlpApi(context, gateway.controlLink()).routes());
     routes.addAll(new UpgradeApi(context, gateway.controlLink()).routes());
     routes.addAll(ConsoleApi.routes());
     return new Built(

@@ -1,0 +1,115 @@
+package io.skerry.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.RoutedRows;
+import io.skerry.write.WriteMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes of which a region gets more than a log entry holds. */
+class WritePiecesTest {
+  private static final int ROW_BYTES = 100_000;
+  private static final int TOO_MANY = RoutedRows.BATCH_BYTES_MAX / ROW_BYTES + 20;
+  private static final int JUST_FEWER = TOO_MANY - 40;
+
+  /** With this little memory, the gateway lets go of what it can of a slow write. */
+  private final Rig rig = new Rig(1, GatewaySettings.defaults().withMemoryBytes(256 << 20));
+
+  private final List<WriteResult> results = new ArrayList<>();
+
+  /** By region, the cuts in which it was sent rows. */
+  private final Map<Integer, Set<Long>> cuts = new HashMap<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void everyRowIsStoredOnceAndInOrderThroughLossesAndMoves(int seed) {
+    var random = new Random(seed);
+    rig.world
+        .network()
+        .addFilter((_, _, message) -> !(message instanceof WriteMessage) || random.nextInt(8) != 0);
+    Rig.Sent before = rig.write(2, 3);
+    RoutedRows rows = write(TOO_MANY, JUST_FEWER);
+    Rig.Sent after = rig.write(2, 3);
+    for (int moves = 0; moves < 3; moves++) {
+      rig.world.runFor(Duration.ofMillis(random.nextInt(600)));
+      rig.move(random.nextInt(2), random.nextInt(2));
+    }
+    assertThat(awaitResult()).isInstanceOf(WriteResult.Stored.class);
+    rig.await(before);
+    rig.await(after);
+
+    for (int region = 0; region < 2; region++) {
+      assertThat(rig.regions.get(region).timestamps).isEqualTo(timesOf(rows, region));
+    }
+    assertThat(cuts.get(0)).hasSizeGreaterThan(1);
+    assertThat(cuts.get(1)).as("a share that fits stays one batch").hasSize(1);
+    assertThat(rig.rowsStored(before, 2)).isEqualTo(1);
+    // Behind so large a write and a lossy network, this one may not be admitted in time.
+    assertThat(rig.rowsStored(after, 3))
+        .isEqualTo(after.result instanceof WriteResult.Refused ? 0 : 1);
+  }
+
+  @Test
+  void aWriteIsInDoubtIfItsLastPiecesAreNeverStored() {
+    rig.world
+        .network()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof WriteMessage.Numbered(var frame)) || frame.cut() <= 4);
+    write(TOO_MANY, JUST_FEWER);
+
+    assertThat(awaitResult()).isInstanceOf(WriteResult.InDoubt.class);
+    assertThat(rig.regions.getFirst().timestamps).hasSizeBetween(1, TOO_MANY - 1);
+  }
+
+  private WriteResult awaitResult() {
+    rig.world.await("an answer", Duration.ofSeconds(30), () -> !results.isEmpty());
+    assertThat(results).hasSize(1);
+    return results.getFirst();
+  }
+
+  /** So many rows for region 0, and so many for region 1. */
+  private RoutedRows write(int... counts) {
+    BatchBuilder batch = new BatchBuilder();
+    String text = "x".repeat(ROW_BYTES);
+    for (int row = 0; row < TOO_MANY; row++) {
+      for (int region = 0; region < counts.length; region++) {
+        if (row < counts[region]) {
+          batch.point("m", rig.labelsFor(region), Rig.LIVE_NANOS + 1000 + row, text);
+        }
+      }
+    }
+    RoutedRows rows = RoutedRows.of(batch.build(), rig.gateway.partitioner());
+    rig.world.network().addFilter((_, _, message) -> note(message));
+    rig.host.post(() -> rig.gateway.write(rows, results::add));
+    return rows;
+  }
+
+  private boolean note(Object message) {
+    if (message instanceof WriteMessage.Numbered(var frame)) {
+      for (SentPart part : SentPart.allOf(frame)) {
+        cuts.computeIfAbsent(part.region(), _ -> new HashSet<>()).add(frame.cut());
+      }
+    }
+    return true;
+  }
+
+  private static List<Long> timesOf(RoutedRows rows, int region) {
+    return IntStream.range(0, rows.count())
+        .filter(row -> rows.partitioner().regionOf(rows.partition(row)) == region)
+        .mapToObj(row -> Rig.numberOf(rows.nanos(row)))
+        .toList();
+  }
+}
