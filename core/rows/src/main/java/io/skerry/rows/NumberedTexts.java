@@ -142,6 +142,15 @@ public final class NumberedTexts {
     return out.all();
   }
 
+  /** For any thread. Equal texts have the same one. */
+  public int hashOf(int number) {
+    return (int) (entries[number] >>> Integer.SIZE);
+  }
+
+  public int hashOf(Slice text) {
+    return hasher.shortHash(text);
+  }
+
   /**
    * For any thread: a text's number, or -1. It may miss a text while the table is growing, but
    * never gives a wrong number.

@@ -2,7 +2,9 @@ package io.skerry.lsm;
 
 import io.skerry.lsm.buffer.BufferContents;
 import io.skerry.lsm.buffer.Inbox;
-import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.lsm.migration.OrderedSource;
+import io.skerry.lsm.migration.WriteContests;
+import io.skerry.lsm.scan.SeriesCursors;
 import io.skerry.lsm.scan.SpellingSearch;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Spellings;
@@ -27,10 +29,25 @@ public final class BufferSnapshot {
 
   private final Inbox.Mark mark;
   private final long memoryBytes;
+  private final boolean ordered;
 
   BufferSnapshot(Inbox.Mark mark, long memoryBytes) {
+    this(mark, memoryBytes, false);
+  }
+
+  private BufferSnapshot(Inbox.Mark mark, long memoryBytes, boolean ordered) {
     this.mark = mark;
     this.memoryBytes = memoryBytes;
+    this.ordered = ordered;
+  }
+
+  /** The same rows, as writes from before format level 6. See {@link WriteContests}. */
+  public BufferSnapshot asOrdered() {
+    return new BufferSnapshot(mark, memoryBytes, true);
+  }
+
+  boolean isOrdered() {
+    return ordered;
   }
 
   public boolean isEmpty() {
@@ -60,7 +77,8 @@ public final class BufferSnapshot {
 
   /** For a reader outside a region. */
   public SeriesCursor scan(Selection selection) {
-    return MergingCursor.open(List.of(named()), selection, ScanGuard.NONE);
+    return SeriesCursors.open(
+        List.of(OrderedSource.of(named(), ordered)), selection, ScanGuard.NONE);
   }
 
   /** Gives each of its series with its spelling, maybe repeatedly. */

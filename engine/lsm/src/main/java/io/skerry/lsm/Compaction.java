@@ -1,6 +1,8 @@
 package io.skerry.lsm;
 
 import io.skerry.base.Invariant;
+import io.skerry.lsm.migration.MergeVoids;
+import io.skerry.lsm.migration.Overwritten;
 import io.skerry.series.retention.Erasure;
 import io.skerry.series.retention.TakenPoints;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.Optional;
  * @param purgedThrough the id of the latest delete that those apply
  * @param settlesInto if present, the inputs are the oldest recent files, and their points go to
  *     these windows
+ * @param voids for what earlier format levels stored of HA pairs
  */
 public record Compaction(
     List<FileInfo> inputs,
@@ -26,7 +29,8 @@ public record Compaction(
     Coding coding,
     List<Erasure> erasures,
     long purgedThrough,
-    Optional<Months> settlesInto) {
+    Optional<Months> settlesInto,
+    MergeVoids voids) {
   private static final int TOGETHER_MAX = 64;
 
   /** How much CPU the output's size is worth. */
@@ -56,18 +60,25 @@ public record Compaction(
         coding,
         Collections.nCopies(inputs.size(), Erasure.NONE),
         0,
-        Optional.empty());
+        Optional.empty(),
+        MergeVoids.AmongInputs.RANKED);
   }
 
   Compaction settlingInto(Months months) {
     return new Compaction(
-        inputs, retainFromNanos, coding, erasures, purgedThrough, Optional.of(months));
+        inputs, retainFromNanos, coding, erasures, purgedThrough, Optional.of(months), voids);
   }
 
   /** The same merge, which also keeps the expired points from a time on. */
   Compaction retainingFrom(long nanos) {
     return new Compaction(
-        inputs, Math.min(retainFromNanos, nanos), coding, erasures, purgedThrough, settlesInto);
+        inputs,
+        Math.min(retainFromNanos, nanos),
+        coding,
+        erasures,
+        purgedThrough,
+        settlesInto,
+        voids);
   }
 
   /** The same merge, of some of a region's files, without the points that are gone from them. */
@@ -75,13 +86,25 @@ public record Compaction(
     List<Erasure> each =
         inputs.stream().map(input -> ofRegion.of(input, Long.MIN_VALUE, Long.MAX_VALUE)).toList();
     return new Compaction(
-        inputs, retainFromNanos, coding, each, ofRegion.lastDelete(), settlesInto);
+        inputs,
+        retainFromNanos,
+        coding,
+        each,
+        ofRegion.lastDelete(),
+        settlesInto,
+        MergeVoids.AmongInputs.of(inputs, ofRegion.tombstones()));
   }
 
   /** The same merge, without some more points. */
   Compaction without(TakenPoints taken) {
     List<Erasure> each = erasures.stream().map(erasure -> erasure.and(taken)).toList();
-    return new Compaction(inputs, retainFromNanos, coding, each, purgedThrough, settlesInto);
+    return new Compaction(inputs, retainFromNanos, coding, each, purgedThrough, settlesInto, voids);
+  }
+
+  /** The same merge, with voids in place of these points of each input. */
+  public Compaction voiding(List<Overwritten> losers) {
+    return new Compaction(
+        inputs, retainFromNanos, coding, erasures, purgedThrough, settlesInto, (_, _) -> losers);
   }
 
   /** Gives one of its outputs what that takes over from the inputs. */

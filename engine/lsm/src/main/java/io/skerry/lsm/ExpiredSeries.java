@@ -1,6 +1,6 @@
 package io.skerry.lsm;
 
-import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.lsm.scan.SeriesCursors;
 import io.skerry.lsm.scan.Source;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.ScanScope;
@@ -65,7 +65,7 @@ final class ExpiredSeries {
       }
       var expired =
           new Selection(all.matchers(), Long.MIN_VALUE, cutoff - 1, Selection.Need.LABELS);
-      SeriesCursor series = MergingCursor.open(List.of(source), expired, scope);
+      SeriesCursor series = SeriesCursors.open(List.of(source), expired, scope);
       while (series.next()) {
         if (cutoffs.of(series.key()) >= cutoff) {
           return true;

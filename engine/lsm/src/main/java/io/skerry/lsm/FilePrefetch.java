@@ -1,6 +1,6 @@
 package io.skerry.lsm;
 
-import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.lsm.scan.SeriesCursors;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.ScanGuard;
@@ -65,7 +65,7 @@ record FilePrefetch(OpenFiles opener, FileInfo file, List<Selection> selections)
   }
 
   private static void readSome(Source source, Selection selection, ScanGuard guard) {
-    try (SeriesCursor cursor = MergingCursor.open(List.of(source), selection, guard)) {
+    try (SeriesCursor cursor = SeriesCursors.open(List.of(source), selection, guard)) {
       for (int points = 0; points < POINTS_MAX && cursor.next(); ) {
         points += 1 + cursor.pointCount();
       }

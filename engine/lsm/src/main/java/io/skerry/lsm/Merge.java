@@ -6,8 +6,8 @@ import io.skerry.lsm.cache.MemoryCache;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileMerge;
+import io.skerry.lsm.migration.Overwritten;
 import io.skerry.lsm.scan.ErasingSource;
-import io.skerry.lsm.scan.Overwritten;
 import io.skerry.lsm.scan.Source;
 import io.skerry.series.retention.Erasure;
 import java.io.IOException;
@@ -45,7 +45,7 @@ public final class Merge {
   private final OpenFiles files;
   private final List<FileInfo> outputs = new ArrayList<>();
   private final Compaction compaction;
-  private final boolean atLevel5;
+
   private final long heapBytes;
   private final UploadPace pace;
   private final Sink sink;
@@ -56,14 +56,8 @@ public final class Merge {
   /** That of the first pass, once it has begun. */
   private @Nullable FileMerge merge;
 
-  Merge(
-      Compaction compaction,
-      boolean atLevel5,
-      CachedObjects objects,
-      long heapBytes,
-      UploadPace pace,
-      Sink sink) {
-    this.atLevel5 = atLevel5;
+  Merge(Compaction compaction, CachedObjects objects, long heapBytes, UploadPace pace, Sink sink) {
+
     files = uncachedFiles(objects, heapBytes);
     this.compaction = compaction;
     this.heapBytes = heapBytes - heapBytes / CACHE_DIVISOR;
@@ -99,10 +93,11 @@ public final class Merge {
   /** Blocks. */
   private List<Supplier<FileMerge.Input>> inputs() {
     List<Overwritten> overwritten =
-        Overwritten.in(
-            IntStream.range(0, compaction.inputs().size()).mapToObj(this::sourceOf).toList(),
-            heapBytes / 4,
-            atLevel5);
+        compaction
+            .voids()
+            .in(
+                IntStream.range(0, compaction.inputs().size()).mapToObj(this::sourceOf).toList(),
+                heapBytes / 4);
     List<Supplier<FileMerge.Input>> inputs = new ArrayList<>();
     for (int index = 0; index < compaction.inputs().size(); index++) {
       FileInfo file = compaction.inputs().get(index);

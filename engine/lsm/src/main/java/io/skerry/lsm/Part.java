@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import static java.util.Objects.requireNonNull;
 
 import io.skerry.lsm.buffer.BufferContents;
+import io.skerry.lsm.migration.OrderedSource;
 import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
@@ -39,25 +40,26 @@ record Part(
       Volumes.@Nullable Place place,
       Source stored,
       Erasure erasure,
-      Erasure inVolume) {
+      Erasure inVolume,
+      boolean isOrdered) {
     return new Part(
         file,
         place,
         stored,
         erasure,
         inVolume,
-        ErasingSource.of(stored, erasure),
+        OrderedSource.of(ErasingSource.of(stored, erasure), isOrdered),
         nanos -> file.minNanos() < nanos);
   }
 
-  static Part of(BufferContents stored, Erasure erasure) {
+  static Part of(BufferContents stored, Erasure erasure, boolean isOrdered) {
     return new Part(
         null,
         null,
         stored,
         erasure,
         erasure,
-        ErasingSource.of(stored, erasure),
+        OrderedSource.of(ErasingSource.of(stored, erasure), isOrdered),
         nanos -> nanos > Long.MIN_VALUE && stored.overlaps(Long.MIN_VALUE, nanos - 1));
   }
 
@@ -85,6 +87,11 @@ record Part(
     @Override
     public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
       return source.scan(selection.and(matchers), guard);
+    }
+
+    @Override
+    public boolean isOrdered() {
+      return source.isOrdered();
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.skerry.lsm;
 import io.skerry.base.Invariant;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.rollup.RollupFiles;
-import io.skerry.lsm.scan.ErasingSource;
 import io.skerry.lsm.scan.StoredSeries;
 import io.skerry.series.retention.RollupCutoffs;
 import io.skerry.series.retention.RollupRange;
@@ -131,10 +130,7 @@ public final class RollingUp {
     long fromNanos = Math.max(minNanos, plan.erasures().cutoffs().earliestNanos());
     return new StoredSeries(
         files.stream()
-            .map(
-                file ->
-                    ErasingSource.of(
-                        opener.source(file), plan.erasures().of(file, fromNanos, maxNanos)))
+            .map(file -> plan.erasures().shown(file, opener.source(file), fromNanos, maxNanos))
             .toList(),
         fromNanos,
         maxNanos,

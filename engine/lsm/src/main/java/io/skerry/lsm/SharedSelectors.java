@@ -39,7 +39,9 @@ public final class SharedSelectors {
   /** Equal tombstones, with the node's copies of their deletes. */
   public Tombstones share(Tombstones tombstones) {
     return new Tombstones(
-        tombstones.appliedThrough(), tombstones.list().stream().map(this::share).toList());
+        tombstones.appliedThrough(),
+        tombstones.list().stream().map(this::share).toList(),
+        tombstones.rankedFrom());
   }
 
   private Tombstone share(Tombstone stone) {

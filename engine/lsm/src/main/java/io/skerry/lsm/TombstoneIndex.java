@@ -58,7 +58,13 @@ public final class TombstoneIndex {
 
   /** This index, if it is of these tombstones, and otherwise a new one. */
   public TombstoneIndex updatedTo(Tombstones next) {
-    return next.list().equals(tombstones.list()) ? this : new TombstoneIndex(next, shared);
+    return next.list().equals(tombstones.list()) && next.rankedFrom() == tombstones.rankedFrom()
+        ? this
+        : new TombstoneIndex(next, shared);
+  }
+
+  Tombstones tombstones() {
+    return tombstones;
   }
 
   long lastId() {

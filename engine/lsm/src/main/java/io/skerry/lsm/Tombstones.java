@@ -1,6 +1,9 @@
 package io.skerry.lsm;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.format.Feature;
+import io.skerry.base.format.Since;
+import io.skerry.lsm.migration.WriteContests;
 import io.skerry.series.retention.Deletion;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -13,9 +16,15 @@ import java.util.stream.Stream;
  *
  * @param appliedThrough the id of the latest delete, kept after its tombstone is gone so that no
  *     delete is applied twice
+ * @param rankedFrom one more than the first serial that holds writes of format level 6, or zero
+ *     before there is any. Files of lower serials are <i>ordered</i>: a write to one key may have
+ *     taken a point of another, as a delete does. See {@link WriteContests}
  */
-public record Tombstones(long appliedThrough, List<Tombstone> list) {
-  public static final Tombstones NONE = new Tombstones(0, List.of());
+public record Tombstones(
+    long appliedThrough,
+    List<Tombstone> list,
+    @Since(feature = Feature.FIXED_RANK) int rankedFrom) {
+  public static final Tombstones NONE = new Tombstones(0, List.of(), 0);
 
   /**
    * One delete, and the serials of the files that it applies to.
@@ -40,14 +49,34 @@ public record Tombstones(long appliedThrough, List<Tombstone> list) {
     Invariant.check(id > appliedThrough, "deletes are applied once, in order");
     Stream<Tombstone> added =
         end == 0 ? Stream.of() : Stream.of(new Tombstone(id, deletion, 0, end));
-    return new Tombstones(id, Stream.concat(list.stream(), added).toList());
+    return new Tombstones(id, Stream.concat(list.stream(), added).toList(), rankedFrom);
+  }
+
+  public boolean isOrdered(FileInfo file) {
+    return rankedFrom == 0 || file.serial() < rankedFrom - 1;
+  }
+
+  /** Whether all writes from now on are ranked. */
+  public boolean hasRanked() {
+    return rankedFrom > 0;
+  }
+
+  /** Notes that this serial holds ranked writes, unless an earlier one does. */
+  public Tombstones rankingFrom(int serial) {
+    return hasRanked() ? this : new Tombstones(appliedThrough, list, serial + 1);
+  }
+
+  /** Notes that no file is ordered any more. */
+  public Tombstones allRanked() {
+    return new Tombstones(appliedThrough, list, 1);
   }
 
   /** Without those that cover none of a region's files. */
   public Tombstones covering(List<FileInfo> files) {
     return new Tombstones(
         appliedThrough,
-        list.stream().filter(stone -> files.stream().anyMatch(stone::covers)).toList());
+        list.stream().filter(stone -> files.stream().anyMatch(stone::covers)).toList(),
+        rankedFrom);
   }
 
   /** For files in order of serial, each of which is about to get its position as its serial. */
@@ -77,6 +106,7 @@ public record Tombstones(long appliedThrough, List<Tombstone> list) {
   private Tombstones map(UnaryOperator<Tombstone> change) {
     return new Tombstones(
         appliedThrough,
-        list.stream().map(change).filter(stone -> stone.first < stone.end).toList());
+        list.stream().map(change).filter(stone -> stone.first < stone.end).toList(),
+        rankedFrom);
   }
 }

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
-import io.skerry.lsm.scan.Overwritten;
+import io.skerry.lsm.migration.OrderedSource;
+import io.skerry.lsm.migration.Overwritten;
 import io.skerry.lsm.scan.Source;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
@@ -42,10 +43,10 @@ class OverwrittenTest {
       sources.add(
           () -> {
             opened += replica.isEmpty() ? 1 : 0;
-            return source;
+            return new OrderedSource(source);
           });
     }
-    Overwritten ofReplica = Overwritten.in(sources, heapBytes, true).getFirst();
+    Overwritten ofReplica = Overwritten.in(sources, heapBytes).getFirst();
     opened = 0;
     for (int series = 0; series < SERIES; series++) {
       Column points = new Column();
@@ -59,7 +60,7 @@ class OverwrittenTest {
       ofReplica.takeOut(
           new SeriesKey().set("kw", key.array(), key.offset(), key.length()), points, 0);
       for (int at = 0; at < POINTS; at++) {
-        assertThat(points.numbers()[at]).isEqualTo(at % 2 == 0 ? Overwritten.VOID_BITS : 1);
+        assertThat(points.numbers()[at]).isEqualTo(at % 2 == 0 ? ReplicaMarks.VOID_BITS : 1);
       }
     }
     assertThat(opened).isEqualTo(lookedUp);

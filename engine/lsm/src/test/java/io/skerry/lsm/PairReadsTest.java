@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.scan.DeleteReach;
-import io.skerry.lsm.scan.Overwritten;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
 import io.skerry.rows.ReplicaMarks;
@@ -37,6 +36,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -47,7 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An HA pair's copies are read as one series, with each scrape once. */
 @ParameterizedClass
-@ValueSource(booleans = {false, true})
+@CsvSource({"false, false", "false, true", "true, true"})
 final class PairReadsTest {
   private static final long SECOND = 1_000_000_000L;
   private static final double STALE = Double.longBitsToDouble(Points.STALE_BITS);
@@ -77,7 +77,12 @@ final class PairReadsTest {
       };
 
   /** Whether samples are stored as 0.6.0 stored them before its upgrade was finalized. */
-  @Parameter boolean withClaims;
+  @Parameter(0)
+  boolean withClaims;
+
+  /** Whether they are written before format level 6. */
+  @Parameter(1)
+  boolean ordered;
 
   private final FileStore store = new Fixtures().start(LsmSettings.defaults());
   private final List<FileInfo> files = new ArrayList<>();
@@ -87,6 +92,11 @@ final class PairReadsTest {
   private Tombstones tombstones = Tombstones.NONE;
   private int written;
   private Duration declared = ReplicaMarks.DEFAULT_INTERVAL;
+
+  @BeforeEach
+  void chooseTheLevel() {
+    tombstones = ordered ? Tombstones.NONE : Tombstones.NONE.allRanked();
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -288,7 +298,7 @@ final class PairReadsTest {
     write("", 0, 2);
     flush();
     withClaims = false;
-    write("a", 0, Double.longBitsToDouble(Overwritten.VOID_BITS));
+    write("a", 0, Double.longBitsToDouble(ReplicaMarks.VOID_BITS));
     flush();
     assertThat(shown()).isEqualTo(Map.of(0L, 2.0));
     merge(0);
@@ -410,6 +420,7 @@ final class PairReadsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15})
   void theLastWriteWinsBetweenAPairAndPointsWithNoMark(int flushes) throws IOException {
+    beforeLevel6();
     WriteBuffer buffer = new WriteBuffer();
     Map<Long, Double> expected = new TreeMap<>();
     for (int round = 0; round < 4; round++) {
@@ -422,14 +433,14 @@ final class PairReadsTest {
       buffer.append(batch.build());
       batch = new BatchBuilder();
       if ((flushes >> round & 1) == 1) {
-        files.add(store.flush(buffer.freeze(), "f" + round));
+        files.add(store.flush(atTheLevel(buffer.freeze()), "f" + round));
         buffer = new WriteBuffer();
       }
-      var view = store.view(files, List.of(buffer.snapshot()), Long.MIN_VALUE, () -> {});
+      var view = viewWith(buffer);
       assertThat(read(view, Selection.of(), SMALL).get(nameOf("m1"))).isEqualTo(expected);
     }
     if (!buffer.isEmpty()) {
-      files.add(store.flush(buffer.freeze(), "last"));
+      files.add(store.flush(atTheLevel(buffer.freeze()), "last"));
     }
     while (files.size() > 1) {
       merge(files.size() - 2);
@@ -440,22 +451,11 @@ final class PairReadsTest {
 
   @Test
   void aLateReplicaWithACorrectionsOwnValueDoesNotReplaceIt() {
+    beforeLevel6();
     withClaims = false;
     Stream.of("a", "", "b").forEach(writer -> write(writer, 60, 5));
     assertThat(read(view(), Selection.of(ALL_COPIES), SMALL))
         .isEqualTo(Map.of(nameOf("m1"), Map.of(60 * SECOND, 5.0)));
-  }
-
-  /** 0.7.0 shows any unmarked point that a file keeps beside a replica's. */
-  @Test
-  void aFlushBelowLevel5KeepsNoPointThatAReplicaWroteAfter() throws IOException {
-    withClaims = false;
-    write("b", 60, 1);
-    write("", 60, 2);
-    write("a", 60, 3);
-    files.add(store.flush(Fixtures.buffer(batch.build()), "old", false));
-    batch = new BatchBuilder();
-    assertThat(shown().values()).containsExactly(3.0);
   }
 
   /** Each time has another order of five writes. */
@@ -463,6 +463,10 @@ final class PairReadsTest {
   @ValueSource(strings = {"same", "empty", "unmarked"})
   void importsOfCopiesGiveTheSameCopiesHoweverOftenTheyCome(String target) throws IOException {
     withClaims = false;
+    if (target.equals("unmarked")) {
+      // Only then do a replica's lines replace points with no mark.
+      beforeLevel6();
+    }
     List<String> writers = List.of("", "a", "b");
     for (int order = 0; order < 243; order++) {
       for (int digit = 1; digit < 243; digit *= 3) {
@@ -508,6 +512,7 @@ final class PairReadsTest {
     "a-b-b, 4"
   })
   void aReplicaThatIsOnlyLateUndoesNoCorrection(String writers, double winner) throws IOException {
+    beforeLevel6();
     withClaims = false;
     for (int flushes = 0; flushes < 1 << writers.length(); flushes++) {
       files.clear();
@@ -517,19 +522,19 @@ final class PairReadsTest {
         buffer.append(batch.build());
         batch = new BatchBuilder();
         if ((flushes >> at & 1) == 1) {
-          files.add(store.flush(buffer.freeze(), "f" + written++));
+          files.add(store.flush(atTheLevel(buffer.freeze()), "f" + written++));
           buffer = new WriteBuffer();
         }
       }
-      var view = store.view(files, List.of(buffer.snapshot()), Long.MIN_VALUE, () -> {});
+      var view = viewWith(buffer);
       assertThat(read(view, Selection.of(), SMALL).get(nameOf("m1")).values())
           .containsExactly(winner);
       if (!buffer.isEmpty()) {
-        files.add(store.flush(buffer.freeze(), "f" + written++));
+        files.add(store.flush(atTheLevel(buffer.freeze()), "f" + written++));
       }
       while (files.size() > 1) {
         merge(files.size() - 2);
-        view = store.view(files, List.of(), Long.MIN_VALUE, () -> {});
+        view = viewWith(new WriteBuffer());
         assertThat(read(view, Selection.of(), SMALL).get(nameOf("m1")).values())
             .containsExactly(winner);
       }
@@ -1096,7 +1101,7 @@ final class PairReadsTest {
         Schema.of("kw"),
         keyOf(METER, "b"),
         18 * SECOND,
-        withClaims ? STALE : Double.longBitsToDouble(Overwritten.VOID_BITS));
+        withClaims ? STALE : Double.longBitsToDouble(ReplicaMarks.VOID_BITS));
     flush();
     delete(15 * SECOND, 15 * SECOND);
     if (writtenAgain) {
@@ -1174,6 +1179,7 @@ final class PairReadsTest {
   /** A claimed sample is stored without its replica, so a matcher takes it for nobody's. */
   @Test
   void aCopyLacksOnlyWhatALaterWriteHasReplacedWhetherOrNotItIsMerged() throws IOException {
+    beforeLevel6();
     write("a", 0, 1);
     write("a", 15, 1);
     flush();
@@ -1208,7 +1214,7 @@ final class PairReadsTest {
   @Test
   void theLabelsOfAVoidThatTheLastReleaseLeftGoWithADeleteOfItsTime() throws IOException {
     withClaims = false;
-    write("b", 3, Double.longBitsToDouble(Overwritten.VOID_BITS));
+    write("b", 3, Double.longBitsToDouble(ReplicaMarks.VOID_BITS));
     flush();
     delete(Long.MIN_VALUE, Long.MAX_VALUE);
     merge(0);
@@ -1232,7 +1238,7 @@ final class PairReadsTest {
       write("b", 15 * scrape + 2, 1);
     }
     flush();
-    write("b", 32, Double.longBitsToDouble(Overwritten.VOID_BITS));
+    write("b", 32, Double.longBitsToDouble(ReplicaMarks.VOID_BITS));
     flush();
     delete(0, 30 * SECOND);
     var before = read(view(), Selection.of(), ScanGuard.NONE);
@@ -1281,9 +1287,8 @@ final class PairReadsTest {
     write("", 0, 6);
     write("", 15, 7);
     write("a", 15, 8);
-    // Only below format level 5 does this flush make a void.
-    files.add(store.flush(Fixtures.buffer(batch.build()), "old", false).withSerial(nextSerial++));
-    batch = new BatchBuilder();
+    write("", 15, Double.longBitsToDouble(ReplicaMarks.VOID_BITS));
+    flush();
     var ofA = Selector.of(List.of(Matcher.equal("replica", "a").asOnReplica()));
     tombstones = tombstones.with(1, new Deletion(List.of(ofA), Long.MIN_VALUE, Long.MAX_VALUE), 1);
     if (merged) {
@@ -1397,6 +1402,24 @@ final class PairReadsTest {
     assertThat(export.heaviest()).isLessThan(75_000);
   }
 
+  private void beforeLevel6() {
+    ordered = true;
+    chooseTheLevel();
+  }
+
+  private BufferSnapshot atTheLevel(BufferSnapshot rows) {
+    return ordered ? rows.asOrdered() : rows;
+  }
+
+  private SeriesSnapshot viewWith(WriteBuffer buffer) {
+    return store.view(
+        files,
+        List.of(atTheLevel(buffer.snapshot())),
+        Long.MIN_VALUE,
+        new Erasures(Cutoffs.NONE, tombstones),
+        () -> {});
+  }
+
   private static String nameOf(String device) {
     return Labels.of(Labels.METRIC_NAME, "kw", "device", device).toString();
   }
@@ -1490,7 +1513,9 @@ final class PairReadsTest {
   private void flush() throws IOException {
     batch.point("other", Map.of(), -SECOND, 0);
     files.add(
-        store.flush(Fixtures.buffer(batch.build()), "f" + written++).withSerial(nextSerial++));
+        store
+            .flush(atTheLevel(Fixtures.buffer(batch.build())), "f" + written++)
+            .withSerial(nextSerial++));
     batch = new BatchBuilder();
   }
 
@@ -1501,7 +1526,7 @@ final class PairReadsTest {
       throw new UncheckedIOException(e);
     }
     batch.point("other", Map.of(), -SECOND, 0);
-    List<BufferSnapshot> buffers = List.of(Fixtures.buffer(batch.build()));
+    List<BufferSnapshot> buffers = List.of(atTheLevel(Fixtures.buffer(batch.build())));
     batch = new BatchBuilder();
     return store.view(
         files,

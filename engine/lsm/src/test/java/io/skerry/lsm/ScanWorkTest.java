@@ -7,7 +7,7 @@ import io.skerry.lsm.file.FileScan;
 import io.skerry.lsm.file.MetricExtent;
 import io.skerry.lsm.file.PageSource;
 import io.skerry.lsm.scan.ErasingSource;
-import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.lsm.scan.SeriesCursors;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.rows.BatchBuilder;
@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** What a scan tells its query of its work, by which a node knows a long one from a short one. */
@@ -139,7 +140,7 @@ class ScanWorkTest {
     int[] spelled = {0};
     List<Source> sources = List.of(countingKeys(inner, spelled), buffer.contents());
     int series = 0;
-    for (SeriesCursor cursor = MergingCursor.open(sources, all, guard); cursor.next(); ) {
+    for (SeriesCursor cursor = SeriesCursors.open(sources, all, guard); cursor.next(); ) {
       series++;
     }
     assertThat(series).isEqualTo(METERS);
@@ -168,9 +169,9 @@ class ScanWorkTest {
             _ -> tableNumbers,
             (offset, reader) -> extents.computeIfAbsent(offset, _ -> reader.get()));
     Selection latest = Selection.of(Matcher.metric("kwh")).withNeed(Selection.Need.LATEST_NUMBER);
-    Source source = proxy(Source.class, (_, _, _) -> FileScan.open(() -> opened, latest, guard));
+    Source source = sourceOf(() -> FileScan.open(() -> opened, latest, guard));
     for (int scan = 0; scan < 2; scan++) {
-      SeriesCursor cursor = MergingCursor.open(List.of(source, buffer.contents()), latest, guard);
+      SeriesCursor cursor = SeriesCursors.open(List.of(source, buffer.contents()), latest, guard);
       pageReads[0] = 0;
       int series = 0;
       while (cursor.next()) {
@@ -189,7 +190,12 @@ class ScanWorkTest {
               count[0] += method.getName().equals("key") ? 1 : 0;
               return method.invoke(inner, arguments);
             });
-    return proxy(Source.class, (_, _, _) -> Optional.of(counted));
+    return sourceOf(() -> Optional.of(counted));
+  }
+
+  private static Source sourceOf(Supplier<Optional<SourceScan>> scan) {
+    return proxy(
+        Source.class, (_, method, _) -> method.getName().equals("scan") ? scan.get() : false);
   }
 
   private static <T> T proxy(Class<T> type, InvocationHandler handler) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.Feature;
 import io.skerry.lsm.BufferSnapshot;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
@@ -17,10 +18,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only the cluster that imports a log's points can tell whether a replica undoes a correction. */
+/**
+ * Below format level 6, only the cluster that imports a log's points can tell whether a replica
+ * undoes a correction.
+ */
 class ExportOrderTest {
   private final Rig rig = new Rig(1, 1);
 
@@ -28,6 +33,18 @@ class ExportOrderTest {
   @ParameterizedTest
   @ValueSource(strings = {"- b", "-b", "b - b", "b-b-"})
   void correctionsAndAReplicasSamplesAreExportedInTheirOrder(String writes) throws IOException {
+    rig.restartAt(Feature.FIXED_RANK.level() - 1);
+    List<String> written = write(writes);
+    assertThat(export()).isEqualTo(written);
+  }
+
+  @Test
+  void rankedCopiesNeedNoOrder() throws IOException {
+    write("b- b-");
+    assertThat(export()).containsExactlyInAnyOrder("true 2", "false 3");
+  }
+
+  private List<String> write(String writes) {
     List<String> written = new ArrayList<>();
     for (String entry : writes.split(" ", -1)) {
       var batch = new BatchBuilder();
@@ -44,6 +61,10 @@ class ExportOrderTest {
       rig.await("an acknowledgement", () -> rig.sender.acknowledged(0) > before);
     }
 
+    return written;
+  }
+
+  private List<String> export() throws IOException {
     List<String> exported = new ArrayList<>();
     var points =
         new LoggedPoints(
@@ -57,7 +78,7 @@ class ExportOrderTest {
       points.add(entries.get(at), at + 1);
     }
     assertThat(points.finish(entries.size())).isTrue();
-    assertThat(exported).isEqualTo(written);
+    return exported;
   }
 
   private static void describe(BufferSnapshot batch, List<String> into) {

@@ -75,7 +75,7 @@ class RestoredDeletesTest {
 
     ManifestKey key = Baseline.load(restored, 0).manifests().getFirst();
     assertThat(Manifest.load(restored, 0, key.checkpoint()).tombstones())
-        .isEqualTo(Tombstones.NONE.with(7, ALL, 1));
+        .isEqualTo(Tombstones.NONE.allRanked().with(7, ALL, 1));
     ClusterSettings settings = SettingsStore.load(restored);
     assertThat(settings.get(Deletes.SETTING).appliedThrough()).isEqualTo(7);
 
@@ -116,7 +116,7 @@ class RestoredDeletesTest {
 
     assertThat(progress).allMatch(region -> region.purgedThrough() == 0);
     assertThat(rig.manifest(0).tombstones())
-        .isEqualTo(Tombstones.NONE.with(7, ALL, asRestored ? 1 : 0));
+        .isEqualTo(Tombstones.NONE.allRanked().with(7, ALL, asRestored ? 1 : 0));
     assertThat(RecoveryBaseline.prepare(store, rig.world.cluster(), 0))
         .isEqualTo(StoredRegion.baseline(store, rig.world.cluster(), 0));
   }
@@ -138,7 +138,7 @@ class RestoredDeletesTest {
     rig.host("s1").post(() -> rig.node("s1").services().removals().update(settings));
     rig.lead("s1", 0);
     rig.await("the delete", () -> rig.manifest(0).tombstones().appliedThrough() == 7);
-    assertThat(rig.manifest(0).tombstones()).isEqualTo(Tombstones.NONE.with(7, ALL, 1));
+    assertThat(rig.manifest(0).tombstones()).isEqualTo(Tombstones.NONE.allRanked().with(7, ALL, 1));
   }
 
   /** A node of 0.4.0 applies every unpurged delete that a region's manifest lacks. */
@@ -156,7 +156,7 @@ class RestoredDeletesTest {
     ManifestKey key = baseline.manifests().getFirst();
     assertThat(baseline.epoch()).isPositive().isEqualTo(key.epoch());
     assertThat(Manifest.load(restored, 0, key.checkpoint()).tombstones())
-        .isEqualTo(new Tombstones(7, List.of()));
+        .isEqualTo(new Tombstones(7, List.of(), 0));
   }
 
   @Test
@@ -220,7 +220,7 @@ class RestoredDeletesTest {
 
     ManifestKey key = Baseline.load(third, 0).manifests().getFirst();
     assertThat(Manifest.load(third, 0, key.checkpoint()).tombstones())
-        .isEqualTo(Tombstones.NONE.with(9, elsewhen, 1));
+        .isEqualTo(Tombstones.NONE.allRanked().with(9, elsewhen, 1));
   }
 
   /**

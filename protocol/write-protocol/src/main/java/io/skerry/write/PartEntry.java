@@ -5,6 +5,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.Feature;
 import io.skerry.base.format.Since;
 import io.skerry.logclient.AppendRecords;
 import io.skerry.rows.DeltaRowsWriter;
@@ -28,6 +29,8 @@ import java.util.List;
  * each flush below format level 4. Its definitions join the table in order. It has a {@link Place}
  * where version 4 has a {@link TablePlace}, and version 2 has neither. Version 1 has a batch after
  * its third number.
+ *
+ * <p>From format level 6, bit 4 of {@code version} says that the entry is {@link #isRanked}.
  */
 public final class PartEntry {
   /**
@@ -71,9 +74,11 @@ public final class PartEntry {
   private static final int BATCH_VERSION = 1;
 
   private static final int VERSION_BITS = 5;
+  private static final int RANKED = 0x10;
 
   private final ByteReader in = new ByteReader(Slice.EMPTY);
   private boolean numbered;
+  private boolean ranked;
   private int slot;
   private long generation;
   private long cut;
@@ -176,7 +181,8 @@ public final class PartEntry {
   public void reset(Slice entry) {
     in.reset(entry.array(), entry.offset(), entry.length());
     int first = in.readByte();
-    int version = first & ((1 << VERSION_BITS) - 1);
+    int version = first & (RANKED - 1);
+    ranked = (first & RANKED) != 0;
     usesTable = version == TABLE_VERSION;
     boolean placed = usesTable || version == VERSION;
     numbered = placed || version == UNPLACED_VERSION;
@@ -200,6 +206,19 @@ public final class PartEntry {
             : 0;
     checksum = fromTable ? Bytes.getInt(in.array(), in.skip(Integer.BYTES)) : 0;
     definitionsOffset = in.skip(definitionsLength);
+  }
+
+  /** Changes an entry's bytes, so that it {@link #isRanked}. */
+  public static void markRanked(Slice entry) {
+    entry.array()[entry.offset()] |= RANKED;
+  }
+
+  /**
+   * Whether its leader knew of {@link Feature#FIXED_RANK}. A region's writes have that meaning from
+   * its first such entry on, so every copy of the region changes at the same place.
+   */
+  public boolean isRanked() {
+    return ranked;
   }
 
   /** False for one that is {@link #withoutPart}. */

@@ -4,16 +4,20 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
+import io.skerry.lsm.migration.WriteOrder;
 import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
+import io.skerry.rows.NumberedTexts;
 import io.skerry.rows.ValueReader;
+import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Reservation;
 import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -25,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BufferScan implements SourceScan {
   private static final int NO_MEMBER = -1;
+  private static final int HASH_BITS_TO_SPARE = 6;
 
   /**
    * A member is a key number, a stream, a field, the series' next member, and the piece that is
@@ -47,7 +52,7 @@ final class BufferScan implements SourceScan {
   private final long maxNanos;
   private final boolean labelsOnly;
   private final SelectedFields selectedFields;
-  private final int[] keys;
+  private int[] keys;
   private final SelectedStreams streams;
   private final StreamWalks walks;
   private final FoundRows found;
@@ -138,8 +143,33 @@ final class BufferScan implements SourceScan {
   }
 
   @Override
-  public boolean hasCopies() {
-    return contents.texts.mayHaveCopies() && SourceScan.super.hasCopies();
+  public boolean mayHaveCopies() {
+    return contents.texts.mayHaveCopies();
+  }
+
+  @Override
+  public void keep(ByteKeyTable set, boolean members) {
+    guard.reserve((long) Integer.BYTES * keys.length);
+    NumberedTexts texts = contents.texts;
+    // Most keys are cleared by their hash, and not spelled out.
+    int mask = (Integer.highestOneBit(set.size()) << HASH_BITS_TO_SPARE) - 1;
+    guard.reserve(mask / Byte.SIZE);
+    BitSet hashes = new BitSet();
+    for (int member = 0; member < set.size(); member++) {
+      hashes.set(
+          texts.hashOf(
+                  new Slice(set.arena(), set.start(member), set.end(member) - set.start(member)))
+              & mask);
+    }
+    keys =
+        Arrays.stream(keys)
+            .filter(key -> members == (hashes.get(texts.hashOf(key) & mask) && isIn(set, key)))
+            .toArray();
+  }
+
+  private boolean isIn(ByteKeyTable set, int key) {
+    Slice text = contents.texts.text(key, name);
+    return set.find(text.array(), text.offset(), text.end()) >= 0;
   }
 
   /** Only a restore writes rollups. */

@@ -1,6 +1,6 @@
 package io.skerry.lsm.buffer;
 
-import io.skerry.lsm.scan.SourceScan;
+import io.skerry.lsm.migration.WriteOrder;
 import io.skerry.series.ScanGuard;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +11,7 @@ import java.util.function.IntBinaryOperator;
  * The order of one series' writes in a buffer. Rows link only backwards, so one walk notes where
  * each run of them starts, and a look-up walks only the runs that span its times.
  */
-final class RowOrder implements SourceScan.WriteOrder {
+final class RowOrder implements WriteOrder {
   /** A run keeps a copy of every chain's head, so it has this many rows for each chain. */
   private static final int ROWS_PER_CHAIN = 256;
 

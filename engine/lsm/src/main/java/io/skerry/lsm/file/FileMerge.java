@@ -4,7 +4,7 @@ import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.coding.Column;
-import io.skerry.lsm.scan.Overwritten;
+import io.skerry.lsm.migration.Overwritten;
 import io.skerry.series.retention.Erasure;
 import java.util.Arrays;
 import java.util.HashSet;

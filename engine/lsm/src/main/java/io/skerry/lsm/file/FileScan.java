@@ -7,6 +7,7 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
+import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Reservation;
 import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
@@ -14,10 +15,12 @@ import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +74,7 @@ public final class FileScan implements SourceScan {
   private final boolean mayHaveCopies;
 
   /** The file's number for each selected key, or null if all are selected. */
-  private final int @Nullable [] keys;
+  private int @Nullable [] keys;
 
   /** Those of the metric that was listed last. */
   private final List<Tail> tails = new ArrayList<>();
@@ -146,8 +149,19 @@ public final class FileScan implements SourceScan {
   }
 
   @Override
-  public boolean hasCopies() {
-    return mayHaveCopies && SourceScan.super.hasCopies();
+  public boolean mayHaveCopies() {
+    return mayHaveCopies;
+  }
+
+  @Override
+  public void keep(ByteKeyTable set, boolean members) {
+    guard.reserve((long) Integer.BYTES * keyCount() + storedKeyCount / Byte.SIZE);
+    BitSet isMember = readers().keyIndex.numbersOf(set, guard);
+    keys =
+        IntStream.range(0, keyCount())
+            .map(this::storedNumber)
+            .filter(stored -> isMember.get(stored) == members)
+            .toArray();
   }
 
   @Override

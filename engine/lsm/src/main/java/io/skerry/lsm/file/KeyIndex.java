@@ -7,6 +7,7 @@ import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.file.StoredIndex.Name;
+import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Matcher;
@@ -15,6 +16,7 @@ import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,9 @@ final class KeyIndex {
 
   /** Listing this many keys from postings costs as much as reading one. */
   private static final int POSTINGS_PER_KEY = 16;
+
+  /** Searching for one key costs as much as reading this many in turn. */
+  private static final int KEYS_PER_SEARCH = 16;
 
   private static final int UNTESTED_PER_TESTED = 2;
 
@@ -176,6 +181,28 @@ final class KeyIndex {
       }
     }
     return hits;
+  }
+
+  /** The numbers of those of some keys that the file has. */
+  BitSet numbersOf(ByteKeyTable set, ScanGuard guard) {
+    BitSet numbers = new BitSet();
+    if ((long) KEYS_PER_SEARCH * set.size() > keys.count()) {
+      guard.admitKeys(keys.count() / POSTINGS_PER_KEY);
+      for (int number = 0; number < keys.count(); number++) {
+        keys.moveTo(number);
+        numbers.set(number, set.find(keys.bytes(), 0, keys.length()) >= 0);
+      }
+      return numbers;
+    }
+    guard.admitKeys(set.size());
+    for (int member = 0; member < set.size(); member++) {
+      Slice key = new Slice(set.arena(), set.start(member), set.end(member) - set.start(member));
+      int number = keys.firstFrom(key);
+      if (keys.startsWith(number, key) && key(number).length() == key.length()) {
+        numbers.set(number);
+      }
+    }
+    return numbers;
   }
 
   /** False if no key has a replica's mark, which is a label with no name. */

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
-import io.skerry.lsm.scan.Overwritten;
+import io.skerry.lsm.migration.Overwritten;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Erasure;
 import io.skerry.series.retention.TimeRanges;

@@ -38,16 +38,12 @@ public final class CopiesApart {
         : null;
   }
 
-  /** A scan needs every copy, since a write to one may have replaced a point of another. */
+  /** A scan needs every copy, since what an import needs of one depends on the others. */
   public static Selection ofAllCopies(Selection selection) {
     return !selection.namesReplica()
         ? selection
         : selection.withMatchers(
             selection.matchers().stream().filter(matcher -> !matcher.onReplica()).toList());
-  }
-
-  boolean hasBegun() {
-    return marks != null;
   }
 
   void begin(SeriesKey unmarked, Collection<Slice> all) {
@@ -89,7 +85,7 @@ public final class CopiesApart {
 
   private byte[] keyWith(Slice mark) {
     return label.length == 0
-        ? Copies.keyOf(key.set(metric, series, 0, series.length), mark).toArray()
+        ? StoredKey.of(key.set(metric, series, 0, series.length), mark).key().toArray()
         : LabelKeys.with(series, label, ReplicaMarks.replicaOf(mark).toArray());
   }
 

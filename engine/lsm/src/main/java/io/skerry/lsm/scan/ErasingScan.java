@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.migration.WriteOrder;
 import io.skerry.rows.Values;
+import io.skerry.series.ByteKeyTable;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -88,8 +90,13 @@ final class ErasingScan implements SourceScan {
   }
 
   @Override
-  public boolean hasCopies() {
-    return scan.hasCopies();
+  public boolean mayHaveCopies() {
+    return scan.mayHaveCopies();
+  }
+
+  @Override
+  public void keep(ByteKeyTable keys, boolean members) {
+    scan.keep(keys, members);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.skerry.lsm.scan;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.LabelSink;
 import io.skerry.series.Labels;
@@ -113,17 +112,10 @@ public record ErasingSource(Source source, Erasure erasure) implements Source {
   /** Whether a selected chunk overlaps the times that are gone under its stored key. */
   private boolean holdsAny(
       Selection selection, Function<SeriesKey, TimeRanges> goneOf, ScanGuard guard) {
-    List<SourceScan> scans = source.scan(selection, guard).stream().toList();
-    if (scans.isEmpty()) {
-      return false;
-    }
-    MergingCursor cursor = MergingCursor.overCopies(scans, 0, guard);
-    var stored = new SeriesKey();
-    for (Copies copies; (copies = cursor.nextCopies(_ -> true)) != null; ) {
-      for (Copies.Piece piece : copies.piecesAndRollups().toList()) {
-        Slice key = Copies.keyOf(cursor.key(), piece.mark());
-        TimeRanges gone =
-            goneOf.apply(stored.set(cursor.key().metric(), key.array(), 0, key.length()));
+    var series = new CopiesWalk(OpenScans.of(List.of(source), selection, guard), guard);
+    while (series.next()) {
+      for (Copies.Piece piece : series.copies().piecesAndRollups().toList()) {
+        TimeRanges gone = goneOf.apply(StoredKey.of(series.key(), piece.mark()).asSeries());
         if (piece.stretches().stream()
             .anyMatch(each -> gone.overlaps(each.minNanos(), each.maxNanos()))) {
           return true;
@@ -138,7 +130,7 @@ public record ErasingSource(Source source, Erasure erasure) implements Source {
     return new SeriesSnapshot() {
       @Override
       public SeriesCursor open(Selection selection, ScanGuard guard) {
-        return MergingCursor.open(List.of(ErasingSource.this), selection, guard);
+        return SeriesCursors.open(List.of(ErasingSource.this), selection, guard);
       }
 
       @Override

@@ -85,7 +85,7 @@ final class LatestPoints implements SourceScan.LatestSink {
     tags[series] = (byte) tag;
     numbers[series] = number;
     hasOrders = true;
-    mayHideNumbers |= Overwritten.hidesNumber(tag, number);
+    mayHideNumbers |= Voids.hidesNumber(tag, number);
   }
 
   private boolean isBefore(int series, long nanos, int order) {
@@ -103,7 +103,7 @@ final class LatestPoints implements SourceScan.LatestSink {
 
   /** Whether the series' latest number, if it has one, is some earlier point. */
   boolean hidesNumber(int series) {
-    return Overwritten.hidesNumber(tags[series], numbers[series]);
+    return Voids.hidesNumber(tags[series], numbers[series]);
   }
 
   /** Adds the series' point if it is a decimal or an integer, as most are, and says whether. */

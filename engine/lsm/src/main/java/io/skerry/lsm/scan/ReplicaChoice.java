@@ -1,6 +1,7 @@
 package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.migration.Claims;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
@@ -74,7 +75,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     for (int at = Timelines.firstFrom(unmarked, fromNanos); isUpTo(unmarked, at, toNanos); at++) {
       for (Points copy : copies) {
         int found = Timelines.find(copy, unmarked.timestamps()[at]);
-        if (found >= 0 && !Overwritten.isVoid(copy, found)) {
+        if (found >= 0 && !Voids.isAt(copy, found)) {
           shown.addFrom(copy, found);
           break;
         }
@@ -98,7 +99,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     int[] next = new int[earlier.size()];
     for (int at = Timelines.firstFrom(copy, fromNanos); isUpTo(copy, at, toNanos); at++) {
       long nanos = copy.timestamps()[at];
-      boolean shows = !Overwritten.isVoid(copy, at);
+      boolean shows = !Voids.isAt(copy, at);
       int value = at;
       for (int rank = 0; shows && rank < next.length; rank++) {
         Points other = earlier.get(rank);
@@ -154,7 +155,7 @@ record ReplicaChoice(long reachNanos, Selection.Use use, boolean onlyUnmarked) {
     long before = distance(other, next - 1, nanos);
     long after = distance(other, next, nanos);
     if (after == 0) {
-      return Overwritten.isVoid(other, next);
+      return Voids.isAt(other, next);
     } else if (isUnmarked) {
       // The correction of one of a replica's samples hides none of the rest.
       before = before < distance(copy, at - 1, nanos) ? before : Timelines.FAR;

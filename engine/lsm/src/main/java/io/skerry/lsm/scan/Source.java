@@ -13,6 +13,13 @@ public interface Source {
   /** Selects keys and metrics. Empty means that nothing here can match. */
   Optional<SourceScan> scan(Selection selection, ScanGuard guard);
 
+  /**
+   * Whether its writes are from before format level 6, and so take part in {@code WriteContests}.
+   */
+  default boolean isOrdered() {
+    return false;
+  }
+
   /** Where readers note the selectors that match none of its series, for as long as it is open. */
   default Set<Selector> unmatched() {
     return new HashSet<>();

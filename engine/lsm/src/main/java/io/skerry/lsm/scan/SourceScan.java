@@ -3,7 +3,9 @@ package io.skerry.lsm.scan;
 import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.migration.WriteOrder;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.series.ByteKeyTable;
 import io.skerry.series.SeriesKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +46,15 @@ public interface SourceScan {
     return null;
   }
 
-  /** Whether a selected key is that of {@linkplain ReplicaMarks a replica's copy}. */
+  /** False if the source knows at once that no key has {@linkplain ReplicaMarks a mark}. */
+  default boolean mayHaveCopies() {
+    return true;
+  }
+
+  /** Whether a selected key has one. */
   default boolean hasCopies() {
     SeriesKey key = new SeriesKey();
-    for (int number = 0; number < keyCount(); number++) {
+    for (int number = 0; mayHaveCopies() && number < keyCount(); number++) {
       key(number, "", key);
       if (ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length()) < key.length()) {
         return true;
@@ -59,6 +66,11 @@ public interface SourceScan {
   /** The resolution of the coarsest rollup among the selected keys, or zero. */
   default long coarsestMillis() {
     return 0;
+  }
+
+  /** Narrows the selected keys to the members of a set, or to the others, before any is read. */
+  default void keep(ByteKeyTable keys, boolean members) {
+    throw new UnsupportedOperationException();
   }
 
   /** Renumbers the keys in ascending order of their bytes, before the first batch. */
@@ -137,18 +149,6 @@ public interface SourceScan {
   /** Only if it {@link #ordersWrites}. It costs a look at all of the piece's points. */
   default WriteOrder writeOrder(long handle) {
     throw new UnsupportedOperationException();
-  }
-
-  /** The order of one piece's writes, in numbers that compare with those of the source's others. */
-  interface WriteOrder {
-    /**
-     * For each of one or more ascending times, a number that is the higher the later the last write
-     * to it was. It is at the place that a binary search finds.
-     */
-    int[] lastWrites(long[] times);
-
-    /** The same for the first write to each. */
-    int[] firstWrites(long[] times);
   }
 
   /** Gathers each series' latest point, from the newest source to the oldest. */

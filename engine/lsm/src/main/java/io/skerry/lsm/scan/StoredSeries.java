@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class StoredSeries {
   private static final ScanGuard IN_PARTS = ScanGuard.inParts(Copies.WINDOW_POINTS);
 
-  private final List<Integer> sourceOfScan = new ArrayList<>();
   private final List<Source> sources;
   private final Selection range;
-  private final @Nullable MergingCursor cursor;
+  private final CopiesWalk walk;
+  private final CopyJoin join;
   private final Column column = new Column(false);
   private @Nullable Copies copies;
 
@@ -35,24 +35,18 @@ public final class StoredSeries {
   public StoredSeries(List<Source> sources, long minNanos, long maxNanos, long pairReachNanos) {
     this.sources = sources;
     range = Selection.of().between(minNanos, maxNanos);
-    List<SourceScan> scans = new ArrayList<>();
-    for (int source = 0; source < sources.size() && minNanos <= maxNanos; source++) {
-      SourceScan scan = sources.get(source).scan(range, IN_PARTS).orElse(null);
-      if (scan != null) {
-        scans.add(scan);
-        sourceOfScan.add(source);
-      }
-    }
-    cursor = scans.isEmpty() ? null : MergingCursor.overCopies(scans, pairReachNanos, IN_PARTS);
+    List<Source> read = minNanos <= maxNanos ? sources : List.of();
+    walk = new CopiesWalk(OpenScans.of(read, range, IN_PARTS), IN_PARTS);
+    join = new CopyJoin(pairReachNanos, IN_PARTS);
   }
 
   public boolean next() {
-    copies = cursor == null ? null : cursor.nextCopies(_ -> true);
+    copies = walk.next() ? walk.copies() : null;
     return copies != null;
   }
 
   public SeriesKey key() {
-    return Objects.requireNonNull(cursor).key();
+    return walk.key();
   }
 
   /** Blocks. Has a search read all that it goes through. */
@@ -86,7 +80,7 @@ public final class StoredSeries {
     copies()
         .piecesAndRollups()
         .filter(piece -> !Stretch.within(piece.stretches(), minNanos, maxNanos).isEmpty())
-        .forEach(piece -> numbers.set(sourceOfScan.get(piece.source())));
+        .forEach(piece -> numbers.set(piece.source()));
   }
 
   /**
@@ -120,7 +114,7 @@ public final class StoredSeries {
   public long[] firstShownAlone(Selection asked, int count) {
     NavigableMap<Slice, List<Stretch>> later = copies().bySender();
     later.replaceAll((_, copy) -> Stretch.within(copy, asked.minNanos(), Long.MAX_VALUE));
-    Parts parts = Objects.requireNonNull(cursor).joined(later, asked);
+    Parts parts = join.joined(later, asked);
     Points shown = new Points();
     for (Points part = new Points(); shown.size() < count && parts.next(part); ) {
       shown.addAll(part);
@@ -135,10 +129,13 @@ public final class StoredSeries {
   }
 
   public Reading read(Selection asked) {
+    NavigableMap<Slice, List<Stretch>> raw = copies().bySender();
     RolledUpParts parts =
-        Objects.requireNonNull(cursor)
-            .withRollups(
-                copies(), copies().bySender(), asked, EnumSet.allOf(RollupMark.Column.class));
+        join.withRollups(
+            copies(),
+            times -> join.joined(raw, times),
+            asked,
+            EnumSet.allOf(RollupMark.Column.class));
     Points points = new Points();
     return reader -> {
       boolean found = parts.next(points);

@@ -10,6 +10,9 @@ import java.util.Optional;
  * bounds cover the points, and are within the scan's time range.
  */
 public record Stretch(long minNanos, long maxNanos, Reader reader) {
+  /** For a reader that takes no parts. */
+  static final int POINTS_MAX = 1 << 24;
+
   /** What it has of an inclusive range. */
   Optional<Stretch> within(long fromNanos, long toNanos) {
     return fromNanos <= maxNanos && minNanos <= toNanos
@@ -25,7 +28,7 @@ public record Stretch(long minNanos, long maxNanos, Reader reader) {
   }
 
   /** What several stretches have within a range, in the same order. */
-  static List<Stretch> within(List<Stretch> stretches, long fromNanos, long toNanos) {
+  public static List<Stretch> within(List<Stretch> stretches, long fromNanos, long toNanos) {
     List<Stretch> parts = new ArrayList<>(stretches.size());
     for (Stretch stretch : stretches) {
       stretch.within(fromNanos, toNanos).ifPresent(parts::add);

@@ -39,11 +39,7 @@ final class Twins {
 
   /** Reports the replicas' samples at a time that a deleted bucket hid, and their own twins. */
   static void ofBucket(
-      MergingCursor cursor,
-      Copies copies,
-      long nanos,
-      long reachNanos,
-      ObjLongConsumer<Slice> sink) {
+      CopyJoin join, Copies copies, long nanos, long reachNanos, ObjLongConsumer<Slice> sink) {
     for (var copy : copies.stored().tailMap(Slice.EMPTY, false).entrySet()) {
       var there =
           new Windows(
@@ -53,12 +49,12 @@ final class Twins {
       }
     }
     var scrape = new Deletion(List.of(), nanos, nanos);
-    new Twins(scrape, true, reachNanos).find(cursor, copies, sink);
-    new Twins(scrape, false, reachNanos).find(cursor, copies, sink);
+    new Twins(scrape, true, reachNanos).find(join, copies, sink);
+    new Twins(scrape, false, reachNanos).find(join, copies, sink);
   }
 
-  /** Reports the mark and the time of each in the cursor's series. */
-  void find(MergingCursor cursor, Copies copies, ObjLongConsumer<Slice> sink) {
+  /** Reports the mark and the time of each in a series. */
+  void find(CopyJoin join, Copies copies, ObjLongConsumer<Slice> sink) {
     NavigableMap<Slice, List<Stretch>> before = copies.bySender();
     // A sample that only a point with no mark hides is the one reading of its scrape, and stays.
     NavigableMap<Slice, List<Stretch>> ofReplicas = new TreeMap<>(before);
@@ -70,9 +66,9 @@ final class Twins {
       OptionalLong nearest = nearestOutside(copy);
       if (nearest.isPresent()) {
         long nanos = nearest.getAsLong();
-        if (shows(cursor, after, nanos)
-            && !shows(cursor, before, nanos)
-            && !shows(cursor, ofReplicas, nanos)
+        if (shows(join, after, nanos)
+            && !shows(join, before, nanos)
+            && !shows(join, ofReplicas, nanos)
             && isOfDeletedScrape(ofReplicas, mark, nanos)) {
           sink.accept(mark, nanos);
           if (ReplicaMarks.isClaim(mark)) {
@@ -83,12 +79,12 @@ final class Twins {
       }
     }
     if (atStart) {
-      findMarkers(cursor, before, after, sink);
+      findMarkers(join, before, after, sink);
     }
   }
 
   private void findMarkers(
-      MergingCursor cursor,
+      CopyJoin join,
       NavigableMap<Slice, List<Stretch>> before,
       NavigableMap<Slice, List<Stretch>> after,
       ObjLongConsumer<Slice> sink) {
@@ -96,8 +92,8 @@ final class Twins {
       for (long nanos : timesAtEdge(copy.getValue(), true)) {
         if (nanos < edgeNanos
             && !ReplicaMarks.isClaim(copy.getKey())
-            && shows(cursor, after, nanos)
-            && !shows(cursor, before, nanos)) {
+            && shows(join, after, nanos)
+            && !shows(join, before, nanos)) {
           sink.accept(copy.getKey(), nanos);
         }
       }
@@ -158,8 +154,8 @@ final class Twins {
   }
 
   private static boolean shows(
-      MergingCursor cursor, NavigableMap<Slice, List<Stretch>> copies, long nanos) {
-    return cursor.joined(copies, Selection.of().between(nanos, nanos)).next(new Points());
+      CopyJoin join, NavigableMap<Slice, List<Stretch>> copies, long nanos) {
+    return join.joined(copies, Selection.of().between(nanos, nanos)).next(new Points());
   }
 
   private static List<Stretch> without(List<Stretch> copy, long minNanos, long maxNanos) {

@@ -154,7 +154,7 @@ final class VanishedLabels {
   }
 
   private static SeriesCursor open(Source of, Selection selection, ScanGuard guard) {
-    return MergingCursor.open(List.of(of), selection.withNeed(Selection.Need.LABELS), guard);
+    return SeriesCursors.open(List.of(of), selection.withNeed(Selection.Need.LABELS), guard);
   }
 
   private void report(SeriesKey key, LabelSink sink) {

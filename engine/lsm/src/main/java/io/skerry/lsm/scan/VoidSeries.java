@@ -1,6 +1,5 @@
 package io.skerry.lsm.scan;
 
-import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesKey;
@@ -12,17 +11,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /**
- * The series that read as nothing but {@linkplain Overwritten voids}. A delete by 0.6.0 wrote those
- * just outside its range, where they keep the labels and the samples beneath them stored.
+ * The series that read as nothing but {@link Voids}. A delete by 0.6.0 wrote those just outside its
+ * range, where they keep the labels and the samples beneath them stored.
  */
 public final class VoidSeries implements TakenPoints {
   private static final int HEAP_PER_COPY = 200;
 
-  private final Set<Overwritten.Copy> found = new HashSet<>();
+  private final Set<StoredKey> found = new HashSet<>();
   private final BitSet holders = new BitSet();
   private long heapBytesLeft;
 
@@ -30,17 +28,17 @@ public final class VoidSeries implements TakenPoints {
   public VoidSeries(List<Selector> selectors, List<Supplier<Source>> sources, long heapBytes) {
     heapBytesLeft = heapBytes;
     for (Selector selector : selectors) {
-      Overwritten.forEach(sources, selector.compile(), 0, _ -> true, _ -> this::add);
+      CopiesWalk.forEach(sources, selector.compile(), _ -> true, this::add);
     }
   }
 
-  private boolean add(SeriesKey series, Copies copies, ToIntFunction<Copies.Piece> sourceOf) {
+  private boolean add(SeriesKey series, Copies copies) {
     if (copies.piecesAndRollups().count() == copies.pieces().size() && areAllVoids(copies)) {
       for (Copies.Piece piece : copies.pieces()) {
-        Slice key = Slice.of(Copies.keyOf(series, piece.mark()).toArray());
-        found.add(new Overwritten.Copy(series.metric(), key));
-        holders.set(sourceOf.applyAsInt(piece));
-        heapBytesLeft -= HEAP_PER_COPY + key.length();
+        StoredKey copy = StoredKey.of(series, piece.mark());
+        found.add(copy);
+        holders.set(piece.source());
+        heapBytesLeft -= HEAP_PER_COPY + copy.key().length();
       }
     }
     return heapBytesLeft >= 0;
@@ -52,7 +50,7 @@ public final class VoidSeries implements TakenPoints {
     for (List<Stretch> copy : copies.stored().values()) {
       Windows windows = new Windows(copy, Copies.WINDOW_POINTS, ScanGuard.NONE);
       while (windows.next(column)) {
-        if (!IntStream.range(0, column.size()).allMatch(at -> Overwritten.isVoid(column, at))) {
+        if (!IntStream.range(0, column.size()).allMatch(at -> Voids.isAt(column, at))) {
           return false;
         }
         any = true;
@@ -71,8 +69,6 @@ public final class VoidSeries implements TakenPoints {
 
   @Override
   public TimeRanges addTo(TimeRanges gone, SeriesKey stored) {
-    return found.contains(Overwritten.Copy.of(stored))
-        ? gone.with(Long.MIN_VALUE, Long.MAX_VALUE)
-        : gone;
+    return found.contains(StoredKey.of(stored)) ? gone.with(Long.MIN_VALUE, Long.MAX_VALUE) : gone;
   }
 }

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * <p>A window ends where the first of its stretches does. So stretches that do not overlap, which
  * is nearly all, are each read once and alone. A window that proves too heavy is halved.
  */
-final class Windows {
+public final class Windows {
   /** The heap that a stretch takes, counted in points. */
   private static final int STRETCH_WEIGHT = 3;
 
@@ -35,7 +35,7 @@ final class Windows {
   private int begun;
   private long fromNanos = Long.MIN_VALUE;
 
-  Windows(List<Stretch> stretches, int partPoints, ScanGuard guard) {
+  public Windows(List<Stretch> stretches, int partPoints, ScanGuard guard) {
     this.partPoints = partPoints;
     this.stretches = stretches;
     this.guard = guard;
@@ -54,7 +54,7 @@ final class Windows {
   }
 
   /** Fills the column with the next window that has points, or returns false at the end. */
-  boolean next(Column into) {
+  public boolean next(Column into) {
     into.clear();
     if (partPoints == Integer.MAX_VALUE) {
       return readRest(into);

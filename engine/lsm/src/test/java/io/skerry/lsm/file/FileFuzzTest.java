@@ -10,7 +10,7 @@ import io.skerry.lsm.buffer.Inbox;
 import io.skerry.lsm.buffer.TableKeys;
 import io.skerry.lsm.coding.ChunkEncoder;
 import io.skerry.lsm.migration.OldFileIndexes;
-import io.skerry.lsm.scan.MergingCursor;
+import io.skerry.lsm.scan.SeriesCursors;
 import io.skerry.rows.Aliases;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Digests;
@@ -117,7 +117,7 @@ final class FileFuzzTest {
       PageSource pages = page -> new Slice(file, index.pageOffset(page), index.pageLength(page));
       for (Selection selection : SELECTIONS) {
         var sources = List.of(index.source(pages), index.source(pages));
-        SeriesCursor cursor = MergingCursor.open(sources, selection, ScanGuard.NONE);
+        SeriesCursor cursor = SeriesCursors.open(sources, selection, ScanGuard.NONE);
         while (cursor.next()) {
           assertThat(cursor.points().size()).isPositive();
           assertThat(cursor.key().toLabels()).isNotNull();

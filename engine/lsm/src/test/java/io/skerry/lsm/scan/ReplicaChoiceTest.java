@@ -3,6 +3,7 @@ package io.skerry.lsm.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Points;
 import io.skerry.series.Selection.Use;
 import java.lang.management.ManagementFactory;
@@ -164,7 +165,7 @@ class ReplicaChoiceTest {
     Points points = points(seconds, at -> 1000 + at - skew);
     int at = Timelines.find(points, corrected * SECOND);
     if (at >= 0) {
-      points.values()[at] = Overwritten.VOID_BITS;
+      points.values()[at] = ReplicaMarks.VOID_BITS;
     }
     return points;
   }

@@ -53,7 +53,8 @@ final class MissedDeletes {
     for (Delete delete : deletes) {
       while (current.lacks(delete)) {
         current =
-            !FileStore.searchedBy(delete.deletion(), reach, current.files()).isEmpty()
+            !FileStore.searchedBy(delete.deletion(), reach, current.files(), current.tombstones())
+                    .isEmpty()
                 ? rewriteBeneath(delete, current, store)
                 : current.withTombstone(delete);
       }

@@ -64,6 +64,7 @@ public final class LoggedPoints {
   private @Nullable WriteBuffer buffer;
   private long last;
   private boolean whole = true;
+  private boolean ranked;
 
   /**
    * Blocks.
@@ -155,10 +156,13 @@ public final class LoggedPoints {
     Slice rows =
         part.numbered() ? numbers.readable(part.rows()) : new BatchUnpacker().unpack(part.rows());
     SeriesTable table = Objects.requireNonNull(numbers.table());
-    if (buffer != null && !buffer.table().equals(table)) {
+    if (buffer != null && (!buffer.table().equals(table) || (part.isRanked() && !ranked))) {
       flush();
     }
-    if (part.numbered()) {
+    ranked |= part.isRanked();
+    if (ranked) {
+      append(table, rows);
+    } else if (part.numbered()) {
       appendNumbered(table, rows);
     } else if (rows.length() > 0) {
       openBuffer(table).append(rows);
@@ -170,7 +174,8 @@ public final class LoggedPoints {
 
   /**
    * Ends the batch before a series would have both a replica's rows and corrections in it. Which of
-   * them wins depends on flushed points too, so an import must get them in their order.
+   * them wins below format level 6 depends on flushed points too, so an import must get them in
+   * their order.
    */
   private void appendNumbered(SeriesTable table, Slice rows) {
     DeltaRows row = new DeltaRows();
@@ -233,7 +238,7 @@ public final class LoggedPoints {
     keysInBatch.clear();
     replicatedInBatch.clear();
     if (buffer != null) {
-      BufferSnapshot batch = buffer.freeze();
+      BufferSnapshot batch = ranked ? buffer.freeze() : buffer.freeze().asOrdered();
       var erasures = new Erasures(Cutoffs.NONE, latest.tombstones());
       files.decideNames(latest.files(), Volumes.NONE, List.of(batch), erasures, _ -> true);
       ofLastBatch = new LineSpellings();

@@ -1,11 +1,9 @@
 package io.skerry.storage.data;
 
-import io.skerry.lsm.BufferSnapshot;
 import io.skerry.lsm.Erasures;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.services.Services;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,17 +31,14 @@ public final class Snapshots {
   /** The region as it is now. The snapshot is to be closed on the loop. */
   public SeriesSnapshot take(RegionData data) {
     List<Buffer> buffers = data.buffers();
-    List<BufferSnapshot> contents = new ArrayList<>(buffers.size());
-    for (Buffer buffer : buffers) {
-      contents.add(buffer.snapshot());
-    }
+
     SeriesSnapshot view =
         services
             .files()
             .view(
                 data.manifest().files(),
                 data.volumes(),
-                contents,
+                data.rows(),
                 services.removals().visible().earliestNanos(),
                 services.removals().pairInterval(),
                 new Erasures(

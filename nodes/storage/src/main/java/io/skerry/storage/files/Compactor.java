@@ -3,16 +3,19 @@ package io.skerry.storage.files;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Loop;
+import io.skerry.base.format.Feature;
 import io.skerry.lsm.Compaction;
 import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.Erasures;
 import io.skerry.lsm.ExpiryOrder;
 import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.LapseIndex;
 import io.skerry.lsm.MergeChoice;
 import io.skerry.lsm.RollingUp;
 import io.skerry.lsm.RollupPlan;
 import io.skerry.lsm.Settling;
 import io.skerry.lsm.Tombstones;
+import io.skerry.lsm.migration.ContestSettlement;
 import io.skerry.lsm.scan.DeleteReach;
 import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletes.Delete;
@@ -67,6 +70,7 @@ public final class Compactor {
     private long triedDelete = -1;
 
     private boolean deleteHadLast;
+    private boolean contestsHadLast;
 
     /** A damaged file must not keep a region from its merges. */
     private int triesForVoids = 3;
@@ -161,7 +165,7 @@ public final class Compactor {
     if (delete.isPresent()) {
       deleteBeneath(region, set, delete.get());
       return;
-    } else if (turns.triesForVoids > 0 && dropVoids(region, set)) {
+    } else if ((turns.triesForVoids > 0 && dropVoids(region, set)) || settleContests(region, set)) {
       return;
     }
     Cutoffs cutoffs = services.removals().purgeable();
@@ -243,11 +247,7 @@ public final class Compactor {
                           ? current ->
                               current.withDelete(delete.id(), delete.deletion(), set.serialsEnd())
                           : UnaryOperator.identity();
-              if (rewrites.list().isEmpty() || region.closed()) {
-                finish(region, List.of(), List.of(), outcome);
-              } else {
-                writeNext(region, new MergeBatch(services, rewrites.list()), outcome);
-              }
+              carryOut(region, rewrites.list(), outcome);
             },
             failure -> rest(region, "search its files", failure));
   }
@@ -293,13 +293,62 @@ public final class Compactor {
     return true;
   }
 
+  /**
+   * Carries out the {@link ContestSettlement} once no more ordered writes can come. After a failure
+   * the merges get a turn, and a damaged file puts it off. Returns whether it has begun.
+   */
+  private boolean settleContests(Checkpointer region, FileSet set) {
+    Turns turns = region.rewriteTurns();
+    List<FileInfo> ordered = set.files().stream().filter(set.tombstones()::isOrdered).toList();
+    turns.contestsHadLast =
+        !turns.contestsHadLast
+            && !ordered.isEmpty()
+            && services.context().formats().has(Feature.FIXED_RANK)
+            && (set.tombstones().hasRanked() || isAllInFiles(region))
+            && turns.damaged.hindrance(ordered).isEmpty()
+            && takeHistorySlot(region);
+    if (turns.contestsHadLast) {
+      running.add(region);
+      Erasures erasures = erasures(region, Cutoffs.NONE);
+      LapseIndex lapses = services.removals().lapses();
+      services
+          .loop()
+          .offload(
+              Loop.Pool.BACKGROUND,
+              () -> services.files().rewritesOfContests(set.files(), erasures, lapses),
+              rewrites -> carryOut(region, rewrites, _ -> FileSet::allRanked),
+              failure -> rest(region, "search its files", failure));
+    }
+    return turns.contestsHadLast;
+  }
+
+  /** Entries that are logged and not yet applied may be ordered too. */
+  private static boolean isAllInFiles(Checkpointer region) {
+    long stored = region.data().checkpoint().sequence();
+    return stored == region.data().applied() && stored >= region.flushSoon();
+  }
+
+  /** For rewrites that drop no expired point. There may be none. */
+  private void carryOut(Checkpointer region, List<Compaction> rewrites, Outcome outcome) {
+    if (region.closed()) {
+      region.cancelRewrite();
+      freeSlot(region);
+    } else if (rewrites.isEmpty()) {
+      finish(region, List.of(), List.of(), outcome);
+    } else {
+      writeNext(region, new MergeBatch(services, rewrites), outcome);
+    }
+  }
+
   private MergeChoice choiceFor(Checkpointer region, FileSet set) {
     Settling settling =
         services.removals().settling(services.settings().lsm(), services.loop().wallMillis());
     boolean maySettle = services.removals().ignoresStampsOf(set.files());
     return new MergeChoice(
         set.files(),
-        region.rewriteTurns().damaged.soundRuns(set.files(), services.loop().nowNanos()),
+        ContestSettlement.apart(
+            region.rewriteTurns().damaged.soundRuns(set.files(), services.loop().nowNanos()),
+            set.tombstones()),
         settling,
         maySettle,
         maySettle && watchBackFill(region, set, settling));

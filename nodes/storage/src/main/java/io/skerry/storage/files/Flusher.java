@@ -202,7 +202,7 @@ public final class Flusher {
     Turn turn = region.turn();
     Buffer buffer = Objects.requireNonNull(frozen.buffer());
     buffer.pin();
-    BufferSnapshot content = buffer.snapshot();
+    BufferSnapshot content = frozen.rows();
     String key = region.objects().reserveFile(lapsesBefore);
     Optional<String> flag = region.objects().flagFor(key);
     Loop loop = services.loop();

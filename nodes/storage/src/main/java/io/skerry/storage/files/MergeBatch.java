@@ -70,7 +70,7 @@ final class MergeBatch {
   private void beginMerge() {
     Compaction next = compactions.get(finished.size());
     lapsesBefore = next.lapsesBefore();
-    merge = services.files().merge(next, services.context().formats().level() >= 5);
+    merge = services.files().merge(next);
   }
 
   /** Every file that is written so far. */

@@ -124,6 +124,7 @@ final class PendingChanges {
       marks = frozen.marks();
       definitions = frozen.definitions();
       spellings = frozen.spellings();
+      set = frozen.ranked() ? set.rankingLaterFiles() : set;
       FileInfo file = flushed.get(sequence);
       if (file != null) {
         set = set.withFlushed(file).withLastingSerials();

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class RegionDeletes {
   record Begun(Delete delete, long afterSequence, DeleteReach reach) {
     boolean needsRewrite(FileSet set) {
-      return !FileStore.searchedBy(delete.deletion(), reach, set.files()).isEmpty();
+      return !FileStore.searchedBy(delete.deletion(), reach, set.files(), set.tombstones())
+          .isEmpty();
     }
   }
 

@@ -3,7 +3,9 @@ package io.skerry.storage.intake;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.env.Loop;
+import io.skerry.base.format.Feature;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.Origin;
@@ -53,6 +55,7 @@ public final class Intake {
 
   private final Numbers numbers;
   private final Loop loop;
+  private final FormatLevel formats;
   private final long claim;
 
   /** Runs while gateways are being told that their numbers will end. */
@@ -94,6 +97,7 @@ public final class Intake {
     memory = services.memory();
     hotKeys = () -> new HotKey(services.lineage());
     loop = services.loop();
+    formats = services.context().formats();
     claim = Owner.of(services.context()).claimOf(writer.epoch());
     numbers = new Numbers(services, inherited > 0);
     metrics = services.metrics();
@@ -311,6 +315,9 @@ public final class Intake {
   }
 
   private void append(Slice entry, @Nullable Recipient recipient, long cut) {
+    if (formats.has(Feature.FIXED_RANK)) {
+      PartEntry.markRanked(entry);
+    }
     logged = writer.append(entry, recipient, cut);
     inFlightBytes += entry.length();
     memory.addInFlight(entry.length());

@@ -49,6 +49,16 @@ public record FileSet(
         nextSerial == 0 ? 0 : Math.incrementExact(nextSerial));
   }
 
+  /** See {@link Tombstones#rankingFrom}. */
+  public FileSet rankingLaterFiles() {
+    return with(tombstones.rankingFrom(serialsEnd()));
+  }
+
+  /** See {@link Tombstones#allRanked}. */
+  public FileSet allRanked() {
+    return with(tombstones.allRanked());
+  }
+
   /** Adds a delete that covers the files with serials before {@code end}. */
   public FileSet withDelete(long id, Deletion deletion, int end) {
     boolean coversAny = files.stream().anyMatch(file -> file.serial() < end);

@@ -173,7 +173,8 @@ public final class SharedFiles {
           named.addAll(manifest.objects());
           Tombstones all = manifest.tombstones();
           listing.heirs.add(
-              new Tombstones(all.appliedThrough(), all.list().stream().limit(1).toList()));
+              new Tombstones(
+                  all.appliedThrough(), all.list().stream().limit(1).toList(), all.rankedFrom()));
         } catch (NoSuchFileException | MalformedException replacedMeanwhile) {
           return List.of();
         }

@@ -103,7 +103,10 @@ public final class StoredManifest {
   /** Records that no delete up to an id is left to apply, so that none takes later writes. */
   public StoredManifest pastDelete(long id) {
     Tombstones past =
-        new Tombstones(Math.max(id, tombstones().appliedThrough()), tombstones().list());
+        new Tombstones(
+            Math.max(id, tombstones().appliedThrough()),
+            tombstones().list(),
+            tombstones().rankedFrom());
     return new StoredManifest(manifest.with(manifest.fileSet().with(past)));
   }
 

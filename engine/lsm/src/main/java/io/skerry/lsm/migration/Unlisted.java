@@ -1,6 +1,9 @@
-package io.skerry.lsm.scan;
+package io.skerry.lsm.migration;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.scan.Copies;
+import io.skerry.lsm.scan.Source;
+import io.skerry.lsm.scan.StoredKey;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
 import io.skerry.series.Matcher;
@@ -10,12 +13,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The series of a merge whose {@link Overwritten} points there was no room to list. */
 final class Unlisted {
-  record Found(Copies copies, ToIntFunction<Copies.Piece> sourceOf) {}
 
   private static final int HASHES = 1 << 23;
 
@@ -25,8 +26,8 @@ final class Unlisted {
   /** What the lists may still take. */
   long heapBytesLeft;
 
-  private Overwritten.@Nullable Copy latest;
-  private @Nullable Found found;
+  private @Nullable StoredKey latest;
+  private @Nullable Copies found;
 
   Unlisted(List<Supplier<Source>> sources, long heapBytes) {
     this.sources = sources;
@@ -34,7 +35,7 @@ final class Unlisted {
   }
 
   void add(SeriesKey series) {
-    hashes.set(hashOf(series.metric(), Overwritten.Copy.of(series).key()));
+    hashes.set(hashOf(series.metric(), StoredKey.of(series).key()));
   }
 
   boolean isEmpty() {
@@ -42,11 +43,11 @@ final class Unlisted {
   }
 
   /** Looks up a series that may be one of them. What it gives holds until the next call. Blocks. */
-  @Nullable Found find(String metric, Slice key) {
+  @Nullable Copies find(String metric, Slice key) {
     if (isEmpty() || !hashes.get(hashOf(metric, key))) {
       return null;
     }
-    var wanted = new Overwritten.Copy(metric, Slice.of(key.toArray()));
+    var wanted = new StoredKey(metric, Slice.of(key.toArray()));
     if (!wanted.equals(latest)) {
       latest = wanted;
       found = null;
@@ -55,8 +56,8 @@ final class Unlisted {
       Overwritten.forEachMixed(
           sources,
           Selection.of().withMatchers(matchers),
-          (series, copies, sourceOf) -> {
-            found = Overwritten.Copy.of(series).equals(wanted) ? new Found(copies, sourceOf) : null;
+          (series, copies) -> {
+            found = StoredKey.of(series).equals(wanted) ? copies : null;
             return found == null;
           });
     }

@@ -1,6 +1,8 @@
-package io.skerry.lsm.scan;
+package io.skerry.lsm.migration;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.scan.Copies;
+import io.skerry.lsm.scan.Voids;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,35 +16,35 @@ import java.util.Objects;
  * <p>Within a file, a replica's point is the later write, since an earlier one would be a void.
  */
 final class Overruling {
-  private final Copies copies;
+  private final WriteContests contests;
   private final Copies.Piece own;
   private final long[] times;
   private final Map<Slice, BitSet> before = new HashMap<>();
   private final Map<Slice, BitSet> after = new HashMap<>();
 
   /** The times ascend, and their places are those that a binary search finds. */
-  Overruling(Copies copies, Copies.Piece own, long[] times) {
-    this.copies = copies;
+  Overruling(WriteContests contests, Copies.Piece own, long[] times) {
+    this.contests = contests;
     this.own = own;
     this.times = times;
-    copies.rivalsOf(own).forEach(this::add);
+    contests.rivalsOf(own).forEach(this::add);
   }
 
   private void add(Copies.Piece rival) {
     BitSet voids = new BitSet();
     BitSet points = new BitSet();
-    copies.forEachAt(
+    contests.forEachAt(
         rival.stretches(),
         times,
-        (place, column, at) -> (Overwritten.isVoid(column, at) ? voids : points).set(place));
+        (place, column, at) -> (Voids.isAt(column, at) ? voids : points).set(place));
     BitSet earlier = before.computeIfAbsent(rival.mark(), _ -> new BitSet());
     BitSet later = after.computeIfAbsent(rival.mark(), _ -> new BitSet());
     earlier.or(voids);
     later.andNot(voids);
     if (rival.source() == own.source() && own.scan().ordersWrites() && !points.isEmpty()) {
-      int[] written = copies.orderOf(own).lastWrites(times);
-      int[] first = copies.orderOf(rival).firstWrites(times);
-      int[] last = copies.orderOf(rival).lastWrites(times);
+      int[] written = contests.orderOf(own).lastWrites(times);
+      int[] first = contests.orderOf(rival).firstWrites(times);
+      int[] last = contests.orderOf(rival).lastWrites(times);
       points.stream().filter(place -> first[place] < written[place]).forEach(earlier::set);
       points.stream().filter(place -> last[place] > written[place]).forEach(later::set);
     } else {
@@ -52,17 +54,11 @@ final class Overruling {
 
   /** The places of those that are replaced, if all sources are in view. */
   BitSet lost() {
-    BitSet lost = followed();
+    BitSet lost = new BitSet();
+    after.values().forEach(lost::or);
     before.values().forEach(lost::andNot);
     lost.or(sentAgain());
     return lost;
-  }
-
-  /** Those after which any replica wrote, which 0.7.0 takes for replaced. */
-  BitSet followed() {
-    BitSet followed = new BitSet();
-    after.values().forEach(followed::or);
-    return followed;
   }
 
   /** Those that are replaced whatever older files have. */

@@ -1,7 +1,10 @@
-package io.skerry.lsm.scan;
+package io.skerry.lsm.migration;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.scan.Copies;
+import io.skerry.lsm.scan.Stretch;
+import io.skerry.lsm.scan.Windows;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.Values;
 import io.skerry.series.ScanGuard;
@@ -10,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
@@ -23,28 +27,38 @@ import java.util.stream.LongStream;
  * and in their replicas' copies. A file does not know the order of its writes, so flushes and
  * merges give such a claim a text that is not empty.
  */
-final class Claims {
+public final class Claims {
   private static final byte[] OVERRULED = {'-'};
-
-  /** Gives the ascending times in a range at which a claim stands. */
-  interface Standing {
-    long[] within(long minNanos, long maxNanos);
-  }
 
   private final List<Stretch> unmarked;
   private final Map<Slice, List<Stretch>> byMark;
-  private final Standing standing;
+  private final WriteContests order;
   private final ScanGuard guard;
 
-  Claims(
+  private Claims(
       List<Stretch> unmarked,
       Map<Slice, List<Stretch>> byMark,
-      Standing standing,
+      WriteContests order,
       ScanGuard guard) {
     this.unmarked = unmarked;
     this.byMark = byMark;
-    this.standing = standing;
+    this.order = order;
     this.guard = guard;
+  }
+
+  /** Puts the points that each replica has claimed in place of its claims, and returns the map. */
+  public static NavigableMap<Slice, List<Stretch>> bySender(
+      NavigableMap<Slice, List<Stretch>> byMark, List<Copies.Piece> pieces, ScanGuard guard) {
+    if (byMark.keySet().stream().anyMatch(ReplicaMarks::isClaim)) {
+      Map<Slice, List<Stretch>> stored = new TreeMap<>(byMark);
+      stored.keySet().removeIf(mark -> !ReplicaMarks.isClaim(mark));
+      var claims =
+          new Claims(
+              byMark.firstEntry().getValue(), stored, new WriteContests(pieces, guard), guard);
+      byMark.put(Slice.EMPTY, claims.unclaimed());
+      stored.keySet().forEach(mark -> byMark.put(mark, claims.claimedBy(mark)));
+    }
+    return byMark;
   }
 
   /** Whether a stored claim says neither that it is withdrawn nor that it is overruled. */
@@ -62,7 +76,7 @@ final class Claims {
   }
 
   /** The points that no replica has a standing claim to, or has withdrawn. */
-  List<Stretch> unclaimed() {
+  private List<Stretch> unclaimed() {
     return sifted(
         unmarked,
         (minNanos, maxNanos, _) -> {
@@ -70,7 +84,7 @@ final class Claims {
               byMark.values().stream()
                   .flatMapToLong(each -> times(Stretch.within(each, minNanos, maxNanos), true));
           long[] taken =
-              LongStream.concat(Arrays.stream(standing.within(minNanos, maxNanos)), withdrawn)
+              LongStream.concat(Arrays.stream(order.standingClaims(minNanos, maxNanos)), withdrawn)
                   .sorted()
                   .toArray();
           return nanos -> Arrays.binarySearch(taken, nanos) >= 0;
@@ -78,7 +92,7 @@ final class Claims {
   }
 
   /** One replica's points, and their corrections. */
-  List<Stretch> claimedBy(Slice mark) {
+  private List<Stretch> claimedBy(Slice mark) {
     List<Stretch> claims = byMark.getOrDefault(mark, List.of());
     return sifted(
         unmarked,
@@ -92,7 +106,8 @@ final class Claims {
    * Those of the first copy's samples, which are unclaimed, that correct a later copy's. Only they
    * hide a claimed sample: the rest may be the same sender's, through a gateway of 0.5.0.
    */
-  static List<Stretch> corrections(NavigableMap<Slice, List<Stretch>> copies, ScanGuard guard) {
+  public static List<Stretch> corrections(
+      NavigableMap<Slice, List<Stretch>> copies, ScanGuard guard) {
     return sifted(
         copies.firstEntry().getValue(),
         (minNanos, maxNanos, times) -> {

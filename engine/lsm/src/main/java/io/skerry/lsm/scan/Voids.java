@@ -1,0 +1,30 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.lsm.coding.Column;
+import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.Values;
+import io.skerry.series.Points;
+
+/**
+ * A <i>void</i> is a NaN that is no point, but keeps the time of a scrape. Below format level 6 it
+ * took the place of a sample that a write to another of the series' {@link Copies} had replaced.
+ * Deletes in 0.6.0 wrote them too. Files, backups and exports still have them.
+ *
+ * <p>It is a void in any series, since a delete may have taken every mark.
+ */
+public final class Voids {
+  private Voids() {}
+
+  static boolean isAt(Points copy, int at) {
+    return copy.values()[at] == ReplicaMarks.VOID_BITS && copy.kinds()[at] == Points.FLOAT;
+  }
+
+  public static boolean isAt(Column copy, int at) {
+    return copy.numbers()[at] == ReplicaMarks.VOID_BITS && copy.tags()[at] == Values.DOUBLE;
+  }
+
+  /** Whether the number in force at the time of a {@link Column}'s value is an earlier one. */
+  static boolean hidesNumber(int tag, long number) {
+    return tag == Values.STRING || (tag == Values.DOUBLE && number == ReplicaMarks.VOID_BITS);
+  }
+}
