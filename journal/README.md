@@ -162,7 +162,10 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Deletes](deletes.md) (superseded in part)
 - [What a removal takes](what-a-removal-takes.md)
 - [The order of operators' changes](order-of-changes.md) (superseded in part)
-- [A change of the settings runs once](changes-run-once.md)
+- [A change of the settings runs once](changes-run-once.md) (superseded in part)
+- [A delete without an id runs once](deletes-without-ids.md)
+- [Deletes and restores that are refused](refused-removals.md)
+- [A purge waits out the uploads in doubt](uploads-in-doubt.md)
 - [Whose lease a change waits for](who-may-serve.md)
 - [Many erasures, and what a purge reaches](erasures.md)
 - [Backup and restore](backup.md) (superseded in part)

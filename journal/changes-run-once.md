@@ -1,6 +1,6 @@
 # A change of the settings runs once
 
-Supersedes the lists of calls in [deletes.md](deletes.md), and closes [bug-delete_runs_twice_after_takeover.md](bugs/delete_runs_twice_after_takeover.md).
+Supersedes the lists of calls in [deletes.md](deletes.md), and closes [bug-delete_runs_twice_after_takeover.md](bugs/delete_runs_twice_after_takeover.md). What it says of deletes without an id is [superseded](deletes-without-ids.md).
 
 **Problem.** A gateway repeats an unanswered call to the next controller. That one looked for a delete's call in the listing, which keeps 100 finished deletes,
 and for any other call among the last 64. With default options, 150 deletes and a controller killed between storing "applied" and answering, 50 deletes ran again

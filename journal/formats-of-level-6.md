@@ -113,4 +113,5 @@ All new keys lie in folders that [bucket policies](../docs/formats.md#bucket-pol
 
 ## What was built
 
-Nothing yet.
+**Deletes.** The [key of the empty id](deletes-without-ids.md) is in the list of calls at level 5 too, since 0.8.0 keeps it like any other. The audit's [doubtful filters](refused-removals.md#what-an-influxdb-delete-may-have-meant) are as planned.
+One object was not planned: `cluster/stopped/NODE` says that a storage node [stopped with no upload in doubt](uploads-in-doubt.md). It needs no level, since losing it only costs a wait.

@@ -1,5 +1,7 @@
 # Open: an export breaks off if its node cannot reach a new leader just after a purge
 
+Since 0.9.0 [a purge waits out the doubt](../uploads-in-doubt.md), and nothing looks for late uploads afterwards.
+
 It is what the fix for [a failover after a purge](failover_after_purge_breaks_export.md) left. No release has it. The script `cut_off_reader_loses_files` shows it on real processes.
 
 **How it shows.** A region has had a purge. It moves during a slow export, and is merged. Its leader dies, and for 15 s the export's node cannot reach the next, which deletes the three files that the export reads.

@@ -1,5 +1,7 @@
 # An upload that timed out outlived a purge
 
+Since 0.9.0 [a purge waits out the doubt](../uploads-in-doubt.md), and nothing looks for late uploads afterwards.
+
 **Found by.** An independent test, on real processes of 0.7.0.
 
 **How it showed.** The store sat on a flush's upload, which was then repeated. A customer was purged. The store then applied the first upload, and the customer stayed there until the next sweep, about 40 minutes by default.

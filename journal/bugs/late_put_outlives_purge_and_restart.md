@@ -1,5 +1,7 @@
 # An upload that timed out outlived a purge and a restart
 
+Since 0.9.0 [a purge waits out the doubt](../uploads-in-doubt.md), and nothing looks for late uploads afterwards.
+
 The fix for [late_put_outlives_purge](late_put_outlives_purge.md) left it. That bug's script showed it on real processes, with a restart added.
 
 **How it showed.** The store sat on an upload. A customer was purged, and the storage node restarted. The store then applied the upload, and the customer stayed there until the next sweep.

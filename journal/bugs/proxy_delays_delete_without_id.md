@@ -1,6 +1,6 @@
-# No fix: a proxy can deliver a delete after its repeat
+# A proxy could deliver a delete after its repeat
 
-Found by an independent test of deletes. The script `proxy_delays_delete_without_id` is expected to fail.
+Found by an independent test of deletes. It was [fixed in 0.9.0](../deletes-without-ids.md). The argument below assumes that every delete must be accepted.
 
 **How it showed.** A proxy held a delete that had no `request_id`. The client gave up, repeated it, and wrote the series again. The proxy then sent the first copy on a new connection, and it took the new point.
 

@@ -1,7 +1,7 @@
 """A delete without an id, which a proxy holds back and then sends on a new connection, takes points written after its repeat succeeded.
 
 Promised (docs/controller.md): a change that timed out is never made after its repeat has succeeded.
-Happens: the copy cannot be told from a new request. --control gives the delete a request_id.
+The copy cannot be told from a new request, so both must be refused. --control gives the delete a request_id.
 """
 import socket
 from lib import CONTROL, Cluster, ms, verdict

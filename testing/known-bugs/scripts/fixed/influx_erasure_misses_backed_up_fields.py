@@ -1,4 +1,4 @@
-"""K10: a restore leaves out what was erased since its backup.
+"""A restore leaves out what was erased since its backup.
 
 Trigger: the erasure is an InfluxDB delete by measurement, and a field with an underscore is left only in the backup,
 since it has expired from the cluster. The control's field has no underscore.

@@ -1,7 +1,7 @@
 """Once a delete is `purged`, the store has none of its points or labels (D11).
 
 The store sits on one upload of a flush until it times out, and the leader uploads the file again. A customer is erased and purged.
-Then the store applies the first upload, which stays until the node next looks. --control has the store apply it before the delete.
+Then the store applies the first upload, so the purge must not have ended. --control has the store apply it before the delete.
 """
 import os, pathlib, threading, time
 from lib import CONTROL, Cluster, ms, until, verdict
