@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.format.Feature;
+import io.skerry.base.format.Levels;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
@@ -140,7 +142,7 @@ final class PairsTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void aDeleteByReplicaUncoversNothingThatWasOverwritten(long seed) {
-    start(seed);
+    startUnfinalized(seed);
     call(new AdminRequest.Split(0));
     Random random = new Random(seed);
     List<String> replicas = List.of("", "a", "b");
@@ -204,7 +206,7 @@ final class PairsTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "a", "b"})
   void aDeleteOfOneCopyChangesNoOtherThoughAReplicaCameLateToACorrection(String deleted) {
-    start(1);
+    startUnfinalized(1);
     List<String> writers = List.of("a", "", "b");
     writers.forEach(writer -> write(writer, 0, writers.indexOf(writer), DEVICES));
     writers.forEach(writer -> write(writer, 1 + writers.indexOf(writer), 7, DEVICES));
@@ -221,7 +223,7 @@ final class PairsTest {
 
   @Test
   void aDeleteByReplicaTakesSeveralRoundsIfWhatLiesBeneathOutgrowsItsHeap() {
-    start(1);
+    startUnfinalized(1);
     call(new AdminRequest.Split(0));
     for (String replica : List.of("", "b")) {
       write(replica, 0, 1, 12_000);
@@ -238,7 +240,7 @@ final class PairsTest {
 
   @Test
   void aDeleteByReplicaSearchesAFileThatWasMissingForAWhile() {
-    start(1);
+    startUnfinalized(1);
     write("", 0, 1, 1);
     call(new AdminRequest.FlushAll());
     String first =
@@ -269,7 +271,7 @@ final class PairsTest {
 
   @Test
   void aDeleteByReplicaWaitsForAMissingFile() {
-    start(1);
+    startUnfinalized(1);
     call(new AdminRequest.Split(0));
     write("", 0, 1, 1);
     Runnable putBack = flushAndLoseTheFile();
@@ -509,9 +511,19 @@ final class PairsTest {
   }
 
   private void start(long seed) {
+    start(seed, Levels.OF_THIS_RELEASE.newest());
+  }
+
+  /** The last write then wins between a replica and a point with no mark. */
+  private void startUnfinalized(long seed) {
+    start(seed, Feature.FIXED_RANK.level() - 1);
+  }
+
+  private void start(long seed, int formatLevel) {
     cluster =
         new SimCluster(seed, new Shape(3, 2, 2, 1, 2, 1, 0, 4 << 20, 0), LogSettings.defaults());
     world = cluster.world();
+    world.hosts().forEach(host -> host.setFormatLevel(formatLevel));
     world.hosts().forEach(cluster::start);
     cluster.awaitReady(PATIENCE);
   }
