@@ -13,10 +13,13 @@ import io.skerry.series.Selection;
 import io.skerry.storage.backup.RecoveryBaseline;
 import io.skerry.storage.data.LoggedPoints;
 import io.skerry.storage.data.RegionData;
+import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.StoredTable;
 import io.skerry.storage.services.StorageSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -300,6 +303,62 @@ class TableTest {
     write(0, 1);
     rig.flush(0);
     assertThat(storedTables()).containsAll(rig.manifest(0).tableObjects());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableThatWasStoredOnceIsReplacedWithoutAWrite(boolean withUnflushed) throws IOException {
+    write(0, 100);
+    rig.flush(0);
+    if (withUnflushed) {
+      write(50, 150);
+    }
+    rig.host("s1").kill();
+    String only = storeTableOnce();
+    rig.lead("s2", 0);
+    rig.await("another table", () -> !rig.manifest(0).tableObjects().contains(only));
+    rig.runMillis(1_000);
+    long version = rig.log.state(0).checkpoint().version();
+    rig.runMillis(2_000);
+    assertThat(rig.log.state(0).checkpoint().version()).isEqualTo(version);
+
+    write(0, 150);
+    rig.world.store().delete(only);
+    rig.host("s2").kill();
+    rig.lead("s3", 0);
+    assertAllShow();
+  }
+
+  /** Rewrites the manifest as 0.7.0 would have stored it, and returns the key of its table. */
+  private String storeTableOnce() throws IOException {
+    Manifest was = rig.manifest(0);
+    StoredTable table = was.table().orElseThrow();
+    StoredTable.Segment both = table.segments().getFirst();
+    rig.world.store().delete(both.copy());
+    var once =
+        new StoredTable(
+            table.state(),
+            table.earlier(),
+            List.of(new StoredTable.Segment(both.name(), both.end(), both.bytes(), "")),
+            table.tail(),
+            table.sinceMillis(),
+            table.busiest());
+    Checkpoint checkpoint = rig.log.state(0).checkpoint();
+    new Manifest(
+            0,
+            was.sequence(),
+            was.files(),
+            was.marks(),
+            was.definitions(),
+            was.tombstones(),
+            was.rules(),
+            was.spellings(),
+            was.nextSerial(),
+            was.volumes(),
+            was.list(),
+            Optional.of(once))
+        .save(rig.world.store(), checkpoint.key(), checkpoint.origin().orElseThrow());
+    return both.name();
   }
 
   @Test

@@ -195,7 +195,8 @@ public final class LevelStore {
     }
   }
 
-  private void refuseNodesBelow(int target) throws IOException, LevelException {
+  /** Throws, and names the nodes, if some cannot read this level. */
+  public void refuseNodesBelow(int target) throws IOException, LevelException {
     List<String> behind =
         nodes().entrySet().stream()
             .filter(node -> node.getValue() < target)

@@ -29,6 +29,9 @@ public enum Feature {
   /** A purge waits for a backup's hold that asks it to. */
   FIRM_HOLDS(5),
 
+  /** Tables have two copies, log entries their own checksums, and the audit's pages a chain. */
+  LOSSES_CONTAINED(5),
+
   // Level 6 is that of 0.9.0.
 
   /** At one timestamp a point without the replica label shows, whichever was written last. */

@@ -24,8 +24,8 @@ import java.util.stream.Stream;
 /**
  * A cluster's {@link AuditLine}s. A line is born in the settings, in the same version as its
  * delete, and the controller later moves many at a time into an object. That changes only to have
- * its {@linkplain #maskPatterns patterns masked}. A purge that an operator asked for is answered
- * only after that move. Calls block.
+ * its {@linkplain #maskPatterns patterns masked}, or to join the {@link AuditChain}. A purge that
+ * an operator asked for is answered only after that move. Calls block.
  */
 public final class AuditLog {
   public static final String PREFIX = "cluster/audit/";
@@ -123,11 +123,15 @@ public final class AuditLog {
           Page page = FORMAT.decode(bytes);
           Page masked = page.withPatternsMasked();
           if (!masked.equals(page)) {
-            store.put(key, FORMAT.encode(masked));
+            replace(store, key, masked);
           }
         }
       }
     }
+  }
+
+  static void replace(ObjectStore store, String key, Page page) throws IOException {
+    store.put(key, FORMAT.encode(page));
   }
 
   /** Takes lines one at a time. */

@@ -4,6 +4,8 @@ import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.LevelStore;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.base.format.LevelException;
 import io.skerry.base.format.Levels;
 import io.skerry.base.format.Reviews;
@@ -13,6 +15,7 @@ import io.skerry.control.admin.AdminRequest;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
+import io.skerry.series.retention.AuditChain;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +34,15 @@ public final class UpgradeApi {
   record Progress(String state, int formatLevel, Map<String, Integer> nodes, List<String> review) {}
 
   private final Loop loop;
+  private final ObjectStore store;
   private final LevelStore levels;
   private final GatewayLink link;
 
   public UpgradeApi(NodeContext context, GatewayLink link) {
     this.link = link;
     loop = context.loop();
-    levels = new LevelStore(context.store());
+    store = context.store();
+    levels = new LevelStore(store);
   }
 
   public List<Route> routes() {
@@ -48,11 +53,7 @@ public final class UpgradeApi {
             exchange ->
                 withStore(
                     loop, exchange, this::progress, found -> AdminApi.respond(exchange, found))),
-        Route.postForm(
-            "/admin/upgrade/finalize",
-            Access.ADMIN,
-            exchange ->
-                withStore(loop, exchange, this::finish, raised -> spread(raised, exchange))));
+        Route.postForm("/admin/upgrade/finalize", Access.ADMIN, this::finalizeUpgrade));
   }
 
   private Progress progress() throws IOException {
@@ -71,7 +72,43 @@ public final class UpgradeApi {
         upgrading ? Reviews.since(levels.firstLevel()) : List.of());
   }
 
-  private Progress finish() throws IOException, LevelException {
+  private void finalizeUpgrade(HttpExchange exchange) {
+    Runnable raise =
+        () -> withStore(loop, exchange, this::raise, raised -> spread(raised, exchange));
+    withStore(
+        loop,
+        exchange,
+        this::linkOldAudit,
+        isOld -> {
+          if (isOld) {
+            call(
+                new AdminRequest.FlushAll(),
+                exchange,
+                "nothing is finalized, since this cluster must first flush what releases before"
+                    + " 0.8.0 logged",
+                raise);
+          } else {
+            raise.run();
+          }
+        });
+  }
+
+  /**
+   * A cluster that began before 0.8.0 may have pages of the audit outside its chain, and log
+   * entries with no checksum of their own. Both go before the level rises, so that no finalized
+   * cluster has any. Returns whether this is such a cluster.
+   */
+  private boolean linkOldAudit() throws IOException, LevelException {
+    int target = newest(levels.nodes());
+    if (levels.level() >= target || Feature.LOSSES_CONTAINED.isInDataOf(levels.firstLevel())) {
+      return false;
+    }
+    levels.refuseNodesBelow(target);
+    AuditChain.linkOldPages(store);
+    return true;
+  }
+
+  private Progress raise() throws IOException, LevelException {
     int before = levels.level();
     levels.raise(newest(levels.nodes()));
     int level = levels.level();
@@ -80,17 +117,22 @@ public final class UpgradeApi {
 
   /** Clients may count on the new meanings from the answer on, whichever gateway they ask. */
   private void spread(Progress raised, HttpExchange exchange) {
-    link.call(
+    call(
         AdminRequest.Configure.of(FormatLevel.SETTING, raised.formatLevel),
+        exchange,
+        "the level is raised, but some nodes may not know it yet",
+        () -> AdminApi.respond(exchange, raised));
+  }
+
+  private void call(AdminRequest request, HttpExchange exchange, String ifFailed, Runnable next) {
+    link.call(
+        request,
         AdminApi.requesterOf(exchange),
         reply -> {
           if (reply instanceof AdminReply.Failed failed) {
-            exchange.fail(
-                503,
-                "the level is raised, but some nodes may not know it yet. Finalize again: "
-                    + failed.cause());
+            exchange.fail(503, ifFailed + ". Finalize again: " + failed.cause());
           } else {
-            AdminApi.respond(exchange, raised);
+            next.run();
           }
         });
   }

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The audit pages of which a backup has found no sound copy. A store of backups keeps an empty
- * object for each, since no other page names one from before format level 5.
+ * object for each, since its copies of pages from before 0.8.0 may be outside the chain.
  */
 final class LostPages {
   private static final String PREFIX = "backup/lost/";

@@ -95,6 +95,11 @@ public record StoredTable(
     return segments.stream().flatMap(segment -> segment.copies().stream()).toList();
   }
 
+  /** Whether it has a segment that 0.7.0 stored. */
+  public boolean hasSingleCopy() {
+    return segments.stream().anyMatch(segment -> segment.copies().size() < COPIES);
+  }
+
   /** The same, in a form that needs no other object. */
   StoredTable withAllInTail(SeriesTable table) {
     Slice all = table.texts().pack(0, state.count);

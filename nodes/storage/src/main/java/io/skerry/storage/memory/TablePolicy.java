@@ -1,5 +1,6 @@
 package io.skerry.storage.memory;
 
+import io.skerry.storage.manifest.StoredTable;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Role;
@@ -18,6 +19,7 @@ final class TablePolicy {
   void review(List<Leader> leaders, List<Region> followed) {
     long excess = -services.memory().tableLimit();
     for (Leader leader : leaders) {
+      restartIfStoredOnce(leader);
       leader.data().measureTable();
       excess += leader.restartsTable() ? 0 : leader.tableBytes();
     }
@@ -36,6 +38,16 @@ final class TablePolicy {
       restartLargest(leaders, excess);
     } else {
       restartOneQuiet(leaders);
+    }
+  }
+
+  /** A flush would store its second copy, but an idle region has none before it needs the table. */
+  private static void restartIfStoredOnce(Leader leader) {
+    if (leader.data().manifest().table().filter(StoredTable::hasSingleCopy).isPresent()
+        && leader.stage().holdsWholeRange()
+        && !leader.restartsTable()
+        && leader.restartedAt() <= leader.data().checkpoint().sequence()) {
+      leader.restartTable();
     }
   }
 
