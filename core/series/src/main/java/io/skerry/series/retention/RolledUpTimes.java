@@ -74,6 +74,11 @@ public final class RolledUpTimes {
         .orElse(0);
   }
 
+  /** The times that may be rolled up in a series, by the present rules or by former ones. */
+  public TimeRanges timesOf(SeriesKey key) {
+    return all.getFirst().addRolledUp(byFormerRules(key), key);
+  }
+
   private boolean mayBeRolledUp(SeriesKey key, long nanos) {
     return nanos < all.getFirst().of(key) || byFormerRules(key).contains(nanos);
   }

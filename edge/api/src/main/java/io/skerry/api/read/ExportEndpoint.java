@@ -66,17 +66,21 @@ final class ExportEndpoint {
     Parameters parameters = request.parameters();
     parameters.refuseUnless("match[]", "");
     parameters.refuseUnless("match", "");
+    parameters.refuseUnless(FlattenedRollups.PARAMETER, "");
     Evaluation.Answer answer = queries.matrix(request);
     out.warnInHeader(answer.notes().warnings());
     return new ExportedResult((Result.Matrix) answer.result(), out);
   }
 
-  private static List<ReadTask.Filter> filters(Request request) {
+  private static List<ReadTask.Filter> filters(Request request) throws IOException {
     request.parameters().refuseUnless(RangeParameters.TIMEZONE, RangeParameters.UTC);
-    return request.replicas().together(PointSelection.of(request.parameters()));
+    List<ReadTask.Filter> filters =
+        request.replicas().together(PointSelection.of(request.parameters()));
+    FlattenedRollups.refuseUnlessAskedFor(request, filters);
+    return filters;
   }
 
-  private static Source points(Request request, JsonResponse out) {
+  private static Source points(Request request, JsonResponse out) throws IOException {
     List<ReadTask.Filter> filters = filters(request);
     return (writer, timestampsFirst) ->
         stream(request, new ReadTask.StreamPoints(filters, timestampsFirst), writer, out);

@@ -38,6 +38,8 @@ public final class ExportCommand extends AdminCommand {
 
   @Mixin PointOptions points = new PointOptions();
 
+  @Mixin RollupOptions rollups = new RollupOptions();
+
   @Option(
       names = "--query",
       paramLabel = "EXPR",
@@ -112,6 +114,7 @@ public final class ExportCommand extends AdminCommand {
             parameter("step", step),
             parameter("timezone", timezone),
             parameter("lookback_delta", lookback),
+            parameter("rollups", rollups.parameter()),
             parameter("format", format()),
             parameter("precision", precision),
             parameter("exact", Boolean.toString(format().equals("json")))));

@@ -56,7 +56,8 @@ record ShownPoints(ClusterClient client, String gateway) {
 
   private InputStream export(List<String> matches, long minNanos, long maxNanos)
       throws IOException {
-    return client.stream(gateway + "/api/v1/export", form(matches, minNanos, maxNanos), _ -> {});
+    String form = form(matches, minNanos, maxNanos) + "&rollups=last";
+    return client.stream(gateway + "/api/v1/export", form, _ -> {});
   }
 
   static String form(List<String> matches, long minNanos, long maxNanos) {
