@@ -159,6 +159,7 @@ final class ReadWorld {
                                             new long[asked.length],
                                             new long[asked.length]))),
                     ReadSettings.tiny(),
+                    () -> 0,
                     () -> {}));
     for (int i = 1; i <= 4; i++) {
       nodes.add(world.addHost(Role.STORAGE, "s" + i));

@@ -433,7 +433,7 @@ public final class GatewayNode implements Node {
     long nowNanos = loop.nowNanos();
     node.met(nowNanos);
     link.lease().ask();
-    if (itsWallMillis * 1_000_000 - link.steadyNanos() <= NodeClock.LEAP_NANOS) {
+    if (Math.abs(itsWallMillis * 1_000_000 - link.steadyNanos()) <= NodeClock.LEAP_NANOS) {
       loop.after(WITNESS_PATIENCE, () -> node.trustWallClock(nowNanos));
     }
   }

@@ -49,6 +49,11 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
 
   /** False for a node of 0.4.0. */
 
+  /** False for a node of 0.7.0. */
+  boolean tellsWallClock = true;
+
+  long behindMillis;
+
   /** How long it takes over each message, one after another. */
   long nanosPerMessage;
 
@@ -160,7 +165,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             takesNumbers,
             true,
             List.of(),
-            context.loop().wallMillis()));
+            tellsWallClock ? context.loop().wallMillis() - behindMillis : 0));
   }
 
   private WriteMessage.Notice whoLeads(int id) {

@@ -11,7 +11,9 @@ import io.skerry.write.DeadlineClock;
 import io.skerry.write.NodeClock;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
+import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,8 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SuspendedStorageTest {
   private static final long SECOND = 1_000_000_000;
 
-  private final NodeContext node =
-      new SimWorld(1, SimWorld.spec(1, 1, 3)).addHost(Role.STORAGE, "s1").start(it -> it);
+  private final SimWorld world = new SimWorld(1, SimWorld.spec(1, 1, 3));
+  private final NodeContext node = world.addHost(Role.STORAGE, "s1").start(it -> it);
   private final DeadlineClock clock = new DeadlineClock(node);
 
   @ParameterizedTest
@@ -41,6 +43,36 @@ class SuspendedStorageTest {
 
     assertThat(second.heard(reply(), 22 * SECOND)).as("a leap").isFalse();
     assertThat(clock.hasPassed(second.noLaterThan(42 * SECOND, 22 * SECOND))).isFalse();
+  }
+
+  @Test
+  void soDoesOneFromAGatewayThatFirstHearsTheNodeAfterItWoke() {
+    NodeClock first = new NodeClock();
+    NodeClock second = new NodeClock();
+    first.heard(reply(), 0);
+    Deadline abandoned = first.noLaterThan(20 * SECOND, 0);
+    world.runFor(Duration.ofMillis(1));
+    second.heard(reply(), 22 * SECOND);
+
+    assertThat(clock.hasPassed(second.noLaterThan(42 * SECOND, 22 * SECOND))).isFalse();
+    assertThat(clock.hasPassed(abandoned)).as("the abandoned write is late").isTrue();
+
+    first.heard(reply(), 22 * SECOND);
+    assertThat(clock.hasPassed(first.noLaterThan(20 * SECOND, 22 * SECOND))).isTrue();
+    first.heard(reply(), 22 * SECOND);
+    assertThat(clock.hasPassed(first.noLaterThan(42 * SECOND, 22 * SECOND))).isFalse();
+  }
+
+  @Test
+  void aGatewayOfTheLastReleaseStillWritesBesideANewOne() {
+    world.runFor(Duration.ofSeconds(1));
+    NodeClock upgraded = new NodeClock();
+    upgraded.heard(reply(), 0);
+    Deadline own = upgraded.noLaterThan(20 * SECOND, 0);
+    assertThat(clock.hasPassed(own)).isFalse();
+
+    var withoutReadings = new Deadline(own.incarnation(), own.nanos(), own.sentNanos(), 0, 0);
+    assertThat(clock.hasPassed(withoutReadings)).isFalse();
   }
 
   private WriteMessage.Reply reply() {

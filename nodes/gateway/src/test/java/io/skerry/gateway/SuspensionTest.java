@@ -4,8 +4,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.control.SettingsLease;
@@ -15,6 +17,10 @@ import io.skerry.gateway.WriteResult.InDoubt;
 import io.skerry.gateway.WriteResult.Refused;
 import io.skerry.gateway.WriteResult.Stored;
 import io.skerry.testkit.SimHost;
+import io.skerry.write.NodeClock;
+import io.skerry.write.Room;
+import io.skerry.write.WriteMessage;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,6 +39,7 @@ class SuspensionTest {
     final Network.Channel<ControlMessage> channel;
     long aheadNanos;
     boolean silent;
+    boolean tellsClock = true;
 
     Witness(NodeContext context) {
       this.context = context;
@@ -42,7 +49,7 @@ class SuspensionTest {
     @Override
     public void onMessage(Address from, ControlMessage message) {
       if (!silent && message instanceof ControlMessage.AskWitness asked) {
-        long clockNanos = context.loop().wallMillis() * 1_000_000 + aheadNanos;
+        long clockNanos = tellsClock ? context.loop().wallMillis() * 1_000_000 + aheadNanos : 0;
         channel.send(
             from,
             new ControlMessage.Testimony(
@@ -53,6 +60,7 @@ class SuspensionTest {
 
   private final Rig rig = new Rig(1, GatewaySettings.defaults());
   private List<Witness> witnesses;
+  private FakeStorage heir;
   private Sent admitted;
   private Sent waiting;
 
@@ -86,6 +94,26 @@ class SuspensionTest {
     rig.hosts.getLast().jumpClock(ofSeconds(33));
     rig.world.runFor(ofSeconds(2));
     witnesses.forEach(witness -> witness.silent = false);
+    assertNeitherIsStored();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIfTheyAreSlowAndTheNewNodeIsBehindOrTellsNoClock(boolean tellsWallClock) {
+    leap(3);
+    witnesses.forEach(witness -> witness.silent = true);
+    takeOver();
+    heir.tellsWallClock = tellsWallClock;
+    heir.behindMillis = 27_000;
+    rig.world.runFor(ofSeconds(2));
+    witnesses.forEach(witness -> witness.silent = false);
+    assertNeitherIsStored();
+  }
+
+  @Test
+  void norIfTheNodeHasRestarted() {
+    leap(3);
+    start(rig.hosts.getFirst());
     assertNeitherIsStored();
   }
 
@@ -123,6 +151,27 @@ class SuspensionTest {
   }
 
   @Test
+  void norIsAnUpgradeOfWitnessesThatToldNoClock() {
+    nameWitnesses("l4", "l5", "l6");
+    witnesses.forEach(witness -> witness.tellsClock = false);
+    rig.world.runFor(ofSeconds(2));
+    witnesses.forEach(witness -> witness.tellsClock = true);
+    takeOver();
+    assertThat(rig.await(admitted)).isInstanceOf(Stored.class);
+    assertThat(rig.await(waiting)).isInstanceOf(Stored.class);
+  }
+
+  @Test
+  void norIsAStepOfAWallClockOrAReplyThatWasHeldUpOrARestart() {
+    NodeClock clock = new NodeClock();
+    clock.heard(reply(1, 900, 0), 0);
+    assertThat(clock.heard(reply(1, 901, 61), ofSeconds(1).toNanos())).isFalse();
+    assertThat(clock.heard(reply(1, 902, 62), ofSeconds(12).toNanos())).isFalse();
+    assertThat(clock.heard(reply(1, 913, 73), ofSeconds(13).toNanos())).isFalse();
+    assertThat(clock.heard(reply(2, 5000, 95), ofSeconds(35).toNanos())).isFalse();
+  }
+
+  @Test
   void aLeaseThatSeemsHeldIsConfirmedOnlyByANewAnswer() {
     SettingsLease lease = rig.gateway.controlLink().lease();
     AtomicInteger confirmed = new AtomicInteger();
@@ -139,6 +188,21 @@ class SuspensionTest {
   }
 
   @Test
+  void aConfirmationOutlastsTheSlowLoadThatBeganBeforeIt() throws IOException {
+    SettingsLease lease = rig.gateway.controlLink().lease();
+    AtomicInteger confirmed = new AtomicInteger();
+    witnesses.forEach(witness -> witness.silent = true);
+    var _ = SettingsStore.update(rig.world.store(), settings -> settings);
+    rig.world.store().delayGets(_ -> true, ofSeconds(4));
+    for (int read = 0; read < 20; read++) {
+      lease.confirm(confirmed::incrementAndGet);
+      rig.world.runFor(ofMillis(500));
+    }
+    rig.world.runFor(ofSeconds(10));
+    assertThat(confirmed).hasValue(20);
+  }
+
+  @Test
   void aStorageNodesLeapEndsTheLease() {
     SettingsLease lease = rig.gateway.controlLink().lease();
     rig.hosts.getLast().jumpClock(ofSeconds(33));
@@ -146,6 +210,13 @@ class SuspensionTest {
 
     rig.world.await("its end", ofSeconds(1), () -> !lease.held());
     rig.world.await("its renewal", ofMillis(50), lease::held);
+  }
+
+  private static WriteMessage.Reply reply(long incarnation, long seconds, long wallSeconds) {
+    Room room = new Room(incarnation, 0, 0, List.of(), 0);
+    long nanos = ofSeconds(seconds).toNanos();
+    return new WriteMessage.Reply(
+        0, 1, Slice.EMPTY, List.of(), room, nanos, 1, true, true, List.of(), wallSeconds * 1000);
   }
 
   private void assertNeitherIsStored() {
@@ -173,6 +244,7 @@ class SuspensionTest {
   }
 
   private void start(SimHost host) {
-    host.start(started -> new FakeStorage(started, rig.regions)).keepsDeadlines = true;
+    heir = host.start(started -> new FakeStorage(started, rig.regions));
+    heir.keepsDeadlines = true;
   }
 }

@@ -1,6 +1,7 @@
 package io.skerry.storage;
 
 import io.skerry.base.env.Loop;
+import io.skerry.control.StorageLink;
 import io.skerry.logclient.Log;
 import io.skerry.query.node.RegionSource;
 import io.skerry.query.protocol.ReadIndex;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +37,10 @@ final class Reads implements RegionSource {
   private final Services services;
   private final Regions regions;
   private final Snapshots snapshots;
-  private final BooleanSupplier settingsVouched;
+  private final StorageLink link;
 
-  /** A read hides what the settings say, so none is served while they are not vouched for. */
-  Reads(Services services, Regions regions, Snapshots snapshots, BooleanSupplier settingsVouched) {
-    this.settingsVouched = settingsVouched;
+  Reads(Services services, Regions regions, Snapshots snapshots, StorageLink link) {
+    this.link = link;
     this.services = services;
     this.regions = regions;
     this.snapshots = snapshots;
@@ -49,7 +48,14 @@ final class Reads implements RegionSource {
 
   @Override
   public void pin(Request request, Consumer<List<Answer>> onDone) {
-    new Pinning(request, onDone).start();
+    var pinning = new Pinning(request, onDone);
+    if (!link.hasOrders()) {
+      pinning.start(true);
+    } else if (request.settingsVersion() <= link.settings().version()) {
+      pinning.start(link.lease().held());
+    } else {
+      pinning.startOnceConfirmed();
+    }
   }
 
   @Override
@@ -73,6 +79,7 @@ final class Reads implements RegionSource {
     private final Consumer<List<Answer>> onDone;
     private final List<Answer> answers = new ArrayList<>();
     private final List<Wanted> wanted = new ArrayList<>();
+    private boolean started;
     private int unanswered;
     private Loop.@Nullable Timer deadline;
     private Log.@Nullable Call confirming;
@@ -82,8 +89,27 @@ final class Reads implements RegionSource {
       this.onDone = onDone;
     }
 
-    void start() {
-      boolean vouched = settingsVouched.getAsBoolean();
+    /**
+     * A node that was suspended still holds its lease, and only the reader's version shows that it
+     * is behind. It waits for a renewal and not for that version, which may be of a change that has
+     * not succeeded, and that no witness has.
+     */
+    void startOnceConfirmed() {
+      Loop.Timer limit = services.loop().after(PATIENCE, () -> start(false));
+      link.lease()
+          .confirm(
+              () -> {
+                limit.cancel();
+                start(link.lease().held());
+              });
+    }
+
+    /** A read hides what the settings say, so none is served while they are not vouched for. */
+    void start(boolean vouched) {
+      if (started) {
+        return;
+      }
+      started = true;
       int[] ids = request.regions();
       for (int place = 0; place < ids.length; place++) {
         RegionSummary summary = regions.summary(ids[place]);

@@ -24,6 +24,11 @@ public final class SettingsLease {
   /** From the question, so that an answer which was held up counts for no longer. */
   public static final Duration TERM = Duration.ofSeconds(5);
 
+  /**
+   * A {@link #confirm} may wait for a load from the store that is under way, and then for its own.
+   */
+  public static final Duration CONFIRM_LIMIT = TERM.multipliedBy(2);
+
   /** What to tell a client that is turned away for want of the lease. */
   public static final String NOT_HELD =
       "the gateway cannot vouch for the cluster's settings: it is starting, was forgotten, or"
@@ -81,8 +86,8 @@ public final class SettingsLease {
 
   /**
    * Runs a task on the loop once a question that is asked from now on has renewed the lease, or
-   * never if that takes over a {@link #TERM}. Unlike {@link #held}, this does not trust the node's
-   * clock. Any thread may call it.
+   * never if that takes over {@link #CONFIRM_LIMIT}. Unlike {@link #held}, this does not trust the
+   * node's clock. Any thread may call it.
    */
   public void confirm(Runnable task) {
     loop.post(() -> await(task));
@@ -106,7 +111,7 @@ public final class SettingsLease {
   private void press() {
     pressing = false;
     long now = loop.nowNanos();
-    waiters.removeIf(waiter -> now - waiter.sinceNanos > TERM.toNanos());
+    waiters.removeIf(waiter -> now - waiter.sinceNanos > CONFIRM_LIMIT.toNanos());
     if (!waiters.isEmpty() && now - waiters.getFirst().sinceNanos >= PATIENCE.toNanos()) {
       ask();
       if (!loading) {

@@ -23,6 +23,7 @@ public final class NodeClock {
 
   private boolean known;
   private long incarnation;
+  private long firstReadingNanos;
   private long readingNanos;
   private long heardNanos;
 
@@ -49,6 +50,9 @@ public final class NodeClock {
     if (!comparable || gainNanos >= -driftNanos) {
       leadNanos += gainNanos;
       leadHeardNanos = nowNanos;
+    }
+    if (!comparable) {
+      firstReadingNanos = reply.clockNanos();
     }
     known = true;
     incarnation = reply.room().incarnation();
@@ -83,6 +87,8 @@ public final class NodeClock {
     return new Deadline(
         incarnation,
         readingNanos + aheadNanos - Math.abs(aheadNanos) / DRIFT_DIVISOR,
-        nowNanos + leadNanos - (nowNanos - leadHeardNanos) / DRIFT_DIVISOR);
+        nowNanos + leadNanos - (nowNanos - leadHeardNanos) / DRIFT_DIVISOR,
+        firstReadingNanos,
+        readingNanos);
   }
 }

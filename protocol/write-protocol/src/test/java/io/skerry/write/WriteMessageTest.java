@@ -36,7 +36,14 @@ class WriteMessageTest {
     writer.endPart();
     var sent =
         new WriteMessage.Frame(
-            200, 1L << 40, 128, new Deadline(1, -2, -3), Slice.EMPTY, writer.parts(), true, 3);
+            200,
+            1L << 40,
+            128,
+            new Deadline(1, -2, -3, -5, -4),
+            Slice.EMPTY,
+            writer.parts(),
+            true,
+            3);
     var frame = ((WriteMessage.Numbered) overTheWire(new WriteMessage.Numbered(sent))).frame();
 
     NumberedFrameReader reader = new NumberedFrameReader(new Digests(1));
@@ -72,7 +79,8 @@ class WriteMessageTest {
     ByteWriter rows = new ByteWriter();
     new Numbering().write(HashedRows.of(batch.build()), 0, 100, new ByteWriter(), rows);
     var frame =
-        new WriteMessage.Frame(1, 1, 1, new Deadline(0, 0, 0), Slice.EMPTY, Slice.EMPTY, false, 1);
+        new WriteMessage.Frame(
+            1, 1, 1, new Deadline(0, 0, 0, 0, 0), Slice.EMPTY, Slice.EMPTY, false, 1);
     var place = new PartEntry.TablePlace(PartEntry.Start.BUFFER, 7, 0, 7, 0);
     ByteWriter out = new ByteWriter();
     DeltaRowsWriter deltas = new DeltaRowsWriter();

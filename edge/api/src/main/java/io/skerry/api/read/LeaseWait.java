@@ -21,7 +21,7 @@ public record LeaseWait(SettingsLease lease) {
     return true;
   }
 
-  /** The same for a lease that is renewed after this call, in case the machine was suspended. */
+  /** Then also waits for a renewal, in case the machine was suspended. That has its own limit. */
   boolean untilConfirmed(long deadlineNanos) {
     if (!until(deadlineNanos)) {
       return false;
@@ -29,7 +29,7 @@ public record LeaseWait(SettingsLease lease) {
     CountDownLatch confirmed = new CountDownLatch(1);
     lease.confirm(confirmed::countDown);
     try {
-      return confirmed.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+      return confirmed.await(SettingsLease.CONFIRM_LIMIT.toNanos(), TimeUnit.NANOSECONDS)
           && lease.held();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

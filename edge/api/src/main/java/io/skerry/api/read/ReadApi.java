@@ -101,7 +101,14 @@ public final class ReadApi {
   public ReadApi(NodeContext context, GatewayLink link, Log.Confirmer log, ReadSettings settings) {
     this.context = context;
     this.link = link;
-    reader = new ClusterReader(context, link.routes(), log, settings, link::complainOfSilence);
+    reader =
+        new ClusterReader(
+            context,
+            link.routes(),
+            log,
+            settings,
+            () -> link.settings().version(),
+            link::complainOfSilence);
     running = new RunningQueries(context);
     inspections = durations(context, "removal");
     lookbackMillis = link.settings().get(Lookback.SETTING);

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Starts reads and carries their messages. Lives on a gateway's loop.
@@ -31,6 +32,7 @@ public final class ClusterReader {
   final RouteTable routes;
   final ReadSettings settings;
   final Metrics.Counter retries;
+  final LongSupplier settingsVersion;
   final Runnable onSilence;
   final Admission admission;
   final Confirmations confirmations;
@@ -52,7 +54,9 @@ public final class ClusterReader {
       RouteTable routes,
       Log.Confirmer log,
       ReadSettings settings,
+      LongSupplier settingsVersion,
       Runnable onSilence) {
+    this.settingsVersion = settingsVersion;
     this.onSilence = onSilence;
     loop = context.loop();
     admission = new Admission(context);

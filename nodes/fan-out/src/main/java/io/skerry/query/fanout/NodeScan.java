@@ -93,7 +93,8 @@ final class NodeScan {
             read.request.cached(),
             read.request.sought(),
             read.request.streaming(),
-            read.copiesBehind(regions));
+            read.copiesBehind(regions),
+            read.reader.settingsVersion.getAsLong());
     sendingTicks = open.task().length() / TASK_BYTES_PER_TICK;
     read.reader.register(id, this);
     read.reader.send(node, open);

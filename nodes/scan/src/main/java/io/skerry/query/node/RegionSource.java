@@ -27,7 +27,7 @@ public interface RegionSource {
 
   /** The same, for a read that begins with this call. */
   default void pin(int[] regions, boolean followerWillDo, Consumer<List<Answer>> onDone) {
-    pin(new Request(regions, followerWillDo, ReadIndex.NONE, List.of()), onDone);
+    pin(new Request(regions, followerWillDo, ReadIndex.NONE, List.of(), 0), onDone);
   }
 
   /** What it can add, at little cost, to a gateway's copies of its regions' summaries. */
@@ -40,9 +40,15 @@ public interface RegionSource {
    *
    * @param followerWillDo whether a follower's snapshot, which needs no confirming, is enough
    * @param sought if none, every region is pinned
+   * @param settingsVersion that of the cluster's settings which the reader has
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Request(int[] regions, boolean followerWillDo, ReadIndex index, List<Sought> sought) {
+  record Request(
+      int[] regions,
+      boolean followerWillDo,
+      ReadIndex index,
+      List<Sought> sought,
+      long settingsVersion) {
     Request without(Set<Integer> refused) {
       int[] places =
           IntStream.range(0, regions.length).filter(i -> !refused.contains(regions[i])).toArray();
@@ -50,7 +56,8 @@ public interface RegionSource {
           Arrays.stream(places).map(i -> regions[i]).toArray(),
           followerWillDo,
           index.at(places),
-          sought);
+          sought,
+          settingsVersion);
     }
   }
 

@@ -71,7 +71,8 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
             request.regions(),
             request.followerWillDo(),
             request.index().orElse(ReadIndex.NONE),
-            request.sought());
+            request.sought(),
+            request.settingsVersion());
     token = services.loop().random().nextLong();
     pages =
         new PageSender(

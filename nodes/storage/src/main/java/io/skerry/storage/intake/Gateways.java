@@ -152,6 +152,9 @@ public final class Gateways {
       Session known = session;
       session = new Session(slot, generation, from);
       if (known == null || known.generation <= generation) {
+        bySlot.remove(slot);
+        // The others need the newcomer's first reading of the clock: see DeadlineClock.
+        bySlot.values().forEach(Session::oweReply);
         bySlot.put(slot, session);
       }
     }
@@ -270,6 +273,7 @@ public final class Gateways {
   private void reply() {
     Room room =
         new Room(context.incarnation(), ++roomVersion, creditBytes(), limits, liveOnlyBytes());
+    long clockNanos = clock.nowNanos();
     for (Session session : unanswered) {
       channel.send(
           session.address,
@@ -279,7 +283,7 @@ public final class Gateways {
               session.done.slice(),
               session.notices,
               room,
-              clock.nowNanos(),
+              clockNanos,
               periods,
               true,
               true,

@@ -33,6 +33,7 @@ public sealed interface ReadMessage {
    * @param cached whether the node is to use its result cache
    * @param streamed whether the gateway uses chunks as they come, and relies on their {@link
    *     Progress}. That of 0.6.0 does not say, and never does so for PromQL
+   * @param settingsVersion that of the gateway's settings, which it has confirmed for this read
    */
   @Tag(1)
   record Open(
@@ -45,7 +46,8 @@ public sealed interface ReadMessage {
       boolean cached,
       List<Sought> sought,
       boolean streamed,
-      List<SummaryUpdate.Position> copiesBehind)
+      List<SummaryUpdate.Position> copiesBehind,
+      long settingsVersion)
       implements ReadMessage {
     public Open withoutTask() {
       return new Open(
@@ -58,7 +60,8 @@ public sealed interface ReadMessage {
           cached,
           sought,
           streamed,
-          copiesBehind);
+          copiesBehind,
+          settingsVersion);
     }
   }
 

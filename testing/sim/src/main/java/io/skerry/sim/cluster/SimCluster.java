@@ -181,6 +181,7 @@ public final class SimCluster {
                     node.routes(),
                     node.log(),
                     ReadSettings.tiny(),
+                    () -> node.controlLink().settings().version(),
                     node.controlLink()::complainOfSilence)));
         yield node;
       }

@@ -10,11 +10,13 @@ import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteResult;
 import io.skerry.log.store.LogSettings;
 import io.skerry.query.node.RegionSource;
+import io.skerry.query.protocol.ReadIndex;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Matcher;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Lapses;
+import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.Selector;
 import io.skerry.sim.history.History;
@@ -93,6 +95,39 @@ final class CutOffNodesTest {
     world.network().heal();
     assertThat(call(new AdminRequest.Purge())).isEqualTo(new AdminReply.Done());
     assertThat(read()).isEqualTo(1);
+  }
+
+  /** The node is as one that was suspended: it holds its lease, and has missed a change. */
+  @ParameterizedTest
+  @ValueSource(strings = {"c1", "c1 store"})
+  void aStorageNodeThatIsBehindItsReaderCatchesUpBeforeItAnswers(String from) {
+    start(1, 1, 0);
+    write(Duration.ofDays(31));
+    cut("s1", from);
+    send(retention(Duration.ofDays(7)));
+    long pointNanos = Writers.NOW_NANOS - Duration.ofDays(31).toNanos();
+    world.await(
+        "the gateway to hide the point",
+        PATIENCE,
+        () ->
+            gateway("g1").controlLink().settings().get(Retention.SETTING).visible().earliestNanos()
+                > pointNanos);
+    assertThat(read()).isZero();
+  }
+
+  @Test
+  void aReadDoesNotWaitForSettingsThatOnlyItsGatewayHas() {
+    start(1, 1, 0);
+    write(Duration.ZERO);
+    world.host("c1").kill();
+    world.store().cutOff("s1", true);
+    var request =
+        new RegionSource.Request(new int[] {0}, false, ReadIndex.NONE, List.of(), Long.MAX_VALUE);
+    RegionSource source = ((StorageNode) cluster.node(world.host("s1"))).regionSource();
+    List<RegionSource.Answer> answers = new ArrayList<>();
+    world.host("s1").post(() -> source.pin(request, answers::addAll));
+    world.await("an answer", Duration.ofMillis(500), () -> !answers.isEmpty());
+    assertThat(answers).singleElement().isInstanceOf(RegionSource.Pinned.class);
   }
 
   @Test

@@ -1,0 +1,110 @@
+package io.skerry.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.skerry.systemtests.harness.LocalCluster;
+import io.skerry.systemtests.harness.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands of {@code docs/billing.md} as they stand, on meters that use 10 kWh a day. */
+class BillingPageTest {
+  private static final ZoneId BERLIN = ZoneId.of("Europe/Berlin");
+  private static final LocalDate NEW_YEAR = LocalDate.parse("2026-01-01");
+  private static final Pattern COMMANDS = Pattern.compile("(?s)```sh\n(.*?)```");
+  private static final Pattern ROW =
+      Pattern.compile("\"\"meter\"\":\"\"(\\w+).*,(\\d+),([-.\\d]+),");
+
+  @TempDir Path dir;
+
+  @Test
+  void everyRecipeGivesWhatTheRegistersRoseBy() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            dir.resolve("cluster"), "--small --storage 1 --regions 4 --partition-by site")) {
+      assertThat(cluster.write(readings()).statusCode()).isEqualTo(204);
+      Path bin = Path.of(Programs.skerry()).toAbsolutePath().getParent();
+      String page = Files.readString(bin.resolveSibling("docs/billing.md"));
+      String start =
+          "set -e; cd '%s'; PATH='%s':$PATH; export SKERRY_URL=%s\n"
+              .formatted(dir, bin, cluster.url());
+      String commands =
+          COMMANDS.matcher(page).results().map(each -> each.group(1)).collect(Collectors.joining());
+      assertThat(Programs.run("bash", "-c", start + commands))
+          .doesNotContainIgnoringCase("warning");
+
+      Map<String, Double> expected = new TreeMap<>();
+      for (int month = 1; month <= 12; month++) {
+        for (String meter : new String[] {"steady", "estimated", "silent", "moved"}) {
+          expected.put(meter + " " + month, 10.0 * YearMonth.of(2026, month).lengthOfMonth());
+        }
+      }
+      // Its last reading in March is at the end of the 20th, and its next in September.
+      expected.keySet().removeIf(key -> key.matches("silent [4-8]"));
+      expected.put("silent 3", 200.0);
+      expected.put("silent 9", 10.0 * (11 + 30 + 31 + 30 + 31 + 31 + 30));
+      // It is away from the end of 28 June until the end of 3 July.
+      expected.put("moved 6", 280.0);
+      expected.put("moved 7", 330.0);
+      assertThat(rows("by-meter.csv", 0)).isEqualTo(expected);
+
+      expected.put("moved 7", 280.0);
+      assertThat(rows("bills.csv", 0)).isEqualTo(expected);
+      assertThat(rows("falls.csv", 0)).isEqualTo(Map.of("estimated 1", 1.0));
+
+      Map<String, Double> before = rows("before.csv", 1);
+      // December 2025 has only the reading that ends it.
+      assertThat(
+              before
+                  .entrySet()
+                  .removeIf(row -> row.getKey().endsWith(" 12") && row.getValue() == 0))
+          .isTrue();
+      expected.keySet().removeIf(key -> key.endsWith(" 12"));
+      assertThat(before).isEqualTo(expected);
+
+      assertThatThrownBy(
+              () -> Programs.run("bash", "-c", start + commands.replace("delta(", "increase(")))
+          .hasMessageContainingAll("meter=\"estimated\"", "use delta");
+    }
+  }
+
+  private static String readings() {
+    StringBuilder lines = new StringBuilder();
+    for (int day = 0; day <= 365; day++) {
+      long seconds = NEW_YEAR.plusDays(day).atStartOfDay(BERLIN).toEpochSecond();
+      // Each reports 14 minutes before midnight, which is beyond the default lookback.
+      String line = "meter,meter=%s,site=%s kwh=%d " + (seconds - 840) + "000000000\n";
+      int kwh = 48_000 + 10 * day;
+      lines.append(line.formatted("steady", "s1", kwh));
+      lines.append(line.formatted("estimated", "s2", day == 14 ? kwh + 11 : kwh));
+      lines.append(day > 79 && day < 250 ? "" : line.formatted("silent", "s3", kwh));
+      lines.append(
+          day > 179 && day < 184 ? "" : line.formatted("moved", day < 184 ? "s4" : "s5", kwh));
+    }
+    return lines.toString();
+  }
+
+  /** By meter and by the month that lies so many before the one that a row ends. */
+  private Map<String, Double> rows(String file, int monthsBack) throws IOException {
+    Map<String, Double> rows = new TreeMap<>();
+    for (Matcher row = ROW.matcher(Files.readString(dir.resolve(file))); row.find(); ) {
+      var end = Instant.ofEpochMilli(Long.parseLong(row.group(2))).atZone(BERLIN);
+      String key = row.group(1) + " " + end.minusMonths(1 + monthsBack).getMonthValue();
+      rows.merge(key, Double.valueOf(row.group(3)), Double::sum);
+    }
+    return rows;
+  }
+}
