@@ -136,7 +136,7 @@ public final class StorageNode implements Node {
         });
     link.reportDoubt(doubts::left);
     governor = new Governor(services, workers, regions);
-    reads = new Reads(services, regions, snapshots, () -> link.lease().held() || !link.hasOrders());
+    reads = new Reads(services, regions, snapshots, link);
     scans = new ReadService(context, reads, settings.reads());
     roundNanos = loop.nowNanos();
     roundLevel = context.formats().level();

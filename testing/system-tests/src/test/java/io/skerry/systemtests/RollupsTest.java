@@ -100,7 +100,13 @@ class RollupsTest {
       assertThat(range(cluster, "rate(m_v[5m])", 60).has("warnings")).isFalse();
       assertThat(
               Programs.run(
-                  Programs.skerry(), "export", "m_kwh", "-o", dir.resolve("out").toString(), url))
+                  Programs.skerry(),
+                  "export",
+                  "m_kwh",
+                  "--rollups=last",
+                  "-o",
+                  dir.resolve("out").toString(),
+                  url))
           .contains("may be rolled up");
 
       String inside = "match=m_kwh&start=%d&end=%d".formatted(start + 600, start + 1200);

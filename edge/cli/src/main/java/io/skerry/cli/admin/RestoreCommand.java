@@ -63,6 +63,8 @@ public final class RestoreCommand extends AdminCommand {
 
   @Mixin PointOptions points = new PointOptions();
 
+  @Mixin RollupOptions rollups = new RollupOptions();
+
   @Option(names = "--backup", paramLabel = "N", description = "Which one (default: the latest).")
   @Nullable Long number;
 
@@ -93,7 +95,7 @@ public final class RestoreCommand extends AdminCommand {
           "--accept-data-loss");
       return restorePoints(client, admin, chosen);
     }
-    refuse("goes with --match", "--start", "--end", "--url");
+    refuse("goes with --match", "--start", "--end", "--rollups", "--url");
     if (store == null) {
       throw new ParameterException(
           command.commandLine(), "give --store for a new cluster, or --match for some points");
@@ -137,9 +139,8 @@ public final class RestoreCommand extends AdminCommand {
                   .orElse("")
                   .equals(scan.backup().cluster().id())
               && opensRolledUpTimes(client, admin, whole, range, settings);
-      var rolledUp = new RolledUpTimes(scan.backup().settings());
-      if (!withBuckets && selections.stream().anyMatch(each -> !rolledUp.within(each).isEmpty())) {
-        System.err.println("Warning: in the backup, " + rolledUp.warningForPoints());
+      if (!withBuckets) {
+        rollups.checkRestore(scan, copies, settings);
       }
       String path = withBuckets ? BucketTexts.PATH : "/api/v1/import";
       Importer importer = new Importer(client, gateway() + path + "?precision=ns");
