@@ -12,9 +12,9 @@ assert c.write('\n'.join(f'm,site=s1 v={i} {start + i * 60_000}' for i in range(
 assert c.post('/admin/flush')[0] == 200
 if not CONTROL:
     assert c.post('/admin/retention?period=3d&rollup=1h:2y&grace=1s&confirm=true')[0] == 200
-    assert until(lambda: sum(map(len, c.export('m_v')[1].values())) < 20, 120, 1), 'nothing was rolled up'
-before = c.export('m_v')[1]
+    assert until(lambda: sum(map(len, c.export('m_v', rollups='last')[1].values())) < 20, 120, 1), 'nothing was rolled up'
+before = c.export('m_v', rollups='last')[1]
 assert before and c.run('backup', '--to', backups, '--url', c.url())[0] == 0
 assert c.delete('m_v', start // 1000, (start + 5 * HOUR) // 1000)[0] == 204
 status, said = c.run('restore', '--from', backups, '--match', 'm_v', '--url', c.url())
-verdict(c.export('m_v')[1] != before, f'the restore exits with {status}: {said[-300:]}')
+verdict(c.export('m_v', rollups='last')[1] != before, f'the restore exits with {status}: {said[-300:]}')

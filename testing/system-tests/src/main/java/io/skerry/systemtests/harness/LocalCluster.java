@@ -168,8 +168,9 @@ public final class LocalCluster implements AutoCloseable {
     return HTTP.send(request, HttpResponse.BodyHandlers.ofString());
   }
 
+  /** A rollup shows as its last point. */
   public ExportReader export(String selector) throws IOException {
-    String path = "/api/v1/export?match%5B%5D=" + StoreClient.escape(selector);
+    String path = "/api/v1/export?rollups=last&match%5B%5D=" + StoreClient.escape(selector);
     return new ExportReader(client().open("GET", path));
   }
 
