@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 final class ProblemsTest {
   private static final List<String> LOGS = List.of("l1", "l2", "l3");
   private static final TopicView WELL =
-      new TopicView(0, "l1", LOGS, LOGS, 0, List.of(), "", false, 0);
+      new TopicView(0, "l1", LOGS, LOGS, 0, List.of(), "", false, 0, false);
 
   private static NodeView node(String id, String state, long bufferBytes, String reason) {
     boolean log = id.startsWith("l");
@@ -55,9 +55,10 @@ final class ProblemsTest {
                 List.of(),
                 "",
                 false,
-                0),
-            new TopicView(1, "", LOGS, List.of(), 0, List.of(), "l3: no leader", true, 0),
-            new TopicView(2, "", LOGS, List.of(), 0, List.of(), "l3: no leader", true, 0));
+                0,
+                false),
+            new TopicView(1, "", LOGS, List.of(), 0, List.of(), "l3: no leader", true, 0, false),
+            new TopicView(2, "", LOGS, List.of(), 0, List.of(), "l3: no leader", true, 0, false));
     List<String> told =
         told(
             topics,
@@ -74,7 +75,7 @@ final class ProblemsTest {
   @Test
   void aTopicThatWaitsWithEveryNodeUpQuotesItsReplicas() {
     TopicView held =
-        new TopicView(0, "l1", LOGS, LOGS, 0, List.of(), "l1: its log is behind", true, 0);
+        new TopicView(0, "l1", LOGS, LOGS, 0, List.of(), "l1: its log is behind", true, 0, false);
     assertThat(told(List.of(held), List.of()))
         .singleElement()
         .asString()

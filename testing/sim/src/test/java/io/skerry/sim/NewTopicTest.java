@@ -266,7 +266,7 @@ class NewTopicTest {
         world.runFor(Duration.ofMillis(10));
       }
       assertThat(operator.finishedSplits()).isOne();
-      assertThat(problems).as("seed %d", seed).noneMatch(Problem::blocking);
+      assertThat(problems).as("seed %d", seed).isEmpty();
     }
   }
 }

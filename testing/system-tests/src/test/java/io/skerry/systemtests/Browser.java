@@ -111,9 +111,10 @@ final class Browser implements AutoCloseable {
     return evaluate(
             """
             (element => {
+              if (!element || element.getBoundingClientRect().bottom < -scrollY) return false;
               scrollBy(0, element.getBoundingClientRect().top - 300);
               const { left, right, top, height } = element.getBoundingClientRect();
-              return [left + 2, right - 2].every(x => document.elementFromPoint(x, top + height / 2) === element);
+              return [left + 2, right - 2].every(x => element.contains(element.getRootNode().elementFromPoint(x, top + height / 2)));
             })(%s)
             """
                 .formatted(find(selector)))
@@ -162,6 +163,11 @@ final class Browser implements AutoCloseable {
             CONTROL,
             "commands",
             List.of("selectAll")));
+    insert(text);
+  }
+
+  /** Types at the cursor. */
+  void insert(String text) {
     call("Input.insertText", Map.of("text", text));
   }
 

@@ -75,6 +75,8 @@ class ConsoleQueryTest {
           odd_v{"host.name"="|"}; odd_v{"host.name"="web"}
           odd_v{"größe/€"="|"};  odd_v{"größe/€"="xl"}
           sum(zebr|);            sum(zebra_v)
+          sum(zebr|ae_v);        sum(zebra_v)
+          odd_v{wa|yy="nook"};   odd_v{way="nook"}
           sum(histogram_q|odd_v); sum(histogram_quantileodd_v)
           odd_v{way=~"n|o|up"};  odd_v{way=~"nook|up"}
           {meter="zul|"};        {meter="zulu"}
@@ -87,7 +89,8 @@ class ConsoleQueryTest {
       browser.press("ArrowLeft", 37, false);
     }
     browser.press(" ", 32, true);
-    Await.until("a suggestion", () -> !browser.text(SUGGESTION).isEmpty());
+    // A new list lies outside the window until it has been measured.
+    Await.until("a suggestion in view", () -> browser.isUncovered(SUGGESTION));
     browser.click(SUGGESTION);
     assertThat(browser.text(EDITOR)).isEqualTo(completed);
   }

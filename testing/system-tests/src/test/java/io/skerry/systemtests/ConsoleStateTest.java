@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.api.console.ConsoleApi;
 import io.skerry.control.admin.AdminReply.NodeView;
 import io.skerry.control.admin.AdminReply.RegionView;
+import io.skerry.control.admin.AdminReply.TopicView;
 import io.skerry.control.admin.Problem;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpServer;
@@ -37,6 +38,9 @@ class ConsoleStateTest {
 
   private final BlockingQueue<HttpExchange> searches = new LinkedBlockingQueue<>();
   private volatile Consumer<HttpExchange> problems = http -> answer(http, List.of());
+  private volatile Consumer<HttpExchange> topics = http -> answer(http, List.of());
+  private volatile List<Map<String, String>> series = List.of(Map.of("__name__", "kwh"));
+  private final BlockingQueue<HttpExchange> lookUps = new LinkedBlockingQueue<>();
   private volatile String nodeState = "up";
   private volatile List<NodeView> otherNodes = List.of();
   private final BlockingQueue<HttpExchange> queries = new LinkedBlockingQueue<>();
@@ -61,7 +65,10 @@ class ConsoleStateTest {
         admin(
             "regions",
             http -> answer(http, IntStream.range(0, 201).mapToObj(this::region).toList())));
-    routes.add(admin("topics", http -> answer(http, List.of())));
+    routes.add(admin("topics", http -> topics.accept(http)));
+    routes.add(
+        Route.get("/api/v1/series", Access.READ, http -> answer(http, Map.of("data", series))));
+    routes.add(Route.get("/api/v1/label/U__meter/values", Access.READ, lookUps::add));
     routes.add(admin("moves", http -> answer(http, List.of())));
     routes.add(admin("locate", searches::add));
     routes.add(Route.post("/admin/nodes/s1/undrain", Access.ADMIN, http -> answer(http, Map.of())));
@@ -139,6 +146,45 @@ class ConsoleStateTest {
   }
 
   @Test
+  void saysWhyARefreshFailedBesideAWarning() throws Exception {
+    problems = http -> answer(http, List.of(new Problem(false, "A node is down.", "why", "do")));
+    topics = http -> http.fail(503, "no controller answers");
+    browser.awaitText("#problem", "no controller answers");
+  }
+
+  @Test
+  void aTopicThatASplitIsStartingRaisesNoAlarm() throws Exception {
+    List<String> logs = List.of("l1", "l2", "l3");
+    var first = new TopicView(0, "l1", logs, logs, 0, List.of(), "", false, 0, false);
+    var added = new TopicView(1, "", logs, List.of(), 0, List.of(), "", false, 0, true);
+    topics = http -> answer(http, List.of(first, added));
+    browser.awaitText("#topics", "starting");
+    assertThat(browser.count("#topics .bad, #summary .bad")).isZero();
+  }
+
+  @Test
+  void offersNoMoveForASeriesThatIsNotStored() throws Exception {
+    series = List.of();
+    browser.type("#locate", "meter_voltage{site=\"nroth\"}");
+    answer(searches.take(), Map.of("region", 2));
+    browser.awaitText("#locate-note", "No such series is stored");
+    assertThat(browser.value("#region-filter")).isEmpty();
+  }
+
+  @Test
+  void suggestionsLookDisabledWhileTheirSuccessorsAreFetched() throws Exception {
+    browser.fill("#query >> .cm-content", "kwh{meter=\"");
+    browser.press(" ", 32, true);
+    answer(
+        lookUps.take(), Map.of("data", IntStream.range(0, 10_000).mapToObj(n -> "m" + n).toList()));
+    Await.until("a suggestion", () -> browser.isUncovered("#query >> .cm-completionLabel"));
+    browser.insert("m");
+    lookUps.take();
+    browser.await(
+        "getComputedStyle(query.shadowRoot.querySelector('.cm-tooltip-autocomplete')).opacity < 1");
+  }
+
+  @Test
   void stopsSayingThatANodeMayStopOnceItIsUndrained() throws Exception {
     browser.click("[data-action=drain]");
     // The note would fade by itself.
@@ -183,6 +229,7 @@ class ConsoleStateTest {
     browser.awaitText("#others", "l1");
 
     assertThat(browser.isUncovered("#others [data-action=drain]")).isTrue();
+    assertThat(browser.isUncovered("#others tbody td:nth-last-child(2)")).isTrue();
   }
 
   @Test

@@ -351,7 +351,16 @@ class ConsoleTest {
             .mapToObj(
                 id ->
                     new AdminReply.TopicView(
-                        id, "l1", replicas, replicas, 1L << 30, List.of(id * 200), "", false, 0))
+                        id,
+                        "l1",
+                        replicas,
+                        replicas,
+                        1L << 30,
+                        List.of(id * 200),
+                        "",
+                        false,
+                        0,
+                        false))
             .toList();
     List<AdminReply.MoveView> moves =
         IntStream.range(0, 200)

@@ -107,6 +107,16 @@ class QueryApiTest {
   }
 
   @Test
+  void promtoolAcceptsEveryNodesMetrics() throws Exception {
+    Installed.require("promtool", "curl");
+    for (var node : cluster.nodes()) {
+      String check = "set -o pipefail; curl -sf \"$0\" | promtool check metrics";
+      assertThat(Programs.run("bash", "-c", check, node.url().resolve("/metrics").toString()))
+          .isEmpty();
+    }
+  }
+
+  @Test
   void exportKeepsEveryDigit() throws Exception {
     assertThat(
             get("export?precision=ns&match[]=" + escape("{'a.b'!=''}") + "&match[]=odd_big")

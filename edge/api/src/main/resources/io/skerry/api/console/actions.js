@@ -4,6 +4,7 @@ import { call } from "./client.js";
 import { byId, count, element, millis, note } from "./dom.js";
 
 const OUTCOME_MILLIS = 20000;
+const LOOK_UP_MILLIS = 3000;
 
 /** Asks before a change. Resolves to the chosen option, "" if there are none, or null on cancel. */
 function confirmed(question, verb, options = []) {
@@ -89,6 +90,11 @@ export function showLocated({ regions }) {
   note("locate-note", `Region ${id}${place}.${warning ? ` But ${warning}.` : ""}`, Boolean(warning));
 }
 
+/** False also if that cannot be told soon, since an operator asks most of all while a region is down. */
+const isMissing = (series) =>
+  call(`api/v1/series?${new URLSearchParams({ "match[]": series, start: 0, limit: 1 })}`, { signal: AbortSignal.timeout(LOOK_UP_MILLIS) })
+    .then(({ data }) => data.length === 0, () => false);
+
 /** Says where a series lives, and selects its region. A search that still waits is given up. */
 export async function locate(series, cluster, select) {
   locating?.abort();
@@ -98,7 +104,13 @@ export async function locate(series, cluster, select) {
   select("");
   note("locate-note", "Looking…");
   try {
-    located = await call(`admin/locate?${new URLSearchParams({ series })}`, { signal });
+    const [place, missing] = await Promise.all([call(`admin/locate?${new URLSearchParams({ series })}`, { signal }), isMissing(series)]);
+    signal.throwIfAborted();
+    if (missing) {
+      note("locate-note", `No such series is stored. It would go to region ${place.region}.`, true);
+      return;
+    }
+    located = place;
     showLocated(cluster);
     select(located.region);
   } catch (error) {

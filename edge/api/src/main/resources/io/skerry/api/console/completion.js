@@ -54,12 +54,19 @@ const replacing = (value, inExpression) => (view, _, from, to) => {
   view.dispatch(insertCompletionText(view.state, JSON.stringify(inExpression ? literal(value) : value).slice(1, -1), from, to));
 };
 
+/** Puts a metric or a label in place of the whole name around the cursor. */
+const renaming = (text) => (view, _, from, to) => {
+  view.dispatch({ changes: { from: to, to: to + /^[\w:]*/.exec(view.state.sliceDoc(to))[0].length } });
+  view.dispatch(insertCompletionText(view.state, text, from, to));
+};
+
 /** A CodeMirror completion source. Suggestions are a help only, so a failure just gives none. */
 export const completeWithin = (range) => (context) => complete(context, range).catch(() => null);
 
 async function complete(context, range) {
   const before = context.state.sliceDoc(0, context.pos);
   const word = NAME.exec(before)[0];
+  const inWord = (text) => (word ? renaming(text) : text);
   let whole = true;
   const offer = (options, typed = word, validFor = /^[\w:]*$/) =>
     ({ from: context.pos - typed.length, options, ...(whole && { validFor }) });
@@ -70,7 +77,7 @@ async function complete(context, range) {
   };
   const labelsOf = async (metric) => (await names("labels", range(), metric))
     .filter((label) => label !== "__name__")
-    .map((label) => ({ label, type: "property", apply: plain(label) ? label : JSON.stringify(label) }));
+    .map((label) => ({ label, type: "property", apply: inWord(plain(label) ? label : JSON.stringify(label)) }));
 
   const [, metric, matchers, openString] = OPEN_SELECTOR.exec(before) ?? [];
   if (openString) {
@@ -88,7 +95,7 @@ async function complete(context, range) {
   }
   const metrics = await candidates("__name__", word);
   return offer([
-    ...metrics.map((label) => ({ label, type: "variable", apply: selectorOf(label), boost: 1 })),
+    ...metrics.map((label) => ({ label, type: "variable", apply: inWord(selectorOf(label)), boost: 1 })),
     ...FUNCTIONS.map((label) => ({ label, type: "function" })),
     ...KEYWORDS.map((label) => ({ label, type: "keyword" })),
   ]);

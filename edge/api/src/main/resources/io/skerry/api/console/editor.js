@@ -12,6 +12,7 @@ const THEME = EditorView.theme({
   "&.cm-focused": { outline: "2px solid var(--accent)" },
   ".cm-content": { caretColor: "var(--text)" },
   ".cm-scroller": { fontFamily: "ui-monospace, monospace" },
+  ".cm-tooltip-autocomplete-disabled": { opacity: 0.4, pointerEvents: "none" },
   ".cm-tooltip": { background: "var(--card)", border: "1px solid var(--line)" },
 });
 

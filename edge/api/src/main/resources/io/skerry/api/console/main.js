@@ -68,7 +68,8 @@ async function refresh() {
       byId("token-form").hidden = false;
       report(`The cluster's state needs an admin token, and queries a read token: ${error.message}`);
     } else {
-      report(problems.length ? shown() : `${shown()} ${error.message}`);
+      // A blocking problem is on show, and says better why the lists are missing.
+      report(problems.some((problem) => problem.blocking) ? shown() : `${shown()} ${error.message}`);
     }
   }
   clearTimeout(late);

@@ -29,7 +29,7 @@ export function showSummary({ nodes, regions, topics, moves }) {
   const tiles = [
     share("Nodes running", nodes.filter((node) => node.state !== "drained and stopped"), (node) => node.state !== "down"),
     share("Regions served", regions, (region) => ["active", "moving", "splitting"].includes(region.state)),
-    share("Topics in sync", topics, inSync),
+    share("Topics in sync", topics.filter((topic) => !topic.starting), inSync),
     ["Writes", `${bytes(writes)}/s`],
     ["Busiest node to mean", writes ? `${((busiest * serving.length) / writes).toFixed(2)}×` : "idle"],
     ["Fullest buffer", `${Math.round(100 * fullest)}%`, fullest > 0.9],
@@ -81,11 +81,11 @@ export function showMoves(moves) {
 }
 
 export function showTopics(topics) {
-  const replicas = (topic) => element("span", {}, ...topic.replicas.map((id) => topic.in_sync.includes(id)
+  const replicas = (topic) => element("span", {}, ...topic.replicas.map((id) => topic.starting || topic.in_sync.includes(id)
     ? `${id} ` : element("s", { className: "bad", title: "not in sync" }, `${id} `)));
   fillTable("topics", [
     ["Topic", (topic) => String(topic.id), "number"],
-    ["Leader", (topic) => topic.leader || element("span", { className: "bad" }, "none")],
+    ["Leader", (topic) => topic.leader || (topic.starting ? "starting" : element("span", { className: "bad" }, "none"))],
     ["Replicas", replicas],
     ["Retained", (topic) => bytes(topic.retained_bytes), "number"],
     ["Wait", wait, "number"],
@@ -100,7 +100,7 @@ export function showOthers(nodes) {
     ["Role", (node) => node.role],
     ["State", (node) => state(node.state, node.reason)],
     ["Zone", (node) => node.zone],
-    ["Address", (node) => node.address],
+    ["Address", (node) => node.address, "address"],
     ["Topics led", (node) => (node.role === "log" ? `${node.leads} of ${node.leads + node.follows}` : ""), "number"],
     ["Wait", wait, "number"],
     ["", drainButton],

@@ -351,6 +351,7 @@ public final class Problems {
             topics,
             topic ->
                 !topic.blocked()
+                    && !topic.starting()
                     && !outOfRoom(topic)
                     && !topic.leader().isEmpty()
                     && topic.inSync().size() < ClusterSpec.REPLICAS,

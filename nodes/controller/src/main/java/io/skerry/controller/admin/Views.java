@@ -312,7 +312,8 @@ public final class Views {
     int thin = 0;
     for (int topic : topics.ids().toArray()) {
       leaderless += topics.leader(topic) == null ? scale : 0;
-      thin += topics.inSync(topic).size() < ClusterSpec.REPLICAS ? scale : 0;
+      thin +=
+          !topics.starting(topic) && topics.inSync(topic).size() < ClusterSpec.REPLICAS ? scale : 0;
     }
     gauge(
         "skerry_controller_regions_without_leader",

@@ -147,6 +147,11 @@ public final class Topics {
         : voters(topic).stream().filter(down::contains).sorted().toList();
   }
 
+  /** Whether a split has added the topic, and it has no region yet. */
+  public boolean starting(int topic) {
+    return !inUse.test(topic);
+  }
+
   public boolean serves(int topic) {
     TopicStatus status = newest[topic];
     return status != null && status.serving();
@@ -236,7 +241,8 @@ public final class Topics {
         status == null ? List.of() : status.pinnedBy(),
         String.join("; ", waiting.get(topic)),
         blocked(topic),
-        waitMicros);
+        waitMicros,
+        starting(topic));
   }
 
   private void add(Member node, TopicStatus status) {

@@ -88,7 +88,9 @@ final class SummaryCopies {
     bitsPerRegion = Math.clamp(words / 2 / firstBlocks, 1, BITS_PER_REGION_MAX);
     blocksMax = words / bitsPerRegion;
     bytesGauge =
-        context.metrics().gauge("skerry_gateway_summary_bytes", "Copies of regions' summaries");
+        context
+            .metrics()
+            .gauge("skerry_gateway_region_labels_bytes", "Copies of regions' summaries");
   }
 
   /** Those of the regions that a read of that round has to ask. */

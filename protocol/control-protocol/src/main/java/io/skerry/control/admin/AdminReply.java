@@ -143,6 +143,7 @@ public sealed interface AdminReply {
    * @param waiting why replicas cannot take part; empty if all do
    * @param blocked whether it is known to commit nothing
    * @param waitMicros how long writes to its regions wait
+   * @param starting whether a split has added it and it has no region yet, so that nothing needs it
    */
   record TopicView(
       int id,
@@ -153,7 +154,8 @@ public sealed interface AdminReply {
       List<Integer> pinnedBy,
       String waiting,
       boolean blocked,
-      long waitMicros) {}
+      long waitMicros,
+      boolean starting) {}
 
   /**
    * One change of a region's leader.
