@@ -58,3 +58,18 @@ never showed an outage. Now only a table's figure stands still, and only for 10 
 The banner had two faults of its own, both in the controller. A first split takes a topic that has no leader yet, which
 counted as blocked: a topic now counts only once its first region has been led. And a log node that had started but
 not yet reported made the controller unsure for 2 s, which it showed as health: a blocked topic now stays so until it serves.
+
+## Six faults found in a browser
+
+Each has a test that failed without its fix.
+
+| Fault | Fix | Why that one |
+| --- | --- | --- |
+| A misspelt site gave a region, with its Move button | The page also asks whether the series is stored, for up to 3 s | `/admin/locate` reads nothing when it has every partition label, so that it answers while the region is down. That stays |
+| A first split's new topic was red for 2 s | A topic with no region is `starting`, and is left out of the problems and the count | A grace period would also delay real alarms |
+| A pick was ignored while a list of 12,000 values was fetched again | The old list is dimmed | The editor's library dims only a selected row, and we select none |
+| A pick inside a misspelt name left its tail | A metric or label replaces the whole name, if a part of it is before the cursor | [An earlier fix](bugs/console_completion_eats_neighbour.md) spared every tail. That is right only for functions, which are typed before a metric |
+| The Drain button covered the wait | Addresses wrap | |
+| A failed refresh gave no reason beside a warning | Only a blocking problem stands in for the reason | |
+
+`ConsoleQueryTest` failed by chance, since a new list lies outside the window until it has been measured, and the test clicked there. It now waits until the list is in view.
