@@ -6,7 +6,6 @@ import io.skerry.base.NameKeptApart;
 import io.skerry.ingest.PointWriter.Flaw;
 import io.skerry.rows.Schema;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Makes the schemas of one request's JSON lines. */
@@ -17,11 +16,9 @@ final class JsonSchemas {
 
   private final Map<Name, Schema> known = new HashMap<>();
   private final Effort effort;
-  private final boolean spellsBySeries;
 
-  JsonSchemas(Effort effort, boolean spellsBySeries) {
+  JsonSchemas(Effort effort) {
     this.effort = effort;
-    this.spellsBySeries = spellsBySeries;
   }
 
   /** If the line states a spelling, the region decides whether the name has that added. */
@@ -51,19 +48,16 @@ final class JsonSchemas {
         : !NameKeptApart.spellingOf(metric).isEmpty() && metric.equals(sent + spelling);
   }
 
-  private Schema literal(String metric) {
-    return spellsBySeries && !NameKeptApart.spellingOf(metric).isEmpty()
-        ? Schema.ofKeptApart(metric)
-        : Schema.of(metric);
+  private static Schema literal(String metric) {
+    return NameKeptApart.spellingOf(metric).isEmpty()
+        ? Schema.of(metric)
+        : Schema.ofKeptApart(metric);
   }
 
   private Schema spelled(String metric, String stated) throws Flaw {
     String sent = NameKeptApart.asSent(metric);
     String spelling = metric.equals(sent) ? stated : NameKeptApart.spellingOf(metric);
     checkLength(NameKeptApart.of(sent, spelling));
-    if (!spellsBySeries) {
-      return Schema.ofLineAtLevel4(spelling, List.of(sent.substring(spelling.length() + 1)));
-    }
     return metric.equals(sent)
         ? Schema.ofSpelling(sent, spelling)
         : Schema.ofRenamed(sent, spelling);

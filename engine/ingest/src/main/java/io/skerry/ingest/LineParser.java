@@ -37,7 +37,7 @@ final class LineParser {
   private final int[] tagOffsets = new int[Limits.LABELS + Limits.REQUEST_LABELS];
   private final int[] tagLengths = new int[Limits.LABELS + Limits.REQUEST_LABELS];
   private byte[] text = Slice.EMPTY.array();
-  private boolean spellsBySeries;
+
   private long unitNanos;
   private long defaultNanos;
 
@@ -57,7 +57,7 @@ final class LineParser {
     this.output = output;
   }
 
-  Parsed parse(Precision precision, LineClock clock, boolean bySeries) {
+  Parsed parse(Precision precision, LineClock clock) {
     text = input.array();
     unitNanos = precision.nanos();
     fields.presumesUnit = precision == Precision.PRESUMED_NANOSECONDS;
@@ -66,10 +66,7 @@ final class LineParser {
     countedLine = 1;
     countedTo = 0;
     input.checkIsText();
-    if (bySeries != spellsBySeries) {
-      spellsBySeries = bySeries;
-      tokens.clear();
-    }
+
     int place = KeyPlan.FIRST_REQUEST_LABEL;
     for (Input.Label label : input.labels()) {
       tagOffsets[place] = label.valueOffset();
@@ -403,10 +400,7 @@ final class LineParser {
       replaced.set(index, !kept.add(names.get(index)));
     }
     List<String> fieldNames = List.copyOf(kept.reversed());
-    Schema schema =
-        spellsBySeries
-            ? Schema.ofLine(measurement.name, fieldNames)
-            : Schema.ofLineAtLevel4(measurement.name, fieldNames);
+    Schema schema = Schema.ofLine(measurement.name, fieldNames);
     last.schema = schema;
     last.replaced = kept.size() < count ? replaced : null;
     tokens.charge(schema.bytes().length() + count);

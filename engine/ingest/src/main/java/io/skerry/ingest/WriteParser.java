@@ -1,6 +1,5 @@
 package io.skerry.ingest;
 
-import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Partitioner;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ public final class WriteParser {
   private final LineParser lines;
   private final RemoteWriteParser remoteWrite;
   private @Nullable KnownLabels knownLabels;
-  private boolean spellsBySeries = true;
+
   private int repeatingRowsBytes = Limits.ROWS_BYTES;
 
   public WriteParser(Partitioner partitioner) {
@@ -61,11 +60,6 @@ public final class WriteParser {
     output.effort().setWatch(watch);
   }
 
-  /** Names series as a cluster at this format level does. It starts at the newest. */
-  public void setFormatLevel(int level) {
-    spellsBySeries = level >= Spelling.LEVEL;
-  }
-
   /** See {@link Limits#repeatingRowsBytes}. */
   public void setRepeatingRowsBytes(int bytes) {
     repeatingRowsBytes = bytes;
@@ -75,7 +69,7 @@ public final class WriteParser {
   public Parsed lineProtocol(
       Slice body, boolean gzip, Precision precision, RequestLabels labels, LineClock clock) {
     load(body, gzip, labels);
-    return lines.parse(precision, clock, spellsBySeries);
+    return lines.parse(precision, clock);
   }
 
   /** The same, with a clock that stands still. */
@@ -114,7 +108,7 @@ public final class WriteParser {
     try {
       new JsonLinesParser(
               new PointWriter(output, labels),
-              new JsonSchemas(output.effort(), spellsBySeries),
+              new JsonSchemas(output.effort()),
               precision,
               replicaLabel,
               buckets)

@@ -192,9 +192,6 @@ class JsonLinesTest {
     assertThat(parse(line.formatted(name, "b"), RequestLabels.NONE).rows().schemas())
         .as("an export whose metric was given another name")
         .containsExactly(name.endsWith("::a") ? Schema.ofKeptApart(name) : Schema.of(name));
-    parser.setFormatLevel(4);
-    assertThat(parse(line.formatted(name, spelling), RequestLabels.NONE).rows().schemas())
-        .containsExactly(Schema.ofLineAtLevel4("a", List.of("b_c")));
   }
 
   @Test

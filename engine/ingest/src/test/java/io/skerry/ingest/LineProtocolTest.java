@@ -199,14 +199,8 @@ class LineProtocolTest {
   }
 
   @Test
-  void schemasSayWhereTheMeasurementEndsAsTheFormatLevelDoes() {
+  void schemasSayWhereTheMeasurementEnds() {
     String body = "grid_power max=1 1\ngrid power_max=2 1";
-    parser.setFormatLevel(4);
-    assertThat(parse(body).rows().schemas())
-        .containsExactly(
-            Schema.ofLineAtLevel4("grid_power", List.of("max")),
-            Schema.ofLineAtLevel4("grid", List.of("power_max")));
-    parser.setFormatLevel(5);
     assertThat(parse(body).rows().schemas())
         .containsExactly(
             Schema.ofLine("grid_power", List.of("max")),

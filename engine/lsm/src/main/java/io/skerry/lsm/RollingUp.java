@@ -147,11 +147,7 @@ public final class RollingUp {
     return new Making(
         range,
         sources,
-        new RollupFiles(
-            read(sources, minNanos, maxNanos),
-            range,
-            plan.pairInterval().toNanos(),
-            plan.formatLevel()));
+        new RollupFiles(read(sources, minNanos, maxNanos), range, plan.pairInterval().toNanos()));
   }
 
   /** They leave expired points to the planner, which minds their {@linkplain ExpiryOrder order}. */

@@ -23,8 +23,7 @@ public record RollupPlan(
     List<Span> times,
     long coarsestMillis,
     Duration pairInterval,
-    Months months,
-    int formatLevel) {
+    Months months) {
   /** What one rewrite takes, if this is the first time that is due. */
   RollupRange rangeFrom(long firstNanos) {
     Span window = months.windowOf(firstNanos);

@@ -26,6 +26,9 @@ public enum Feature {
   /** A backup leaves a token in its cluster, by which the next one recognises it. */
   BACKUP_TOKENS(4),
 
+  /** The settings list every replica label that the cluster has had. */
+  NOTED_REPLICA_LABELS(4),
+
   /** A purge waits for a backup's hold that asks it to. */
   FIRM_HOLDS(5),
 

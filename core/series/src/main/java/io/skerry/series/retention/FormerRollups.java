@@ -22,8 +22,6 @@ public record FormerRollups(List<Former> list) {
   /** A change that would need more is refused. */
   public static final int KEPT_MAX = Policy.RULES_MAX;
 
-  public static final int MASKED_LEVEL = 5;
-
   /** The cutoffs by which files were rolled up, until one change. */
   public record Former(List<Policy> policies, long clockMillis) {
     public RollupCutoffs cutoffs() {

@@ -18,8 +18,7 @@ import java.util.stream.Stream;
  *
  * @param masked more of them, which only the rules of {@link FormerRollups} have
  */
-public record Selector(
-    List<Condition> conditions, @Since(FormerRollups.MASKED_LEVEL) Optional<Masked> masked) {
+public record Selector(List<Condition> conditions, @Since(5) Optional<Masked> masked) {
   public static final Selector EVERYTHING = new Selector(List.of());
 
   /** Conditions with the audit's digests in place of their label values. */

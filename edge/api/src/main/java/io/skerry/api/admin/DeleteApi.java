@@ -48,8 +48,6 @@ record DeleteApi(
     Supplier<ClusterSettings> settings,
     ReadApi reads,
     BiConsumer<AdminRequest, HttpExchange> controller) {
-  /** A cluster that began at this format level knows every replica label that it has had. */
-  private static final int LABELS_NOTED_LEVEL = 4;
 
   /**
    * One delete.
@@ -141,7 +139,8 @@ record DeleteApi(
             text -> {
               throw QueryException.badRequest(text);
             });
-    if (isDoubtful(filters) && new LevelStore(context.store()).firstLevel() < LABELS_NOTED_LEVEL) {
+    if (isDoubtful(filters)
+        && !Feature.NOTED_REPLICA_LABELS.isInDataOf(new LevelStore(context.store()).firstLevel())) {
       for (ReadTask.Filter filter : filters) {
         Optional<String> objection =
             ReplicaLabelRules.objectionByCopies(filter, settings.get(), points);

@@ -40,7 +40,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.IntToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +76,7 @@ public final class WriteApi {
   private final int repeatingRowsBytes;
   private final Mailbox mailbox;
   private final KnownLabels knownLabels;
-  private final IntSupplier formatLevel;
+
   private final GatewayLink link;
   private final ClusterExpiry expiry;
   private final Outcomes outcomes;
@@ -100,7 +99,7 @@ public final class WriteApi {
     repeatingRowsBytes = Limits.repeatingRowsBytes(nominalBufferBytes);
     knownLabels = new KnownLabels(gateway.settings().memoryBytes() / 8);
     packers = ThreadLocal.withInitial(gateway::newPacker);
-    formatLevel = context.formats()::level;
+
     parsers =
         new Parsers(
             gateway.partitioner(),
@@ -228,9 +227,6 @@ public final class WriteApi {
   private void restore(HttpExchange exchange) {
     Decoder decoder =
         (parser, parameters, body) -> {
-          if (formatLevel.getAsInt() < BucketTexts.LEVEL) {
-            throw new HttpException(503, "rollups can be restored once the upgrade is finalized");
-          }
           parser.setExpiry(expiry.forRestore(replicaLabel));
           return parser.jsonLines(
               body,
@@ -347,7 +343,7 @@ public final class WriteApi {
       parser.setReplicaLabel(takenOff);
       parser.setKnownLabels(countsSeries(exchange.caller().name()) ? null : knownLabels);
       parser.setRepeatingRowsBytes(repeatingRowsBytes);
-      parser.setFormatLevel(formatLevel.getAsInt());
+
       Parsed parsed = decoder.decode(parser, parameters, body);
       rejectedLines.add(parsed.rejected());
       Answer answer = new Answer(exchange, parsed, afterGivenTimes(parsed), link);

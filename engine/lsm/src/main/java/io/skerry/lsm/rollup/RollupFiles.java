@@ -30,13 +30,10 @@ import java.util.stream.Stream;
 public final class RollupFiles {
   private static final int COLUMN_HEAP_BYTES = 768;
 
-  /** That of {@link io.skerry.series.RollupMark.Column#ENDS}. */
-  private static final int ENDS_LEVEL = 5;
-
   private final StoredSeries series;
   private final RollupRange range;
   private final long pairReachNanos;
-  private final boolean storesEnds;
+
   private final BitSet sources = new BitSet();
 
   /** By metric, and then by key. */
@@ -48,8 +45,8 @@ public final class RollupFiles {
   /** The series at hand: for most readers, and then for those of counters if they may differ. */
   private List<SeriesRollup> unfinished = List.of();
 
-  public RollupFiles(StoredSeries series, RollupRange range, long pairReachNanos, int formatLevel) {
-    storesEnds = formatLevel >= ENDS_LEVEL;
+  public RollupFiles(StoredSeries series, RollupRange range, long pairReachNanos) {
+
     this.series = series;
     this.range = range;
     this.pairReachNanos = pairReachNanos;
@@ -85,9 +82,9 @@ public final class RollupFiles {
     series.noteSources(
         range.minNanos(), Math.min(range.maxNanos(), series.throughBucket(lastNanos)), sources);
     unfinished =
-        Stream.of(storesEnds ? Selection.Use.INSTANTS : Selection.Use.SUMS, Selection.Use.COUNTERS)
+        Stream.of(Selection.Use.INSTANTS, Selection.Use.COUNTERS)
             .limit(series.dependsOnUse() ? 2 : 1)
-            .map(use -> new SeriesRollup(series, range, use, pairReachNanos, storesEnds))
+            .map(use -> new SeriesRollup(series, range, use, pairReachNanos))
             .toList();
   }
 

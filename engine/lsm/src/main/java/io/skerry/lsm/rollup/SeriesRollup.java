@@ -41,15 +41,8 @@ final class SeriesRollup {
   /** Those of them that are stale markers, and not rolled up. */
   private final LongStream.Builder markersNext = LongStream.builder();
 
-  private final boolean storesEnds;
+  SeriesRollup(StoredSeries series, RollupRange range, Selection.Use use, long pairReachNanos) {
 
-  SeriesRollup(
-      StoredSeries series,
-      RollupRange range,
-      Selection.Use use,
-      long pairReachNanos,
-      boolean storesEnds) {
-    this.storesEnds = storesEnds;
     this.series = series;
     this.range = range;
     dueNanos = range.dueNanos(series.key());
@@ -95,11 +88,10 @@ final class SeriesRollup {
     long resolution = resolutionAt(endNanos - 1);
     long[] hidden = LongStream.of(wouldShow).filter(nanos -> !shownNext.contains(nanos)).toArray();
     columns.addLater(resolution, RollupMark.Column.HIDES, endNanos, hidden);
-    if (storesEnds) {
-      long[] ends =
-          markersNext.build().filter(nanos -> Arrays.binarySearch(wouldShow, nanos) < 0).toArray();
-      columns.addLater(resolution, RollupMark.Column.ENDS, endNanos, ends);
-    }
+
+    long[] ends =
+        markersNext.build().filter(nanos -> Arrays.binarySearch(wouldShow, nanos) < 0).toArray();
+    columns.addLater(resolution, RollupMark.Column.ENDS, endNanos, ends);
   }
 
   private void addPart(Points points, List<Bucket> buckets) {

@@ -99,8 +99,7 @@ final class RollupSchedule {
                 .toList(),
             removals.coarsestMillis(),
             removals.pairInterval(),
-            Months.of(services.settings().lsm().day()),
-            services.context().formats().level()));
+            Months.of(services.settings().lsm().day())));
   }
 
   private void awaitWrites(Rules rules, Checkpointer region) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
-import io.skerry.base.format.Levels;
 import io.skerry.lsm.Compaction;
 import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.Erasures;
@@ -71,7 +70,7 @@ final class RolledUpRegion {
   private FileSet set = Manifest.empty(0).fileSet();
   private BatchBuilder batch = new BatchBuilder();
   private int names;
-  int formatLevel = Levels.OF_THIS_RELEASE.newest();
+
   private Cutoffs expiry = Cutoffs.NONE;
   private long coarsestMillis = Duration.ofHours(1).toMillis();
 
@@ -177,8 +176,7 @@ final class RolledUpRegion {
                 List.of(new FileInfo.Span(Long.MIN_VALUE, Long.MAX_VALUE)),
                 coarsestMillis,
                 ReplicaMarks.DEFAULT_INTERVAL,
-                Months.of(Duration.ofDays(1)),
-                formatLevel));
+                Months.of(Duration.ofDays(1))));
     while (!work.isDone()) {
       work.writeNext(name());
     }

@@ -241,8 +241,8 @@ final class WholeBucketsTest {
   }
 
   @Test
-  void aPairStillEndsIfItIsRolledUpBeforeTheFinalize() throws IOException {
-    region.formatLevel = 4;
+  void aPairStillEndsOnceItIsRolledUp() throws IOException {
+
     for (int scrape = 40; scrape > 0; scrape--) {
       region.write("kwh", "m", "a", APRIL - 2_000 - scrape * 15_000L, 1.0);
       region.write("kwh", "m", "b", APRIL + 3_000 - scrape * 15_000L, 1.0);
