@@ -276,9 +276,11 @@ final class ActiveController implements ControllerNode.Duty {
               boolean lowOnDisk,
               List<String> logsAside,
               boolean saturated,
-              boolean storeless) -> {
+              boolean storeless,
+              int loopPercent) -> {
         process.replicas = replicas;
         node.journalBytesPerSecond = bytesPerSecond;
+        node.loopPercent = loopPercent;
         if (lowOnDisk && !node.lowOnDisk) {
           node.lowOnDiskSince = around.ticks().now();
         }

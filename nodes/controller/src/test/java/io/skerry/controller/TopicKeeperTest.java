@@ -49,6 +49,7 @@ class TopicKeeperTest {
   private IntPredicate stalled = _ -> false;
   private long bytesPerSecond;
   private boolean saturated;
+  private int loopMillisPerSecond;
 
   TopicKeeperTest() {
     // The model log, which holds the controller's own state, is on l1 and outside these topics.
@@ -188,11 +189,34 @@ class TopicKeeperTest {
   }
 
   @Test
-  void spreadsLeadersWhileWritingIsHeavy() {
+  void leadersThatCopeStayGatheredHoweverHeavyTheWriting() {
+    cluster.run(30_000);
+    int before = steps;
+    bytesPerSecond = 60_000_000;
+    loopMillisPerSecond = 400;
+    cluster.run(60_000);
+    // As when a backlog is written.
+    saturated = true;
+    loopMillisPerSecond = 700;
+    cluster.run(10_000);
+    saturated = false;
+    loopMillisPerSecond = 400;
+    cluster.run(60_000);
+    assertThat(steps).isEqualTo(before);
+    assertThat(topicsByLeader()).containsExactly(6L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void spreadsLeadersOnceHeavyWritingKeepsALinkOrLoopShort(boolean link) {
     cluster.run(30_000);
     bytesPerSecond = 20_000_000;
+    saturated = link;
+    loopMillisPerSecond = link ? 0 : 600;
     cluster.run(30_000);
     assertThat(topicsByLeader()).containsExactly(2L, 2L, 2L);
+    saturated = false;
+    loopMillisPerSecond = 0;
     bytesPerSecond = 12_000_000;
     cluster.run(60_000);
     assertThat(topicsByLeader()).hasSize(3);
@@ -443,6 +467,13 @@ class TopicKeeperTest {
       link = new LogLink(context, this);
       link.setReady(true);
       context.loop().every(Duration.ofSeconds(1), () -> journalledBytes += bytesPerSecond);
+      context.loop().every(Duration.ofMillis(100), this::work);
+    }
+
+    private void work() {
+      if (loopMillisPerSecond > 0) {
+        cluster.world.host(id).work(Duration.ofMillis(loopMillisPerSecond / 10));
+      }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.skerry.gateway;
 
 import io.skerry.base.Invariant;
+import io.skerry.gateway.Saturation.Unwanted;
 import io.skerry.rows.RoutedRows;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,6 +61,7 @@ final class Admission {
   private long admittedBytes;
   private Saturation saturation = Saturation.NONE;
   private int rowsInTick;
+  private long queuedRows;
 
   /** What the write last judged has for each region that has a limit. */
   private final Map<Integer, RegionLimit.Share> shares = new LinkedHashMap<>();
@@ -111,6 +113,7 @@ final class Admission {
     List<Write> admitted = new ArrayList<>();
     List<Write> late = new ArrayList<>();
     rowsInTick = 0;
+    queuedRows = 0;
     List<Predicate<Write>> turns =
         List.of(
             write -> write.backFill && !yields(write, nowNanos),
@@ -135,7 +138,7 @@ final class Admission {
     }
     admitted.sort(BY_ARRIVAL);
     List<Write> shed = shed();
-    saturation = judgeSaturation(nowNanos);
+    saturation = new Saturation(judgeUnwanted(nowNanos), queuedRows);
     late.forEach(
         write -> refuse.accept(write, open ? cause(write) : "the gateway has no controller yet"));
     shed.forEach(write -> refuse.accept(write, "too many writes are waiting: " + cause(write)));
@@ -174,16 +177,16 @@ final class Admission {
   }
 
   /** Parsing pauses only if enough writes wait to fill what is freed. */
-  private Saturation judgeSaturation(long nowNanos) {
+  private Unwanted judgeUnwanted(long nowNanos) {
     if (waitingBytes < settings.memoryBytes() / 32) {
-      return Saturation.NONE;
+      return Unwanted.NONE;
     } else if (!hasRoom(admittedBytes, settings.memoryBytes() / 2, false)
         && waitingBytes >= settings.memoryBytes() / 8) {
-      return Saturation.ALL;
+      return Unwanted.ALL;
     }
     return largeBackFill.isFull(nowNanos) && waiting.stream().anyMatch(write -> write.backFill)
-        ? Saturation.BACK_FILL
-        : Saturation.NONE;
+        ? Unwanted.BACK_FILL
+        : Unwanted.NONE;
   }
 
   /** The node in whose window and share a write counts. */
@@ -215,9 +218,12 @@ final class Admission {
     boolean small = isSmall(write);
     write.yields = yields(write, nowNanos);
     if (!hasRoom(admittedBytes, settings.memoryBytes() / (write.yields ? 3 : 2), small)
-        || (!small && rowsInTick >= FULL_TICK_ROWS)
         || (write.yields && !isInWindow(write, nowNanos))) {
       write.blocker = Write.NO_REGION;
+      return false;
+    } else if (!small && rowsInTick >= FULL_TICK_ROWS) {
+      // Neither back-fill nor the writes of a stuck region may keep live ones from being parsed.
+      queuedRows += write.backFill || write.blocker != Write.NO_REGION ? 0 : write.rows.count();
       return false;
     }
     if (write.blocker != Write.NO_REGION

@@ -14,7 +14,9 @@ import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -131,6 +133,33 @@ class GatewayNodeTest {
     assertThat(roomy.regions.getFirst().timestamps.stream().distinct())
         .containsExactly(1L, 2L, small.number, 3L, 4L);
     assertThat(all.getLast().took.minus(all.getFirst().took)).isLessThan(ofMillis(2));
+  }
+
+  @Test
+  void tellsItsParsersOfRowsThatWaitOnlyForTheirTick() {
+    Room.Limit closed = Room.Limit.closing(1, Room.Closure.LOG);
+    Rig roomy = new Rig(1, GatewaySettings.defaults(), node -> node.setRoom(1 << 30, closed));
+    int rows = Admission.FULL_TICK_ROWS / 2;
+    Sent stuck = roomy.writeMany(1, rows);
+    roomy.world.runFor(ofMillis(50));
+    assertThat(roomy.gateway.saturation().queuedRows()).isZero();
+
+    roomy.host.pause();
+    List<Sent> live = Stream.generate(() -> roomy.writeMany(0, rows)).limit(5).toList();
+    roomy.backFill(0, rows);
+    roomy.host.resume();
+    Set<Long> seen = new LinkedHashSet<>();
+    roomy.world.await(
+        "the answers",
+        ofSeconds(1),
+        () -> {
+          seen.add(roomy.gateway.saturation().queuedRows() / rows);
+          return live.stream().allMatch(sent -> sent.result instanceof Stored);
+        });
+    // The first write leaves by itself, and the next two fill a tick.
+    assertThat(seen).as("neither the stuck write nor back-fill counts").containsExactly(0L, 2L);
+    assertThat(roomy.gateway.saturation().queuedRows()).isZero();
+    assertThat(stuck.result).isNull();
   }
 
   @Test
@@ -345,7 +374,7 @@ class GatewayNodeTest {
         .limit(20)
         .forEach(_ -> {});
     rig.world.runFor(ofMillis(200));
-    assertThat(rig.gateway.saturation()).isEqualTo(Saturation.ALL);
+    assertThat(rig.gateway.saturation().unwanted()).isEqualTo(Saturation.Unwanted.ALL);
 
     rig.hosts.forEach(SimHost::resume);
     rig.world.runFor(ofSeconds(3));

@@ -27,6 +27,8 @@ public final class LogLink extends ControlLink {
   private boolean sendScheduled;
   private long windowNanos;
   private long windowBytes;
+  private long windowRanNanos;
+  private int loopPercent;
   private long bytesPerSecond;
 
   /**
@@ -131,6 +133,9 @@ public final class LogLink extends ControlLink {
       long bytes = listener.journalledBytes();
       bytesPerSecond = (bytes - windowBytes) * 1000 / millis;
       windowBytes = bytes;
+      long ranNanos = context.loop().busyNanos() - context.loop().coreWaitNanos();
+      loopPercent = Math.clamp((ranNanos - windowRanNanos) / 10_000 / millis, 0, 100);
+      windowRanNanos = ranNanos;
       windowNanos = context.loop().nowNanos();
     }
     return new NodeStatus.Topics(
@@ -139,7 +144,8 @@ public final class LogLink extends ControlLink {
         listener.lowOnDisk(),
         listener.logsAside(),
         listener.saturated(),
-        listener.storeless());
+        listener.storeless(),
+        loopPercent);
   }
 
   @Override

@@ -1,18 +1,24 @@
 package io.skerry.api.write;
 
 import io.skerry.gateway.Saturation;
+import io.skerry.gateway.Saturation.Unwanted;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * Counts the bytes of parsed writes that the gateway's loop has yet to take. Parsers stop well
- * before it is full, so that what they have in hand still fits, no parsing is wasted, and the loop
- * gets the cores. Thread-safe.
+ * Keeps the parsers only a little ahead of the gateway's loop. A write that is parsed long before
+ * its turn takes a core from the loop, misses the numbers that keys get meanwhile, and may be
+ * refused after all, and then parsed again. So a backlog stays unparsed.
+ *
+ * <p>It counts the writes that the loop has yet to take. Parsers stop once those and the loop's own
+ * queue would fill two ticks, and well before it is full, so that what they have in hand still
+ * fits. If 200,000 rows were left over from the last tick, they parse 62,000 more. Thread-safe.
  */
 final class Handover {
   private final long maxBytes;
   private final List<Runnable> onRelief = new CopyOnWriteArrayList<>();
   private volatile long bytes;
+  private volatile long rows;
   private volatile Saturation saturation = Saturation.NONE;
 
   Handover(long maxBytes) {
@@ -20,11 +26,12 @@ final class Handover {
   }
 
   /** Says whether there was room. A write of any size fits unless the handover is full. */
-  synchronized boolean add(long moreBytes) {
+  synchronized boolean add(long moreBytes, int moreRows) {
     if (isFull()) {
       return false;
     }
     bytes = bytes + moreBytes;
+    rows = rows + moreRows;
     return true;
   }
 
@@ -36,6 +43,7 @@ final class Handover {
   synchronized void clear() {
     boolean wasLong = isLong();
     bytes = 0;
+    rows = 0;
     if (wasLong) {
       onRelief.forEach(Runnable::run);
     }
@@ -43,7 +51,7 @@ final class Handover {
 
   /** While the gateway can send no more of what it has taken, the handover counts as long. */
   synchronized void setSaturation(Saturation next) {
-    if (next != saturation) {
+    if (!next.equals(saturation)) {
       saturation = next;
       onRelief.forEach(Runnable::run);
     }
@@ -55,10 +63,13 @@ final class Handover {
 
   /** Whether parsing should wait. */
   boolean isLong() {
-    return saturation == Saturation.ALL || bytes >= maxBytes / 4 * 3;
+    Saturation loop = saturation;
+    return loop.unwanted() == Unwanted.ALL
+        || loop.queuedRows() + rows >= Saturation.ENOUGH_ROWS
+        || bytes >= maxBytes / 4 * 3;
   }
 
   boolean takesBackFill() {
-    return saturation == Saturation.NONE && bytes < maxBytes / 8;
+    return saturation.equals(Saturation.NONE) && bytes < maxBytes / 8;
   }
 }

@@ -48,7 +48,7 @@ final class Mailbox {
 
   /** Returns how many letters are ahead of this one, or -1 if there is no room. */
   private synchronized int add(Letter letter) {
-    if (!handover.add(letter.rows.heapBytes())) {
+    if (!handover.add(letter.rows.heapBytes(), letter.rows.rows().count())) {
       return -1;
     }
     letters.add(letter);
@@ -74,7 +74,7 @@ final class Mailbox {
 
   /** No letters may come while parsers wait, so the end of saturation is polled for. */
   private void watchSaturation() {
-    watching = gateway.saturation() != Saturation.NONE;
+    watching = !gateway.saturation().equals(Saturation.NONE);
     handover.setSaturation(gateway.saturation());
     if (watching) {
       loop.after(SATURATION_POLL, this::watchSaturation);

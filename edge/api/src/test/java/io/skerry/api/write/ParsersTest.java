@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.gateway.Saturation;
+import io.skerry.gateway.Saturation.Unwanted;
 import io.skerry.ingest.Precision;
 import io.skerry.ingest.RequestLabels;
 import io.skerry.ingest.WriteParser;
@@ -118,7 +119,7 @@ class ParsersTest {
 
   @Test
   void whileTheLoopIsBehindOnlySmallRequestsAreParsed() throws Exception {
-    handover.add(800);
+    handover.add(800, 1);
     // One that arrives in the future cannot run out of time on a slow machine.
     var waiting = submit(ORDINARY_BYTES, Duration.ofHours(-1));
     assertThat(submit(10, Duration.ofHours(-1))).isCompletedWithValue("long");
@@ -127,14 +128,29 @@ class ParsersTest {
   }
 
   @Test
+  void aBacklogStaysUnparsedWhileTheLoopHasRowsForTwoTicks() throws Exception {
+    int half = (int) Saturation.ENOUGH_ROWS / 2;
+    handover.add(1, half);
+    assertThat(submit(ORDINARY_BYTES, Duration.ofHours(-1)).get()).isEqualTo("short");
+
+    handover.setSaturation(new Saturation(Unwanted.NONE, half));
+    var waiting = submit(ORDINARY_BYTES, Duration.ofHours(-1));
+    assertThat(submit(10, Duration.ofHours(-1))).isCompletedWithValue("long");
+    assertThat(waiting).isNotDone();
+
+    handover.clear();
+    assertThat(waiting.get()).isEqualTo("short");
+  }
+
+  @Test
   void aSmallRequestOfAnUnprovedKindDoesNotWaitForTheLoop() {
-    handover.add(800);
+    handover.add(800, 1);
     assertThat(submit(50_000, Duration.ofHours(-1))).isCompletedWithValue("long");
   }
 
   @Test
   void parsingResumesWhenTheGatewayIsNoLongerSaturated() throws Exception {
-    handover.setSaturation(Saturation.ALL);
+    handover.setSaturation(new Saturation(Unwanted.ALL, 0));
     var waiting = submit(ORDINARY_BYTES, Duration.ofHours(-1));
     handover.clear();
     assertThat(handover.isLong()).isTrue();
@@ -144,7 +160,7 @@ class ParsersTest {
 
   @Test
   void liveWritesPassBackFillThatHasFilledItsQueueAndEveryThread() throws Exception {
-    handover.setSaturation(Saturation.BACK_FILL);
+    handover.setSaturation(new Saturation(Unwanted.BACK_FILL, 0));
     var backFill =
         Stream.generate(() -> submit(20_000, Duration.ofHours(-1), true)).limit(100).toList();
     assertThat(backFill.getLast().get()).isEqualTo("refused");
@@ -206,7 +222,7 @@ class ParsersTest {
 
   @Test
   void aRequestThatOutwaitsTheLoopIsRefusedUnparsed() throws Exception {
-    handover.add(1000);
+    handover.add(1000, 1);
     assertThat(submit(ORDINARY_BYTES, Duration.ofMillis(1900)).get()).isEqualTo("refused");
     assertThat(submit(10, Duration.ofMillis(1900)).get()).isEqualTo("refused");
   }

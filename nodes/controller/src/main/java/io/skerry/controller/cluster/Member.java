@@ -99,6 +99,9 @@ public final class Member {
   /** What a log node last reported. */
   public long journalBytesPerSecond;
 
+  /** The share of the time for which a log node's loop runs. */
+  public int loopPercent;
+
   public boolean lowOnDisk;
   public long lowOnDiskSince;
 

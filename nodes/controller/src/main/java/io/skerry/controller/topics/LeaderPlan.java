@@ -4,6 +4,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Topics;
+import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,16 +22,21 @@ import org.jspecify.annotations.Nullable;
  * write most topics, and at every tick it pays for a message to each node that leads one of them.
  * Replicas stay spread, and the loss of a node that leads nothing stops no write.
  *
- * <p>But a leader sends each byte to both followers, so under heavy writing its network matters
- * more than messages do, and then every log node leads. See journal/ten-times.md.
+ * <p>But a leader sends each byte to both followers. So once heavy writing has kept a log node's
+ * link or loop short for 20 s, every log node leads, until the writing has halved. A rate alone
+ * does not decide: a cluster that catches up after a stall writes fast, and would then pay for
+ * hand-overs and three times the messages. See journal/ten-times.md and journal/collapse.md.
  *
  * <p>Either way it prefers the zone in which most of a topic's regions are led, if there is one.
  */
 final class LeaderPlan {
-  /**
-   * Leaders are spread when log nodes journal more than this on average, and gathered below half.
-   */
-  private static final long MAX_BYTES_PER_SECOND = 16 << 20;
+  /** Writing is heavy when log nodes journal more than this on average. */
+  private static final long HEAVY_BYTES_PER_SECOND = 16 << 20;
+
+  /** A loop is short when it runs for more than this share of the time. */
+  private static final int SHORT_LOOP_PERCENT = 50;
+
+  private static final int SHORT_TICKS_UNTIL_SPREAD = 20 * Ticks.PER_SECOND;
 
   /** A leader goes to a zone that has this share of its regions, and stays down to the second. */
   private static final double SHARE_TO_GO = 0.7;
@@ -38,10 +44,18 @@ final class LeaderPlan {
   private static final double SHARE_TO_STAY = 0.6;
 
   private final Roster roster;
-  private boolean spread;
+  private final Ticks ticks;
 
-  LeaderPlan(Roster roster) {
+  /** When gathered leaders were last found to have room. */
+  private long copedAt;
+
+  /** The rate at which leaders were spread, or 0 while they are gathered. */
+  private double spreadAtBytesPerSecond;
+
+  LeaderPlan(Roster roster, Ticks ticks) {
     this.roster = roster;
+    this.ticks = ticks;
+    copedAt = ticks.now();
   }
 
   /**
@@ -49,19 +63,34 @@ final class LeaderPlan {
    * the plan ignores who leads now, so it is the same at every review.
    */
   @Nullable Member[] review(Topics topics, List<Member> fit) {
-    double mean = fit.stream().mapToLong(node -> node.journalBytesPerSecond).average().orElse(0);
-    spread = mean * (spread ? 2 : 1) > MAX_BYTES_PER_SECOND;
+    judgeLoad(fit);
     List<List<Member>> preferred = new ArrayList<>();
     for (int topic = 0; topic < topics.count(); topic++) {
       List<Member> voters = fitVoters(topics, topic, fit);
       List<Member> near = nearItsRegions(topic, topics.leader(topic), voters);
       preferred.add(near.isEmpty() ? voters : near);
     }
-    return spread ? even(topics, fit, preferred) : gathered(fit, preferred);
+    return spreads() ? even(topics, fit, preferred) : gathered(fit, preferred);
   }
 
   boolean spreads() {
-    return spread;
+    return spreadAtBytesPerSecond > 0;
+  }
+
+  private void judgeLoad(List<Member> fit) {
+    double mean = fit.stream().mapToLong(node -> node.journalBytesPerSecond).average().orElse(0);
+    if (2 * mean < spreadAtBytesPerSecond) {
+      spreadAtBytesPerSecond = 0;
+    }
+    if (spreads() || mean <= HEAVY_BYTES_PER_SECOND || fit.stream().noneMatch(this::isShort)) {
+      copedAt = ticks.now();
+    } else if (ticks.since(copedAt) >= SHORT_TICKS_UNTIL_SPREAD) {
+      spreadAtBytesPerSecond = mean;
+    }
+  }
+
+  private boolean isShort(Member node) {
+    return node.saturation.holds(ticks.now()) || node.loopPercent > SHORT_LOOP_PERCENT;
   }
 
   private List<Member> nearItsRegions(int topic, @Nullable Member leader, List<Member> voters) {

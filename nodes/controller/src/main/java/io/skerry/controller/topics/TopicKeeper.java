@@ -68,7 +68,7 @@ public final class TopicKeeper {
   public TopicKeeper(Surroundings around, Roster roster) {
     this.around = around;
     this.roster = roster;
-    leaderPlan = new LeaderPlan(roster);
+    leaderPlan = new LeaderPlan(roster, around.ticks());
     silent = new SilentLearners(around);
     activatedAt = around.ticks().now();
   }

@@ -43,6 +43,7 @@ public sealed interface NodeStatus {
    * @param logsAside the names of the logs of other histories that its disk keeps
    * @param saturated whether entries are queueing on any of its links
    * @param storeless whether it has for seconds tried in vain to use the object store
+   * @param loopPercent the share of the time for which its loop has lately run; 0 from 0.8.0
    */
   @Tag(3)
   record Topics(
@@ -51,7 +52,8 @@ public sealed interface NodeStatus {
       boolean lowOnDisk,
       List<String> logsAside,
       boolean saturated,
-      boolean storeless)
+      boolean storeless,
+      int loopPercent)
       implements NodeStatus {}
 
   /** Whether a gateway still lacks its {@link GatewayIdentity}. */
