@@ -59,8 +59,8 @@ class LargeEntryTest {
         () -> {
           if (data.applied() == 1 && data.bytes() > before) {
             looks[0]++;
-            data.freeze();
-            var buffers = data.buffers().stream().map(Buffer::snapshot).toList();
+            data.applier().freeze();
+            var buffers = data.buffers().all().stream().map(Buffer::snapshot).toList();
             try (var view = files.view(List.of(), buffers, Long.MIN_VALUE, () -> {})) {
               assertThat(Content.parts(view, rig.sender)).isEqualTo(1);
             }
@@ -120,7 +120,7 @@ class LargeEntryTest {
   }
 
   private int textsOn(String id) {
-    SeriesTable table = dataOn(id).table();
+    SeriesTable table = dataOn(id).table().current();
     return table == null ? 0 : table.count();
   }
 }

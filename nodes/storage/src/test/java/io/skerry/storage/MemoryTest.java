@@ -234,7 +234,7 @@ class MemoryTest {
     rig.move(0, "s2");
     rig.runMillis(1_000);
 
-    assertThat(rig.node("s2").regions().get(0).data().frozen())
+    assertThat(rig.node("s2").regions().get(0).data().buffers().frozen())
         .hasSizeGreaterThan(1)
         .allMatch(piece -> piece.bytes() < BUDGET / 5);
     rig.world.store().failPuts(_ -> false);
@@ -285,13 +285,13 @@ class MemoryTest {
       rig.write(1 + i % 39, 1, 1_000);
     }
     var hot = rig.node("s1").regions().get(0).data();
-    long before = hot.bytes() - hot.spareBytes();
+    long before = hot.bytes() - hot.buffers().spareBytes();
     List<Boolean> admitted = new ArrayList<>();
     rig.keepWriting(200, () -> admitted.add(rig.sender.offer(0, 1_000)));
     rig.runMillis(20_000);
     rig.stopWriting();
     assertThat(admitted).startsWith(true, true, true).endsWith(false);
-    assertThat(hot.bytes() - hot.spareBytes()).isLessThan(before + BUDGET / 16);
+    assertThat(hot.bytes() - hot.buffers().spareBytes()).isLessThan(before + BUDGET / 16);
     rig.assertWhole(0);
   }
 

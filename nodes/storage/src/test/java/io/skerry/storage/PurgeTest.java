@@ -117,7 +117,7 @@ class PurgeTest {
   @ValueSource(booleans = {false, true})
   void noManifestKeepsTheKeysOfABufferThatFilledUp(boolean recovered) throws IOException {
     rig.write(0, 5, 100);
-    rig.host("s1").post(() -> rig.node("s1").regions().get(0).data().freeze());
+    rig.host("s1").post(() -> rig.node("s1").regions().get(0).data().applier().freeze());
     rig.host("s1").post(() -> rig.node("s1").regions().get(0).openLeader().flushThrough(0));
     rig.await("a flush in mid-numbering", () -> rig.manifest(0).table().isPresent());
     if (recovered) {

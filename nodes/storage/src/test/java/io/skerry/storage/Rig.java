@@ -254,7 +254,7 @@ final class Rig {
     assertThat(storedObjects(region)).containsAll(listedObjects(region));
     RegionData data = node(id).regions().get(region).data();
     var files = node(id).services().files();
-    var buffers = data.buffers().stream().map(Buffer::snapshot).toList();
+    var buffers = data.buffers().all().stream().map(Buffer::snapshot).toList();
     try (var flushed = files.view(data.manifest().files(), List.of(), Long.MIN_VALUE, () -> {});
         var buffered = files.view(List.of(), buffers, Long.MIN_VALUE, () -> {})) {
       assertThat(Content.values(buffered, "left", sender))

@@ -49,7 +49,7 @@ class TableTest {
     assertThat(loggedBytes(0, 110)).isLessThan(1_100);
     rig.flush(0);
     assertAllShow();
-    assertThat(rig.manifest(0).files()).allMatch(data("s3")::describes);
+    assertThat(rig.manifest(0).files()).allMatch(data("s3").table()::describes);
   }
 
   @Test
@@ -74,8 +74,8 @@ class TableTest {
             .count();
     assertThat(keeping * devices * 100).isBetween(1L, SETTINGS.writeBufferBytes() / 4);
     write(devices, devices + 10);
-    assertThat(data("s2").lacksTable()).isTrue();
-    rig.await("the table", () -> !data("s2").lacksTable());
+    assertThat(data("s2").table().isLacking()).isTrue();
+    rig.await("the table", () -> !data("s2").table().isLacking());
     rig.world.store().delayGets(_ -> false, Duration.ZERO);
     assertAllShow();
     rig.flush(0);
@@ -94,7 +94,7 @@ class TableTest {
     rig.lead("s2", 0);
     write(200, 210);
     write(80, 130);
-    assertThat(data("s2").lacksTable()).isTrue();
+    assertThat(data("s2").table().isLacking()).isTrue();
 
     assertAllShow();
     write(300, 301);
@@ -117,14 +117,14 @@ class TableTest {
     send(0, 80, 130);
     rig.runMillis(50);
     rig.askToFlush(0);
-    rig.await("the flush to wait for that entry", data("s1")::awaitsFreeze);
+    rig.await("the flush to wait for that entry", data("s1").applier()::awaitsFreeze);
 
     rig.world.store().delayGets(key -> key.endsWith(".table"), Duration.ofSeconds(5));
     rig.lead("s2", 0);
     rig.order("s1", new RegionOrder.Follow(0));
     rig.await("the successor's entry in its place", rig.sender::idle);
     write(80, 130);
-    assertThat(data("s2").lacksTable()).isTrue();
+    assertThat(data("s2").table().isLacking()).isTrue();
 
     rig.await("the follower", () -> data("s1").applied() == rig.log.state(0).nextSequence() - 1);
     assertAllShowOn("s1");
@@ -169,7 +169,7 @@ class TableTest {
     for (int second = 0; second < 15; second++) {
       writeForASecond(10);
     }
-    assertThat(data("s1").table().count()).isEqualTo(11);
+    assertThat(data("s1").table().current().count()).isEqualTo(11);
     rig.runMillis(20_000);
     assertThat(rig.metric("s1", "tables_restarted_total")).isEqualTo(2);
     assertThat(rig.memory("s1").tableBytes()).isZero();
@@ -271,7 +271,7 @@ class TableTest {
     rig.world.store().delayGets(key -> key.endsWith(".table"), Duration.ofSeconds(1));
     rig.lead("s2", 0);
     write(95, 105);
-    rig.await("the table", () -> !data("s2").lacksTable());
+    rig.await("the table", () -> !data("s2").table().isLacking());
     write(0, 150);
     Set<String> unflushed = Set.copyOf(written);
     List<Slice> entries = rig.log.entries(0);
@@ -381,7 +381,7 @@ class TableTest {
     rig.world.store().delayGets(key -> key.endsWith(".table"), Duration.ofSeconds(1));
     rig.lead("s2", 0);
     write(95, 105);
-    rig.await("the table", () -> !data("s2").lacksTable());
+    rig.await("the table", () -> !data("s2").table().isLacking());
     write(0, 150);
     assertThat(rig.log.entries(0)).hasSize(7);
     rig.lead("s3", 0);

@@ -114,6 +114,10 @@ public final class Buffer {
     return snapshot;
   }
 
+  BufferSnapshot rows(boolean ranked) {
+    return ranked ? snapshot() : snapshot().asOrdered();
+  }
+
   /** Counts a reader or flush that may outlast the region's use of this buffer. */
   public void pin() {
     readers++;

@@ -59,7 +59,7 @@ public final class RegionSummary {
     }
     for (FileInfo file : data.manifest().files()) {
       if (file.overlaps(sought.minNanos(), sought.maxNanos())
-          && !data.describes(file)
+          && !data.table().describes(file)
           && files.mayHold(file, data.volumes(), sought.labels())) {
         return true;
       }
@@ -74,7 +74,7 @@ public final class RegionSummary {
       labels = labelsOfTable();
       describedAfterNanos = Sought.ALL_DESCRIBED;
       for (FileInfo file : data.manifest().files()) {
-        if (!data.describes(file)) {
+        if (!data.table().describes(file)) {
           long lastNanos = Math.max(file.maxNanos(), Sought.ALL_DESCRIBED + 1);
           describedAfterNanos = Math.max(describedAfterNanos, lastNanos);
         }
@@ -110,7 +110,7 @@ public final class RegionSummary {
    * and its table lasts.
    */
   public Optional<SummaryUpdate> updateFor(Position copy, int bytesMax) {
-    SeriesTable table = data.table();
+    SeriesTable table = data.table().current();
     if (epoch == FORGOTTEN
         || (table != null && table.id() == SeriesTable.UNSTORED)
         || !labels.equals(labelsOfTable())) {
@@ -147,20 +147,21 @@ public final class RegionSummary {
   }
 
   private int bytesOf(int text) {
-    return Math.max(TEXT_BYTES_MIN, Objects.requireNonNull(data.table()).texts().length(text));
+    return Math.max(
+        TEXT_BYTES_MIN, Objects.requireNonNull(data.table().current()).texts().length(text));
   }
 
   private LabelSummary labelsOfTable() {
-    SeriesTable table = data.table();
+    SeriesTable table = data.table().current();
     return table == null ? NO_LABELS : table.labels();
   }
 
   private boolean lacksKeys() {
-    for (Buffer buffer : data.buffers()) {
-      if (!buffer.table().equals(data.table())) {
+    for (Buffer buffer : data.buffers().all()) {
+      if (!buffer.table().equals(data.table().current())) {
         return true;
       }
     }
-    return data.lacksTable();
+    return data.table().isLacking();
   }
 }

@@ -30,7 +30,7 @@ public final class Snapshots {
 
   /** The region as it is now. The snapshot is to be closed on the loop. */
   public SeriesSnapshot take(RegionData data) {
-    List<Buffer> buffers = data.buffers();
+    List<Buffer> buffers = data.buffers().all();
 
     SeriesSnapshot view =
         services
@@ -38,7 +38,7 @@ public final class Snapshots {
             .view(
                 data.manifest().files(),
                 data.volumes(),
-                data.rows(),
+                data.buffers().rows(),
                 services.removals().visible().earliestNanos(),
                 services.removals().pairInterval(),
                 new Erasures(

@@ -1,7 +1,9 @@
 package io.skerry.storage.files;
 
+import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
+import io.skerry.base.env.RetriedJob;
 import io.skerry.logclient.Baseline;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
@@ -9,6 +11,7 @@ import io.skerry.logclient.Origin;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Volume;
 import io.skerry.series.retention.Deletes.Delete;
+import io.skerry.storage.data.FrozenEntries;
 import io.skerry.storage.data.Marks;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.data.Stage;
@@ -53,6 +56,7 @@ public final class Checkpointer {
   private final TableStorer tables;
   private final PendingChanges changes;
   private final FileGauges gauges;
+  private final RetriedJob baselineLoad;
   private final Backoff backoff = new Backoff();
   private final RulePurge rulePurge = new RulePurge();
   private final Flusher.Turn turn = new Flusher.Turn();
@@ -85,6 +89,7 @@ public final class Checkpointer {
     tables = new TableStorer(data, services);
     changes = new PendingChanges(data, tables);
     gauges = new FileGauges(services.metrics());
+    baselineLoad = new RetriedJob(services.loop(), Loop.Pool.IO);
   }
 
   public int region() {
@@ -152,25 +157,19 @@ public final class Checkpointer {
 
   private void findRestoredFiles() {
     int topic = services.context().cluster().topicOf(region);
-    services
-        .loop()
-        .offload(
-            Loop.Pool.IO,
-            () -> Baseline.load(services.context().store(), topic),
-            baseline -> {
-              deletes().learn(new RestoredFiles(region, baseline));
-              publish();
-            },
-            _ -> {
-              services.metrics().storeFailures.increment();
-              if (!closed) {
-                services.loop().after(backoff.next(), this::findRestoredFiles);
-              }
-            });
+    baselineLoad.cancel();
+    baselineLoad.run(
+        () -> Baseline.load(services.context().store(), topic),
+        baseline -> {
+          deletes().learn(new RestoredFiles(region, baseline));
+          publish();
+        },
+        (_, _) -> services.metrics().storeFailures.increment());
   }
 
   public void close() {
     closed = true;
+    baselineLoad.cancel();
     gauges.set(0, 0);
     if (!publishing && !putInDoubt) {
       objects.deleteUnlisted();
@@ -236,11 +235,11 @@ public final class Checkpointer {
     return publishing;
   }
 
-  boolean isFlushed(RegionData.Frozen frozen) {
+  boolean isFlushed(FrozenEntries frozen) {
     return changes.isFlushed(frozen);
   }
 
-  void onFlushed(RegionData.Frozen frozen, FileInfo file) {
+  void onFlushed(FrozenEntries frozen, FileInfo file) {
     if (closed) {
       abandon(file.name());
     } else {
@@ -305,7 +304,7 @@ public final class Checkpointer {
 
   /** The manifest is a sealed one if it reaches the entry {@code sealedFrom}. */
   private void publishChanges(long sealedFrom) {
-    List<RegionData.Frozen> ready = changes.ready();
+    List<FrozenEntries> ready = changes.ready();
     if (!ready.isEmpty() && tables.needsSegment(ready.getLast())) {
       storeTable(ready.getLast());
       return;
@@ -322,7 +321,7 @@ public final class Checkpointer {
     }
   }
 
-  private void storeTable(RegionData.Frozen entries) {
+  private void storeTable(FrozenEntries entries) {
     publishing = true;
     List<String> keys =
         Stream.generate(() -> objects.reserve(ObjectKeys.Kind.TABLE))
@@ -345,6 +344,7 @@ public final class Checkpointer {
   }
 
   private void save(Manifest manifest, boolean withRewrite, boolean sealed) {
+    checkSuccessor(manifest);
     publishing = true;
     String key = objects.reserveManifest(manifest.sequence(), sealed);
     Origin origin = intake.origin(manifest.tombstones().appliedThrough());
@@ -372,6 +372,22 @@ public final class Checkpointer {
           workers.janitor().deleteLater(key);
           onFailure(List.of(key), failure);
         });
+  }
+
+  private void checkSuccessor(Manifest next) {
+    Manifest current = data.manifest();
+    Invariant.check(!publishing, "one checkpoint is on its way at a time");
+    Invariant.check(
+        current.sequence() <= next.sequence() && next.sequence() <= data.buffers().frozenThrough(),
+        "a manifest goes on from the last one, and holds only frozen entries");
+    Invariant.check(
+        current.fileSet().serialsEnd() <= next.fileSet().serialsEnd()
+            && current.tombstones().appliedThrough() <= next.tombstones().appliedThrough(),
+        "a manifest's serials and deletes never go back");
+    Invariant.check(
+        data.awaitsParent() || objects.mayList(next),
+        "a manifest lists only what the last one did or this epoch has stored, and nothing that is"
+            + " to be deleted");
   }
 
   /** A proof that fails may yet land, so its manifest is not given up. */

@@ -71,6 +71,14 @@ final class EpochObjects {
         .toList();
   }
 
+  /** Whether all that a manifest adds to the current one is this epoch's, and is not given up. */
+  boolean mayList(Manifest next) {
+    Set<String> listed = new HashSet<>(data.manifest().objects());
+    return next.objects().stream()
+        .allMatch(
+            key -> listed.contains(key) || (unlisted.contains(key) && !janitor.willDelete(key)));
+  }
+
   /** The object will never be listed. */
   void release(String key) {
     flagged.remove(key);
@@ -101,7 +109,7 @@ final class EpochObjects {
     missingCopies = copiesOfList().stream().filter(key -> !stored.contains(key)).toList();
     data.manifest().tableObjects().stream()
         .filter(key -> !stored.contains(key))
-        .forEach(data.unsoundTableObjects()::add);
+        .forEach(data.table().unsoundObjects()::add);
     Set<String> listed = objectsOf(data.checkpoint(), data.manifest());
     unlisted.stream().filter(ObjectKeys::isData).map(ObjectKeys::firstFlagOf).forEach(listed::add);
     return stored.stream()

@@ -5,7 +5,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.lsm.BufferSnapshot;
 import io.skerry.storage.data.Buffer;
-import io.skerry.storage.data.RegionData;
+import io.skerry.storage.data.FrozenEntries;
 import io.skerry.storage.services.Backoff;
 import io.skerry.storage.services.Services;
 import java.util.ArrayList;
@@ -131,7 +131,7 @@ public final class Flusher {
       if (next == null) {
         return;
       }
-      RegionData.Frozen frozen = Objects.requireNonNull(nextOf(next));
+      FrozenEntries frozen = Objects.requireNonNull(nextOf(next));
       long needed = Objects.requireNonNull(frozen.buffer()).flushBytes();
       if (heapBytes > 0 && heapBytes + needed > services.memory().flushHeapBytes()) {
         return;
@@ -173,9 +173,9 @@ public final class Flusher {
     return Math.max(turn.servedBytes, servedBytes);
   }
 
-  private static RegionData.@Nullable Frozen nextOf(Checkpointer region) {
+  private static @Nullable FrozenEntries nextOf(Checkpointer region) {
     if (!region.closed()) {
-      for (RegionData.Frozen frozen : region.data().frozen()) {
+      for (FrozenEntries frozen : region.data().buffers().frozen()) {
         if (!region.isFlushed(frozen) && !region.turn().running.contains(frozen.lastSequence())) {
           return frozen;
         }
@@ -184,7 +184,7 @@ public final class Flusher {
     return null;
   }
 
-  private void start(Checkpointer region, RegionData.Frozen frozen) {
+  private void start(Checkpointer region, FrozenEntries frozen) {
     Turn turn = region.turn();
     servedBytes = startOf(turn);
     turn.servedBytes = servedBytes + frozen.bytes();
@@ -197,7 +197,7 @@ public final class Flusher {
     write(region, frozen);
   }
 
-  private void write(Checkpointer region, RegionData.Frozen frozen) {
+  private void write(Checkpointer region, FrozenEntries frozen) {
     int lapsesBefore = services.removals().stamp();
     Turn turn = region.turn();
     Buffer buffer = Objects.requireNonNull(frozen.buffer());

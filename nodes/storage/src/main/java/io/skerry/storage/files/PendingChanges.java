@@ -5,6 +5,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.lsm.Volume;
+import io.skerry.storage.data.FrozenEntries;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.manifest.FileList;
 import io.skerry.storage.manifest.FileSet;
@@ -59,7 +60,7 @@ final class PendingChanges {
     return deletes;
   }
 
-  boolean isFlushed(RegionData.Frozen frozen) {
+  boolean isFlushed(FrozenEntries frozen) {
     return frozen.buffer() == null || flushed.containsKey(frozen.lastSequence());
   }
 
@@ -67,7 +68,7 @@ final class PendingChanges {
     numberingEndedAt = sequence;
   }
 
-  void onFlushed(RegionData.Frozen frozen, FileInfo file) {
+  void onFlushed(FrozenEntries frozen, FileInfo file) {
     flushed.put(frozen.lastSequence(), file);
   }
 
@@ -96,8 +97,8 @@ final class PendingChanges {
   }
 
   /** The frozen entries that the next manifest takes in. */
-  List<RegionData.Frozen> ready() {
-    return data.frozen().stream()
+  List<FrozenEntries> ready() {
+    return data.buffers().frozen().stream()
         .takeWhile(frozen -> isFlushed(frozen) && frozen.lastSequence() <= tables.limit())
         .toList();
   }
@@ -118,8 +119,8 @@ final class PendingChanges {
     List<Mark> marks = current.marks();
     Slice definitions = current.definitions();
     Slice spellings = current.spellings();
-    List<RegionData.Frozen> ready = ready();
-    for (RegionData.Frozen frozen : ready) {
+    List<FrozenEntries> ready = ready();
+    for (FrozenEntries frozen : ready) {
       sequence = frozen.lastSequence();
       marks = frozen.marks();
       definitions = frozen.definitions();

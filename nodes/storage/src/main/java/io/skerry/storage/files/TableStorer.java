@@ -2,6 +2,7 @@ package io.skerry.storage.files;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.SeriesTable;
+import io.skerry.storage.data.FrozenEntries;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.manifest.StoredTable;
 import io.skerry.storage.manifest.StoredTable.Segment;
@@ -41,7 +42,7 @@ final class TableStorer {
   }
 
   /** Whether {@link #storing} must run before a manifest can end with these entries. */
-  boolean needsSegment(RegionData.Frozen entries) {
+  boolean needsSegment(FrozenEntries entries) {
     if (entries.tableState().isEmpty()) {
       return false;
     }
@@ -55,7 +56,7 @@ final class TableStorer {
   }
 
   /** A job that stores a segment, and returns all of the table's. */
-  Callable<List<Segment>> storing(RegionData.Frozen entries, List<String> keys) {
+  Callable<List<Segment>> storing(FrozenEntries entries, List<String> keys) {
     int count = entries.tableState().orElseThrow().count();
     List<Segment> kept = new ArrayList<>(segmentsOf(entries));
     while (!kept.isEmpty()
@@ -70,21 +71,21 @@ final class TableStorer {
     };
   }
 
-  void onStored(RegionData.Frozen entries, List<Segment> segments) {
+  void onStored(FrozenEntries entries, List<Segment> segments) {
     stored = segments;
     storedFor = entries.lastSequence();
   }
 
   /** For a manifest that takes in some flushed entries, oldest first. */
-  Optional<StoredTable> after(List<RegionData.Frozen> flushed) {
+  Optional<StoredTable> after(List<FrozenEntries> flushed) {
     if (flushed.isEmpty()) {
       return data.manifest().table();
     }
     return flushed.getLast().tableState().map(state -> recordOf(state, flushed));
   }
 
-  private StoredTable recordOf(StoredTable.State state, List<RegionData.Frozen> flushed) {
-    RegionData.Frozen last = flushed.getLast();
+  private StoredTable recordOf(StoredTable.State state, List<FrozenEntries> flushed) {
+    FrozenEntries last = flushed.getLast();
     List<Segment> segments = segmentsOf(last);
     Slice tail = Objects.requireNonNull(last.table()).texts().pack(endOf(segments), state.count());
     long now = services.loop().wallMillis();
@@ -93,7 +94,7 @@ final class TableStorer {
     Optional<StoredTable> measured =
         committed(last).filter(table -> now - table.sinceMillis() < period || table.isHalfUnused());
     int busiest = measured.map(StoredTable::busiest).orElse(0);
-    for (RegionData.Frozen entries : flushed) {
+    for (FrozenEntries entries : flushed) {
       if (entries.buffer() != null) {
         busiest = Math.max(busiest, entries.buffer().snapshot().textCount());
       }
@@ -108,7 +109,7 @@ final class TableStorer {
         busiest);
   }
 
-  private List<Segment> segmentsOf(RegionData.Frozen entries) {
+  private List<Segment> segmentsOf(FrozenEntries entries) {
     return entries.lastSequence() == storedFor
         ? stored
         : committed(entries).stream()
@@ -119,11 +120,11 @@ final class TableStorer {
 
   private boolean hasAllCopies(Segment segment) {
     return segment.copies().size() >= StoredTable.COPIES
-        && Collections.disjoint(segment.copies(), data.unsoundTableObjects());
+        && Collections.disjoint(segment.copies(), data.table().unsoundObjects());
   }
 
   /** The manifest's record, if it is of the table that these entries have. */
-  private Optional<StoredTable> committed(RegionData.Frozen entries) {
+  private Optional<StoredTable> committed(FrozenEntries entries) {
     long id = entries.tableState().orElseThrow().id();
     return data.manifest().table().filter(table -> table.state().id() == id);
   }

@@ -49,10 +49,10 @@ final class Backlog {
 
   /** Applies the kept entries, if replay has reached them. */
   void applyTo(RegionData data) {
-    while (!newest.isEmpty() && newest.getFirst().sequence <= data.received() + 1) {
+    while (!newest.isEmpty() && newest.getFirst().sequence <= data.applier().received() + 1) {
       Entry entry = removeOldest();
-      if (entry.sequence > data.received() && memory.mayApply()) {
-        data.applyNext(entry.bytes);
+      if (entry.sequence > data.applier().received() && memory.mayApply()) {
+        data.applier().applyNext(entry.bytes);
       }
     }
   }

@@ -281,7 +281,7 @@ public final class Intake {
    * applied.
    */
   private boolean hasBase() {
-    return vouched == null && !data.awaitsParent() && !data.lacksTable();
+    return vouched == null && !data.awaitsParent() && !data.table().isLacking();
   }
 
   /** The log's receipts may not be reaching the gateway, so this node answers for a while. */
@@ -389,7 +389,7 @@ public final class Intake {
     // A flood would double the buffer meanwhile, and so the wait for any of its memory.
     return renumbering == null
         || !memory.mayFlushAtLeisure()
-        || data.liveBytes() > memory.chunkBytes() + memory.floodBytes() / 2;
+        || data.buffers().liveBytes() > memory.chunkBytes() + memory.floodBytes() / 2;
   }
 
   private void dropNumbers() {
@@ -456,13 +456,13 @@ public final class Intake {
   private void commit(long sequence, Slice entry, PartEntry part) {
     Invariant.check(sequence == committed + 1, "entries are applied in order");
     committed = sequence;
-    if (sequence == data.received() + 1 && memory.mayApply() && hasBase()) {
-      data.applyNext(entry, part);
+    if (sequence == data.applier().received() + 1 && memory.mayApply() && hasBase()) {
+      data.applier().applyNext(entry, part);
       if (part.defines()) {
         followTable();
       }
       data.wakeWaiters();
-    } else if (sequence > data.received()) {
+    } else if (sequence > data.applier().received()) {
       if (backlog == null) {
         backlog = new Backlog(memory);
       }
@@ -485,10 +485,32 @@ public final class Intake {
 
   private void followTable() {
     if (numbers.awaitTable() && hasEarlierMarks()) {
-      numbers.continueFrom(data.wholeTable(), data.statedTexts());
+      numbers.continueFrom(data.table().whole(), data.table().statedTexts());
     } else if (numbers.awaitApply()) {
-      numbers.onApplied(data.wholeTable(), data.tableNumbering());
+      numbers.onApplied(data.table().whole(), data.table().numbering());
     }
+  }
+
+  /**
+   * Checks the order of a leader's counters, each of which names an entry of its region.
+   *
+   * <pre>
+   * checkpoint &lt;= frozen &lt;= applied &lt;= received &lt;= committed &lt;= logged
+   *               inherited &lt;= answered &lt;= committed
+   * </pre>
+   *
+   * The log's writer has the same {@code answered} and {@code committed}. They differ when the log
+   * has confirmed entries to a reader before it has answered for them.
+   */
+  public void checkProgress() {
+    long frozen = data.buffers().frozenThrough();
+    Invariant.check(
+        data.checkpoint().sequence() <= frozen, "a checkpoint covers only frozen entries");
+    Invariant.check(frozen <= data.applied(), "only applied entries are frozen");
+    Invariant.check(data.applier().received() <= committed, "only committed entries are applied");
+    Invariant.check(
+        inherited <= answered && answered <= committed && committed <= logged,
+        "entries are logged, committed and answered in that order");
   }
 
   /** Ends the epoch. */

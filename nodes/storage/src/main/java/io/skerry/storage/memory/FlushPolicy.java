@@ -1,5 +1,6 @@
 package io.skerry.storage.memory;
 
+import io.skerry.storage.data.FrozenEntries;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.files.Flusher;
 import io.skerry.storage.region.Leader;
@@ -55,8 +56,9 @@ final class FlushPolicy {
   long flushingBytes(List<Leader> leaders) {
     long bytes = 0;
     for (Leader leader : leaders) {
-      if (!leader.data().frozen().isEmpty() && !flusher.failsAlone(leader.checkpointer())) {
-        bytes += leader.data().frozen().stream().mapToLong(RegionData.Frozen::bytes).sum();
+      if (!leader.data().buffers().frozen().isEmpty()
+          && !flusher.failsAlone(leader.checkpointer())) {
+        bytes += leader.data().buffers().frozen().stream().mapToLong(FrozenEntries::bytes).sum();
       }
     }
     return bytes;
@@ -66,12 +68,15 @@ final class FlushPolicy {
   void tryStore(List<Leader> leaders) {
     List<Leader> flushing =
         leaders.stream()
-            .filter(leader -> leader.data().awaitsFreeze() || !leader.data().frozen().isEmpty())
+            .filter(
+                leader ->
+                    leader.data().applier().awaitsFreeze()
+                        || !leader.data().buffers().frozen().isEmpty())
             .toList();
     if (flushing.size() < REGIONS_UNTIL_OUTAGE
         && flushing.stream().allMatch(leader -> flusher.fails(leader.checkpointer()))) {
       leaders.stream()
-          .filter(leader -> leader.data().hasLiveEntries() && !flushing.contains(leader))
+          .filter(leader -> leader.data().buffers().hasLiveEntries() && !flushing.contains(leader))
           .min(Comparator.comparingLong(Leader::liveBytes))
           .ifPresent(Leader::flush);
     }
@@ -81,10 +86,12 @@ final class FlushPolicy {
     long now = services.loop().nowNanos();
     for (Leader leader : leaders) {
       RegionData data = leader.data();
-      boolean old = data.hasLiveEntries() && now - data.liveSinceNanos() >= flushAgeOf(leader);
-      if (leader.liveBytes() >= memory.chunkBytes() || (old && data.frozen().isEmpty())) {
+      boolean old =
+          data.buffers().hasLiveEntries()
+              && now - data.buffers().liveSinceNanos() >= flushAgeOf(leader);
+      if (leader.liveBytes() >= memory.chunkBytes() || (old && data.buffers().frozen().isEmpty())) {
         flush(leader);
-      } else if (!data.frozen().isEmpty()) {
+      } else if (!data.buffers().frozen().isEmpty()) {
         flusher.offer(leader.checkpointer());
       }
     }
@@ -131,7 +138,7 @@ final class FlushPolicy {
     for (Leader leader : largestFirst) {
       if (liveBytes <= allowed) {
         return;
-      } else if (leader.data().frozen().isEmpty()) {
+      } else if (leader.data().buffers().frozen().isEmpty()) {
         flush(leader);
       } else {
         liveBytes -= leader.liveBytes();

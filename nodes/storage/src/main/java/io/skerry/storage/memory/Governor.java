@@ -72,6 +72,7 @@ public final class Governor {
         } else {
           deferredBytes += leader.intake().deferredBytes();
         }
+        leader.intake().checkProgress();
         led.add(region);
         leaders.add(leader);
       } else {
@@ -82,6 +83,7 @@ public final class Governor {
     followed.forEach(region -> followerBytes += region.data().bytes());
     memory.setDeferredBytes(deferredBytes);
     lend();
+    memory.check(regions.all().isEmpty());
     calm =
         deferredBytes == 0
             && followerBytes < memory.followerAskLevel()

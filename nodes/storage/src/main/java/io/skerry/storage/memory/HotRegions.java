@@ -162,7 +162,7 @@ final class HotRegions {
   private boolean delaysReads(Leader leader) {
     return leader.intake().deferredBytes() > memory.floodBytes()
         || (leader.liveBytes() > memory.floodBytes()
-            && !leader.data().frozen().isEmpty()
+            && !leader.data().buffers().frozen().isEmpty()
             && lineage.layout().firstChild(leader.region()) != RegionLayout.UNSPLIT);
   }
 
@@ -188,7 +188,7 @@ final class HotRegions {
     long mostBytes = mayBorrow(leader) ? closeBorrowerAboveBytes : closeAboveBytes;
     measure(region, intake, bytes, bytes > mostBytes, now);
     // A page that has just been begun is no growth yet, and closing would not give it back.
-    boolean grows = keepsGrowing(region, bytes - leader.data().spareBytes());
+    boolean grows = keepsGrowing(region, bytes - leader.data().buffers().spareBytes());
     region.closed = bytes > mostBytes && grows;
   }
 

@@ -1,5 +1,6 @@
 package io.skerry.storage.memory;
 
+import io.skerry.storage.data.FrozenEntries;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Region;
@@ -44,11 +45,11 @@ final class Replays {
     }
     long bytes = 0;
     long through = data.checkpoint().sequence();
-    for (RegionData.Frozen frozen : data.frozen()) {
+    for (FrozenEntries frozen : data.buffers().frozen()) {
       bytes += through < leader.inherited() ? frozen.bytes() : 0;
       through = frozen.lastSequence();
     }
-    return bytes + (through < leader.inherited() ? data.liveBytes() : 0);
+    return bytes + (through < leader.inherited() ? data.buffers().liveBytes() : 0);
   }
 
   /** The log tells only the count of entries, so the rest are taken to be like those applied. */

@@ -20,14 +20,14 @@ final class TablePolicy {
     long excess = -services.memory().tableLimit();
     for (Leader leader : leaders) {
       restartIfStoredOnce(leader);
-      leader.data().measureTable();
+      leader.data().table().measure();
       excess += leader.restartsTable() ? 0 : leader.tableBytes();
     }
     // Followers' tables give way, and leaders' do not restart for them.
     long room = -excess;
     for (Region region : followed) {
-      region.data().measureTable();
-      long bytes = region.data().tableBytes();
+      region.data().table().measure();
+      long bytes = region.data().table().bytes();
       if (bytes > room && region.role() instanceof Role.Following) {
         region.data().unloadTable();
       } else {
@@ -54,7 +54,7 @@ final class TablePolicy {
   private static void restartLargest(List<Leader> leaders, long excess) {
     List<Leader> largestFirst =
         leaders.stream()
-            .filter(leader -> !leader.restartsTable() && leader.data().tableBytes() > 0)
+            .filter(leader -> !leader.restartsTable() && leader.data().table().bytes() > 0)
             .sorted(Comparator.comparingLong(leader -> -leader.tableBytes()))
             .toList();
     long left = excess;
@@ -74,7 +74,7 @@ final class TablePolicy {
       var stored = leader.data().manifest().table();
       if (stored.isPresent()
           && stored.get().isQuiet(now, period)
-          && leader.data().hasTable(stored.get().state().id())
+          && leader.data().table().hasId(stored.get().state().id())
           && leader.stage().holdsWholeRange()
           && !leader.restartsTable()) {
         leader.restartTable();

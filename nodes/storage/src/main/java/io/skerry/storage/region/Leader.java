@@ -82,12 +82,12 @@ public final class Leader implements Role {
 
   /** The memory that a flush begun now would free. */
   public long liveBytes() {
-    return data.liveBytes() + intake.numberingBytes();
+    return data.buffers().liveBytes() + intake.numberingBytes();
   }
 
   /** The memory that a new table would free. */
   public long tableBytes() {
-    return data.tableBytes() + intake.tableNumberingBytes();
+    return data.table().bytes() + intake.tableNumberingBytes();
   }
 
   public long epoch() {
@@ -152,7 +152,7 @@ public final class Leader implements Role {
 
   /** Whether it has applied all entries of earlier epochs, and has yet to freeze some. */
   public boolean holdsInherited() {
-    return !replaying() && data.frozenThrough() < inherited();
+    return !replaying() && data.buffers().frozenThrough() < inherited();
   }
 
   /** The time from the claim until it took writes. */
@@ -198,16 +198,17 @@ public final class Leader implements Role {
       return;
     }
     if (restartWanted || !(intake.numbersOutliveFlush() || intake.awaitsTable())) {
-      if ((restartWanted || !data.awaitsFreeze()) && intake.mayEndNumbering(this::flush)) {
+      if ((restartWanted || !data.applier().awaitsFreeze())
+          && intake.mayEndNumbering(this::flush)) {
         endNumbering();
       }
     } else if (intake.awaitsTable()) {
       flushWantedThrough = intake.logged();
-    } else if (!data.awaitsFreeze()) {
-      data.freezeAfter(intake.endBuffer());
+    } else if (!data.applier().awaitsFreeze()) {
+      data.applier().freezeAfter(intake.endBuffer());
     }
     if (intake.behind()) {
-      data.freeze();
+      data.applier().freeze();
     }
     workers.files().flusher().offer(checkpointer);
   }
@@ -219,7 +220,7 @@ public final class Leader implements Role {
       restartedAt = intake.startTable();
     }
     restartWanted = false;
-    data.freezeAfter(intake.logged());
+    data.applier().freezeAfter(intake.logged());
   }
 
   /** Flushes, and begins an empty table. The keys that are still written are then logged again. */
@@ -247,14 +248,15 @@ public final class Leader implements Role {
       purge = purgeId;
       loggedAtPurge = intake.logged();
     }
-    if (data.manifest().table().isPresent() || data.storedTable() != null) {
+    if (data.manifest().table().isPresent() || data.table().stored() != null) {
       if (restartedAt <= loggedAtPurge) {
         restartTable();
       }
       return restartedAt > loggedAtPurge && data.manifest().sequence() >= restartedAt;
     } else if (data.manifest().definitions().length() == 0) {
       return true;
-    } else if (data.frozen().isEmpty() || data.frozen().getLast().definitions().length() > 0) {
+    } else if (data.buffers().frozen().isEmpty()
+        || data.buffers().frozen().getLast().definitions().length() > 0) {
       flush();
     }
     return false;
@@ -266,10 +268,10 @@ public final class Leader implements Role {
       return;
     }
     intake.applyRecent();
-    if (data.frozenThrough() < flushWantedThrough
+    if (data.buffers().frozenThrough() < flushWantedThrough
         && (data.applied() >= flushWantedThrough || !intake.behind())) {
       flush();
-    } else if (!data.frozen().isEmpty()) {
+    } else if (!data.buffers().frozen().isEmpty()) {
       workers.files().flusher().offer(checkpointer);
     }
   }
@@ -279,7 +281,7 @@ public final class Leader implements Role {
     writer.close();
     lifecycle.close();
     intake.close();
-    data.cancelFreeze();
+    data.applier().cancelFreeze();
     data.summary().forget();
     checkpointer.close();
   }

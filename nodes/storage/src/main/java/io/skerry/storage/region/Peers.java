@@ -42,7 +42,7 @@ public final class Peers {
         Leader leader = region.openLeader();
         if (leader != null
             && leader.data().checkpoint().version() == lost.version()
-            && !leader.data().lacksTable()
+            && !leader.data().table().isLacking()
             && leader.restartedAt() <= leader.data().checkpoint().sequence()) {
           leader.restartTable();
         }

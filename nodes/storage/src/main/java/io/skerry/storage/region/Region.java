@@ -254,8 +254,8 @@ public final class Region {
 
   private boolean hasRoomForTable() {
     long toLoad =
-        data.lacksTable()
-            ? data.manifest().table().orElseThrow().heapBytes() - data.tableBytes()
+        data.table().isLacking()
+            ? data.manifest().table().orElseThrow().heapBytes() - data.table().bytes()
             : 0;
     return services.memory().mayLoadTable(toLoad, role instanceof Role.Following);
   }
@@ -305,17 +305,24 @@ public final class Region {
       reporter.afterReplay(leader, held());
     } else if (role instanceof Role.Loading loading && described()) {
       takeOver(loading);
-    } else if (role instanceof Role.CatchingUp catchingUp
-        && warmCache()
-        && (level || (catchingUp.isOutrun() && mayReplay()))
-        && !data.lacksTable()
-        && takesWrites()) {
+    } else if (role instanceof Role.CatchingUp catchingUp && mayClaimForMove(catchingUp, level)) {
       claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
     } else if (level && !hasBeenLevel() && role.equals(new Role.Following(true))) {
       reporter.report(Phase.FOLLOWING, 0);
     }
     standing = standing.reached(data.applied(), level);
     data.wakeWaiters();
+  }
+
+  /**
+   * Whether a move's target can take the region now, with writes pausing for one commit and reads
+   * for little more. It must be level, unless the old leader flushes too fast for that.
+   */
+  private boolean mayClaimForMove(Role.CatchingUp catchingUp, boolean level) {
+    return warmCache()
+        && (level || (catchingUp.isOutrun() && mayReplay()))
+        && !data.table().isLacking()
+        && takesWrites();
   }
 
   /** Starts to fetch the recent files once it knows them. Says whether a claim need not wait. */
@@ -328,7 +335,10 @@ public final class Region {
 
   /** The manifest and the table go first, since the replay waits for them. */
   private void warmCacheOfHeir(Leader leader) {
-    if (warming == null && leader.claim().from().isEmpty() && leader.open() && !data.lacksTable()) {
+    if (warming == null
+        && leader.claim().from().isEmpty()
+        && leader.open()
+        && !data.table().isLacking()) {
       warming = workers.warmer().afterFailover(data.manifest().files());
     }
   }
@@ -338,7 +348,7 @@ public final class Region {
     if (role instanceof Role.CatchingUp catchingUp) {
       role = catchingUp.outOfRoom();
       askLeaderToFlush();
-    } else if (role instanceof Leader leader && data.frozen().isEmpty()) {
+    } else if (role instanceof Leader leader && data.buffers().frozen().isEmpty()) {
       leader.flush();
     }
   }
@@ -395,7 +405,7 @@ public final class Region {
     Role.CatchingUp catchingUp = (Role.CatchingUp) role;
     long epoch = catchingUp.epoch();
     boolean hasRoom = (mayReplay() && !catchingUp.ranOutOfRoom()) || data.awaitsParent();
-    if (loaded() && hasRoom && !data.lacksTable() && takesWrites()) {
+    if (loaded() && hasRoom && !data.table().isLacking() && takesWrites()) {
       claim(epoch, Optional.of(catchingUp.from()));
       return;
     }
@@ -404,7 +414,7 @@ public final class Region {
             ? "the log does not answer"
             : !loaded()
                 ? "it cannot load the region's manifest"
-                : data.lacksTable() && hasRoom
+                : data.table().isLacking() && hasRoom
                     ? "it cannot load the region's table of series"
                     : "its write buffer has no room";
     LOG.warn("region {}: declining epoch {}: {}", id, epoch, cause);
@@ -576,7 +586,7 @@ public final class Region {
     private void afterCommit(Intake intake, long sequence) {
       if (intake.behind()) {
         replayer.proceed();
-      } else if (data.frozenThrough() == sequence) {
+      } else if (data.buffers().frozenThrough() == sequence) {
         ((Leader) role).afterReplay();
       }
     }
@@ -588,11 +598,11 @@ public final class Region {
 
     @Override
     public void onFlushWanted() {
-      if (data.frozen().isEmpty()) {
-        if (data.awaitsFreeze()
+      if (data.buffers().frozen().isEmpty()) {
+        if (data.applier().awaitsFreeze()
             && services.log().congested(services.context().cluster().topicOf(id))) {
           // The entries that the flush waits for may need the room that it is to free.
-          data.freeze();
+          data.applier().freeze();
         }
         ((Leader) role).flushThrough(Long.MAX_VALUE);
       }

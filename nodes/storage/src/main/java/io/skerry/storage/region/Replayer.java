@@ -72,9 +72,9 @@ final class Replayer {
       pause(LEADER_ROOM_POLL, this::proceed);
     } else if (lacksManifest) {
       load(wanted);
-    } else if (data.hasQueuedEntries()) {
+    } else if (data.applier().hasQueuedEntries()) {
       return;
-    } else if (data.applied() >= region.wantedSequence() && !data.lacksTable()) {
+    } else if (data.applied() >= region.wantedSequence() && !data.table().isLacking()) {
       if (!(region.role() instanceof Leader)) {
         tail();
       }
@@ -82,7 +82,7 @@ final class Replayer {
       pause(LEADER_ROOM_POLL, this::proceed);
     } else if (!region.mayReplay()) {
       awaitRoom();
-    } else if (data.lacksTable()) {
+    } else if (data.table().isLacking()) {
       loadTable();
     } else {
       readPage();
@@ -162,13 +162,13 @@ final class Replayer {
         .loop()
         .offload(
             Loop.Pool.IO,
-            data.loadingTable(),
+            data.table().loading(),
             table -> {
               stepEnded();
               data.setAwaitsLog(false);
               backoff.reset();
               if (!closed) {
-                data.onTableLoaded(table);
+                data.table().onLoaded(table);
                 region.onReplayed();
                 proceed();
               }
@@ -183,7 +183,7 @@ final class Replayer {
                     failure.toString());
               }
               stepEnded();
-              if (isLoss(failure) && !closed && data.lacksTable()) {
+              if (isLoss(failure) && !closed && data.table().isLacking()) {
                 onTableLost(String.valueOf(failure.getMessage()));
               }
               pause(backoff.next(), this::describe);
@@ -217,13 +217,13 @@ final class Replayer {
   /** Only once a new table is committed, or the next leader might go on with the old one. */
   private void giveUpTable() {
     Leader leader = region.openLeader();
-    if (leader == null || !data.lacksTable()) {
+    if (leader == null || !data.table().isLacking()) {
       return;
     }
     boolean restarted =
         leader.restartedAt() > 0 && leader.intake().committed() >= leader.restartedAt();
     if (restarted || leader.stage() instanceof Stage.Sealed) {
-      data.giveUpTable();
+      data.table().giveUp();
     } else if (!leader.restartsTable()) {
       leader.restartTable();
     }
@@ -285,12 +285,12 @@ final class Replayer {
     int bytes = 0;
     for (Slice entry : read.entries()) {
       bytes += entry.length();
-      if (sequence == data.received() + 1
+      if (sequence == data.applier().received() + 1
           && sequence <= last
-          && !data.lacksTable()
+          && !data.table().isLacking()
           && services.memory().mayReplay()) {
-        data.applyNext(entry);
-        Buffer live = data.liveBuffer();
+        data.applier().applyNext(entry);
+        Buffer live = data.buffers().live();
         if (bytes < copiedBytes && live != null) {
           live.reserve(copiedBytes - bytes);
         }
@@ -362,7 +362,7 @@ final class Replayer {
       int bytes = read.entries().stream().mapToInt(Slice::length).sum();
       boolean elsewhere = loads.takes(bytes);
       Replayer.this.onPage(from, read, elsewhere ? bytes : 0);
-      Buffer live = data.liveBuffer();
+      Buffer live = data.buffers().live();
       if (elsewhere && live != null) {
         busy = true;
         loads.start(
@@ -393,7 +393,7 @@ final class Replayer {
           || leader == null
           || page == null
           || from != data.applied() + 1
-          || data.hasQueuedEntries()) {
+          || data.applier().hasQueuedEntries()) {
         return;
       }
       LOG.warn(
@@ -403,7 +403,7 @@ final class Replayer {
           from,
           last);
       endPage();
-      data.skipThrough(last);
+      data.applier().skipThrough(last);
       if (leader.intake().numbersOutliveFlush()) {
         leader.restartTable();
       }

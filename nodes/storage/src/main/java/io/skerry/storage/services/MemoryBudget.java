@@ -1,5 +1,7 @@
 package io.skerry.storage.services;
 
+import io.skerry.base.Invariant;
+
 /**
  * The node's one account of write memory, and the levels at which it acts.
  *
@@ -80,6 +82,26 @@ public final class MemoryBudget {
   /** Buffers that only readers still hold. They have an allowance of their own. */
   public long pinnedBytes() {
     return pinnedBytes;
+  }
+
+  /**
+   * Checks the accounts, since a leak would slow writers for good with no error, and the order in
+   * which the levels are reached. Readers may outlast the last region.
+   */
+  public void check(boolean hasNoRegion) {
+    Invariant.check(
+        (bufferBytes | numberBytes | tableBytes | inFlightBytes | pinnedBytes | deferredBytes) >= 0,
+        "no more memory is given back than was taken");
+    Invariant.check(
+        !hasNoRegion || (bufferBytes | numberBytes | tableBytes | inFlightBytes) == 0,
+        "a node without regions holds no write memory");
+    Invariant.check(
+        flushLevel() <= slowLevel()
+            && slowLevel() <= crowdedLevel()
+            && crowdedLevel() <= closeLevel()
+            && closeLevel() <= borrowLevel()
+            && closeLevel() <= creditLevel(),
+        "buffers are flushed, then slowed and then closed");
   }
 
   public long used() {
