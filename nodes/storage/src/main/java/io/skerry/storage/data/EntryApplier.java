@@ -301,7 +301,7 @@ public final class EntryApplier {
     } else if (buffers.hasLiveEntries() && !numbers.adrift()) {
       // While it is adrift no row is added, and a manifest could not say that the rest are
       // unreadable.
-      buffers.freeze(marks.toList(), spellings.save());
+      buffers.freeze(marks.toList(), spellings);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.skerry.storage.data;
 
 import io.skerry.base.Invariant;
-import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.BufferSnapshot;
 import io.skerry.rows.Spellings;
 import io.skerry.storage.manifest.Mark;
@@ -137,12 +136,13 @@ public final class RegionBuffers {
     applied++;
   }
 
-  void freeze(List<Mark> marks, Slice spellings) {
+  void freeze(List<Mark> marks, Spellings spellings) {
     Invariant.check(hasLiveEntries(), "frozen entries end at ascending sequences");
     if (live != null) {
       live.freeze();
       frozenBytes += live.bytes();
     }
+    // Only now have the spellings heard of all of its rows.
     KnownNumbers numbers = table.numbers();
     frozen.add(
         new FrozenEntries(
@@ -153,7 +153,7 @@ public final class RegionBuffers {
             numbers.save(),
             numbers.tableState(),
             table.stored(),
-            spellings));
+            spellings.save()));
     table.markPaid();
     frozenThrough = applied;
     live = null;
