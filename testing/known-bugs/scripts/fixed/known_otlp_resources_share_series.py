@@ -1,7 +1,8 @@
 """Two OTLP resources that differ write one series, and the second's point replaces the first's. Both get a plain 200.
 
 Promised (docs/writing.md, OTLP): "Resources and scopes that differ never share a series", and an acknowledged point is kept.
-Happens: attributes that differ in spelling (meter.id and meter_id) or in type (1 and "1") become the same label.
+Happened: attributes that differ in spelling (meter.id and meter_id) became the same label. Those that only describe a resource must tell it apart too.
+A difference of type is a limit: see otlp_attribute_types_share_series.
 The script also holds if the second write is refused.
 """
 import json
@@ -19,9 +20,10 @@ def send(metric, key, value, reading):
 
 
 lost, other = {}, '2' if CONTROL else '1'
-for metric, first in ('spelling', ('meter.id', dict(stringValue='1'))), ('type', ('meter_id', dict(intValue='1'))):
-    assert send(metric, *first, 10)
-    taken = send(metric, 'meter_id', dict(stringValue=other), 20)
+for metric, first, second in (('spelling', 'meter.id', ('meter_id', other)), ('pid', 'process.pid', ('process.pid', '2')),
+                              ('line', 'process.command_line', ('process.command_line', '2'))):
+    assert send(metric, first, dict(stringValue='1'), 10)
+    taken = send(metric, second[0], dict(stringValue=second[1]), 20)
     series = c.export(metric)[1]
     if taken and sorted(v for points in series.values() for v in points.values()) != [10, 20]:
         lost[metric] = series
