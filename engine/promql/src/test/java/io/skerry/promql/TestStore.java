@@ -4,7 +4,9 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.Codec;
 import io.skerry.promql.model.Notes;
 import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.model.TypeLabels;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.FragmentRunner;
 import io.skerry.promql.pipeline.Partial;
@@ -75,7 +77,19 @@ final class TestStore {
       boolean pushDown,
       List<SeriesSnapshot> shards,
       QueryBudget budget) {
-    Query query = plan(text, times, pushDown, budget);
+    try {
+      return run(plan(text, times, pushDown, budget), shards, budget);
+    } catch (QueryException failure) {
+      if (!TypeLabels.stopped(failure)) {
+        throw failure;
+      }
+      PushDown again = BY_ZONE.withoutJoinsByKey();
+      return run(
+          Query.plan(text, times, Planner.LOOKBACK_DEFAULT_MILLIS, again, budget), shards, budget);
+    }
+  }
+
+  private static Answer run(Query query, List<SeriesSnapshot> shards, QueryBudget budget) {
     List<Fragment> fragments = query.fragments();
     List<Pipeline> pipelines =
         fragments.stream().map(fragment -> overWire(Pipeline.class, fragment.pipeline())).toList();

@@ -23,6 +23,7 @@ import org.influxdb.InfluxDB.ResponseFormat;
 import org.influxdb.InfluxDBException;
 import org.influxdb.InfluxDBFactory;
 import org.influxdb.dto.Point;
+import org.influxdb.dto.Query;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,19 @@ class InfluxOneClientTest {
     assertGivesUp(format, READER, "grid", "m f=1", "write access");
     assertGivesUp(format, GRID, "staff", "m f=1", "only for the db");
     assertGivesUp(format, GRID, "grid", "#".repeat(Limits.BODY_BYTES + 1), "over the limit");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itReadsTheDatabasesAndTheErrorsOfQueries(ResponseFormat format) {
+    try (InfluxDB influx = connect(format, GRID)) {
+      assertThat(influx.query(new Query("CREATE DATABASE grid")).getResults()).hasSize(1);
+      var result = influx.query(new Query("SHOW DATABASES")).getResults().getFirst();
+      assertThat(result.getSeries().getFirst().getValues()).containsExactly(List.of("grid"));
+      assertThatThrownBy(() -> influx.query(new Query("SELECT * FROM meter")))
+          .isInstanceOf(InfluxDBException.class)
+          .hasMessageContaining("only SHOW DATABASES");
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.skerry.promql.model.Notes;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.model.TypeLabels;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.plan.PushDown;
@@ -47,6 +48,7 @@ final class Evaluation implements AutoCloseable {
   private final QueryMemory disk;
   private final String text;
   private final long lookback;
+  private PushDown pushDown;
   private @Nullable Spool spool;
 
   Evaluation(Request request, QueryTimes times, QueryMemory disk) {
@@ -54,6 +56,7 @@ final class Evaluation implements AutoCloseable {
     this.times = times;
     this.disk = disk;
     budget = request.budget();
+    pushDown = request.pushDown();
     Parameters parameters = request.parameters();
     text = parameters.text("query").orElseThrow(() -> Parameters.missing("query"));
     lookback =
@@ -65,10 +68,23 @@ final class Evaluation implements AutoCloseable {
 
   /** May be called again after a failure. */
   Answer run() throws IOException {
-    Query query = plan(request.pushDown(), 1);
+    try {
+      return evaluate();
+    } catch (QueryException failure) {
+      if (!pushDown.joinsByKey() || !TypeLabels.stopped(failure)) {
+        throw failure;
+      }
+      budget.release(budget.reservedBytes());
+      pushDown = pushDown.withoutJoinsByKey();
+      return evaluate();
+    }
+  }
+
+  private Answer evaluate() throws IOException {
+    Query query = plan(pushDown, 1);
     ReadTask task = taskOf(query);
     if (SeriesStoredTwice.mayBeIn(task, request)) {
-      Query bare = plan(request.pushDown().disabled(), 1);
+      Query bare = plan(pushDown.disabled(), 1);
       return whole(
           bare,
           decode(request.fetch(taskOf(bare)), bare).stream()
@@ -97,14 +113,14 @@ final class Evaluation implements AutoCloseable {
   }
 
   private Answer inSlices() throws IOException {
-    Query query = plan(request.pushDown(), SLICES);
+    Query query = plan(pushDown, SLICES);
     Spool bySlice = readIntoSpool(query, query::sliceOf);
     Result result = query.finishInSlices(slice -> load(bySlice.read(slice), query, budget));
     return new Answer(result, query.notes(), Collections.emptyIterator());
   }
 
   private Answer inPieces(int passedThrough) throws IOException {
-    Query query = plan(request.pushDown(), 1);
+    Query query = plan(pushDown, 1);
     Spool entries = readIntoSpool(query, fragment -> fragment == passedThrough ? 1 : 0);
     Result others = query.finish(load(entries.read(0), query, budget));
     long keptBytes = budget.reservedBytes();
@@ -130,7 +146,7 @@ final class Evaluation implements AutoCloseable {
   private Answer asItComes(int passedThrough) throws IOException {
     record Gathered(List<Result.Series> series, Spool others, QueryBudget memory) {}
     QueryBudget scratch = budget.newPart();
-    Query query = plan(request.pushDown(), 1, scratch);
+    Query query = plan(pushDown, 1, scratch);
     int fragments = query.fragments().size();
     long planBytes = scratch.reservedBytes();
     Gathered all =
@@ -204,12 +220,12 @@ final class Evaluation implements AutoCloseable {
     return Chunks.readPartials(chunks, query.fragments().size(), budget);
   }
 
-  private Query plan(PushDown pushDown, int slices) {
-    return plan(pushDown, slices, budget);
+  private Query plan(PushDown allowed, int slices) {
+    return plan(allowed, slices, budget);
   }
 
-  private Query plan(PushDown pushDown, int slices, QueryBudget memory) {
-    Query query = Query.planInSlices(text, times, lookback, pushDown, slices, memory);
+  private Query plan(PushDown allowed, int slices, QueryBudget memory) {
+    Query query = Query.planInSlices(text, times, lookback, allowed, slices, memory);
     for (Fragment fragment : query.fragments()) {
       Selection read = fragment.selection();
       request.gaps().warningFor(read.minNanos(), read.maxNanos()).ifPresent(query.notes()::warn);

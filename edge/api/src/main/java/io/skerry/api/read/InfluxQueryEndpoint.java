@@ -1,18 +1,23 @@
 package io.skerry.api.read;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.runtime.http.HttpExchange;
+import io.skerry.runtime.http.MessagePacks;
 import io.skerry.runtime.security.Access;
 import io.skerry.series.Selection;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The little InfluxQL that agents send to {@code /query}. A database is only the label {@code db},
@@ -36,6 +41,7 @@ final class InfluxQueryEndpoint {
           "limit");
 
   private static final int STATEMENTS_MAX = 100;
+  private static final int NAME_BYTES = 48;
   private static final int EXCERPT_LENGTH = 80;
   private static final Pattern STATEMENT =
       Pattern.compile(
@@ -51,21 +57,34 @@ final class InfluxQueryEndpoint {
         parse(request.parameters().text("q").orElseThrow(() -> Parameters.missing("q")));
     Set<String> databases =
         statements.contains(Statement.SHOW_DATABASES) ? databases(request, exchange) : Set.of();
-    out.raw("{\"results\":[");
-    for (int index = 0; index < statements.size(); index++) {
-      out.comma(index).raw("{\"statement_id\":").integer(index);
-      if (statements.get(index) == Statement.SHOW_DATABASES) {
-        out.raw(",\"series\":[{\"name\":\"databases\",\"columns\":[\"name\"],\"values\":[");
-        int count = 0;
-        for (String database : databases) {
-          out.comma(count++).strings(List.of(database));
-          out.sendIfFull();
-        }
-        out.raw("]}]");
-      }
-      out.raw('}');
+    // The answer is whole in memory, with the list once for each statement.
+    long listBytes = databases.stream().mapToLong(name -> NAME_BYTES + 6L * name.length()).sum();
+    request.budget().reserve(statements.size() * listBytes);
+    Object answer = results(statements, databases);
+    if (MessagePacks.areWantedBy(exchange)) {
+      out.setContentType(MessagePacks.TYPE);
+      out.bytes().write(Slice.of(MessagePacks.encode(answer)));
+    } else {
+      out.bytes().write(Slice.of(JsonMapper.shared().writeValueAsBytes(answer)));
     }
-    out.raw("]}");
+  }
+
+  /** InfluxDB's Java client needs the members in this order. */
+  private static Map<String, Object> results(List<Statement> statements, Set<String> databases) {
+    Map<String, Object> series = new LinkedHashMap<>();
+    series.put("name", "databases");
+    series.put("columns", List.of("name"));
+    series.put("values", databases.stream().map(List::of).toList());
+    List<Object> results = new ArrayList<>();
+    for (Statement statement : statements) {
+      Map<String, Object> result = new LinkedHashMap<>();
+      result.put("statement_id", results.size());
+      if (statement == Statement.SHOW_DATABASES) {
+        result.put("series", List.of(series));
+      }
+      results.add(result);
+    }
+    return Map.of("results", results);
   }
 
   /** Any token may ask, so the answer must tell nothing of the series within a db. */

@@ -18,8 +18,6 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Caller;
 import io.skerry.runtime.security.Tokens;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,8 +33,6 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.msgpack.core.MessageBufferPacker;
-import org.msgpack.core.MessagePack;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
@@ -46,8 +42,6 @@ import tools.jackson.core.io.JsonStringEncoder;
 public final class HttpExchange {
   private static final Pattern SCHEME_AND_HOST =
       Pattern.compile("(?i)https?://([\\w.~%:\\[\\]-]++)(?:/|(?=\\?)|$)");
-
-  private static final String MESSAGE_PACK = "application/x-msgpack";
 
   /** The content type of JSON answers. */
   public static final String JSON = "application/json";
@@ -255,15 +249,10 @@ public final class HttpExchange {
    * InfluxDB's Java client would otherwise repeat a write whose error it cannot read.
    */
   public void fail(int status, String message, String json) {
-    if (!MESSAGE_PACK.equals(header("Accept"))) {
+    if (MessagePacks.areWantedBy(this)) {
+      respond(status, MessagePacks.TYPE, MessagePacks.encode(Map.of("error", message)));
+    } else {
       respond(status, JSON, json);
-      return;
-    }
-    try (MessageBufferPacker packer = MessagePack.newDefaultBufferPacker()) {
-      packer.packMapHeader(1).packString("error").packString(message);
-      respond(status, MESSAGE_PACK, packer.toByteArray());
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
     }
   }
 

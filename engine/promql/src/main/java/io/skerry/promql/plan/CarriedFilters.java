@@ -6,6 +6,7 @@ import io.skerry.promql.model.Aggregator;
 import io.skerry.promql.model.Grouping;
 import io.skerry.promql.model.Matching;
 import io.skerry.promql.model.Operator;
+import io.skerry.promql.model.TypeLabels;
 import io.skerry.promql.syntax.Expr;
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
@@ -34,6 +35,7 @@ final class CarriedFilters {
         metByAll(from)
             .filter(matcher -> labels.keeps(matcher.name()) && !matcher.onMetricName())
             .filter(matcher -> !matcher.name().equals(replicaLabel))
+            .filter(matcher -> !TypeLabels.NAMES.contains(matcher.name()))
             .limit(CARRIED_MAX)
             .toList();
     return narrow(to, matchers);

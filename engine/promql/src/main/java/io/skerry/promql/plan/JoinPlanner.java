@@ -3,6 +3,7 @@ package io.skerry.promql.plan;
 import io.skerry.promql.model.Grouping;
 import io.skerry.promql.model.Matching;
 import io.skerry.promql.model.Operator;
+import io.skerry.promql.model.TypeLabels;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.promql.pipeline.Stage;
@@ -35,17 +36,26 @@ final class JoinPlanner {
     this.pushDown = pushDown;
   }
 
-  VectorPlan plan(Expr.Binary binary, VectorPlan left, VectorPlan right) {
+  VectorPlan plan(Expr.Binary written, VectorPlan left, VectorPlan right) {
+    var binary =
+        new Expr.Binary(
+            written.operator(),
+            written.returnBool(),
+            TypeLabels.ignoredIn(written.matching()),
+            written.left(),
+            written.right());
     if (!pushDown.enabled() || binary.operator() == Operator.OR) {
       return onGateway(binary, left, right);
     }
-    if (binary.matching().equals(Matching.DEFAULT)
+    if (written.matching().equals(Matching.DEFAULT)
+        && pushDown.joinsByKey()
         && left instanceof VectorPlan.Pushed(Fragment main)
         && main.hasOneMetric()
         && right instanceof VectorPlan.Pushed(Fragment partner)
         && partner.hasOneMetric()) {
       return new VectorPlan.Pushed(
-          main.then(new Stage.WithPartner(binary.operator(), binary.returnBool(), keep(partner))));
+          main.then(
+              new Stage.WithPartner(binary.operator(), binary.returnBool(), keep(partner, true))));
     }
     if (partnersShareARegion(binary.matching())) {
       Side leftSide = sideOf(left);
@@ -74,15 +84,15 @@ final class JoinPlanner {
                     binary.operator(),
                     binary.returnBool(),
                     binary.matching(),
-                    keep(partner.placed))));
+                    keep(partner.placed, false))));
     return main.rest == null
         ? placed
         : new VectorPlan.Divided(
             placed, onGateway(binary, left.restOrNothing(), right.restOrNothing()));
   }
 
-  private int keep(Fragment partner) {
-    return planner.fetch(partner.yielding(new Pipeline.KeptAsPartner()));
+  private int keep(Fragment partner, boolean byKey) {
+    return planner.fetch(partner.yielding(new Pipeline.KeptAsPartner(byKey)));
   }
 
   private boolean partnersShareARegion(Matching matching) {

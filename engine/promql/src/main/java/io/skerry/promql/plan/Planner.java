@@ -229,6 +229,10 @@ public final class Planner {
     };
   }
 
+  Notes notes() {
+    return notes;
+  }
+
   /** Adds a fragment, and returns the index of its output. */
   int fetch(Fragment fragment) {
     long bytes = FRAGMENT_BYTES;

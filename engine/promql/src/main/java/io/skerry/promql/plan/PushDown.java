@@ -1,6 +1,7 @@
 package io.skerry.promql.plan;
 
 import io.skerry.promql.function.RangeCall;
+import io.skerry.promql.model.TypeLabels;
 import java.util.List;
 
 /**
@@ -11,9 +12,14 @@ import java.util.List;
  *     together. Empty if there are none
  * @param replicaLabel the label whose matchers select an HA pair's copies, or an empty text
  * @param anchorsAnywhere whether they all know {@link RangeCall#anchorsAnywhere}
+ * @param joinsByKey false once such a join has met {@link TypeLabels}
  */
 public record PushDown(
-    boolean enabled, List<String> partitionBy, String replicaLabel, boolean anchorsAnywhere) {
+    boolean enabled,
+    List<String> partitionBy,
+    String replicaLabel,
+    boolean anchorsAnywhere,
+    boolean joinsByKey) {
 
   public static final PushDown NONE = new PushDown(false, List.of(), "");
   public static final PushDown UNPARTITIONED = new PushDown(true, List.of(), "");
@@ -21,6 +27,15 @@ public record PushDown(
   /** For storage nodes that are all of this release. */
   public PushDown(boolean enabled, List<String> partitionBy, String replicaLabel) {
     this(enabled, partitionBy, replicaLabel, true);
+  }
+
+  public PushDown(
+      boolean enabled, List<String> partitionBy, String replicaLabel, boolean anchorsAnywhere) {
+    this(enabled, partitionBy, replicaLabel, anchorsAnywhere, true);
+  }
+
+  public PushDown withoutJoinsByKey() {
+    return new PushDown(enabled, partitionBy, replicaLabel, anchorsAnywhere, false);
   }
 
   public PushDown disabled() {

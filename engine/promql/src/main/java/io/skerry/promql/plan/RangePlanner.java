@@ -4,6 +4,7 @@ import io.skerry.promql.function.RangeCall;
 import io.skerry.promql.function.RangeFunction;
 import io.skerry.promql.function.Samples;
 import io.skerry.promql.function.Window;
+import io.skerry.promql.model.DeltaNames;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.Row;
@@ -13,6 +14,7 @@ import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.syntax.Expr;
+import io.skerry.series.Matcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -27,6 +29,7 @@ final class RangePlanner {
   private static final int SUBQUERY_STEPS_MAX = 1_000_000;
   private static final List<String> ANCHORED_FUNCTIONS =
       List.of("changes", "delta", "increase", "rate", "resets");
+  private static final List<String> COUNTER_FUNCTIONS = List.of("increase", "irate", "rate");
 
   /**
    * What a scan first reads before a range: a share of it, but enough for a meter's two reports.
@@ -62,6 +65,7 @@ final class RangePlanner {
     if (!(range instanceof Expr.RangeSelector selector)) {
       throw ValueType.RANGE_VECTOR.mismatch(range);
     }
+    warnOfDeltas(function, selector.selector());
     Grid ends = selector.selector().shift().apply(times);
     BiFunction<Scalars, Scalars, RangeCall> bind =
         selector.anchored()
@@ -113,6 +117,21 @@ final class RangePlanner {
             : planner.lookbackMillis();
     return new RangeCall(
         function, times, ends, rangeMillis, Scalars.UNUSED, Scalars.UNUSED, anchorMillis, anywhere);
+  }
+
+  private void warnOfDeltas(RangeFunction function, Expr.Selector selector) {
+    for (Matcher matcher : selector.matchers()) {
+      if (matcher.onMetricName()
+          && matcher.type() == Matcher.Type.EQUAL
+          && COUNTER_FUNCTIONS.contains(nameOf(function))
+          && DeltaNames.includes(matcher.value())) {
+        planner
+            .notes()
+            .warn(
+                "%s is for counters, but by its name %s has deltas; add them up with sum_over_time"
+                    .formatted(nameOf(function), matcher.value()));
+      }
+    }
   }
 
   private static String nameOf(RangeFunction function) {

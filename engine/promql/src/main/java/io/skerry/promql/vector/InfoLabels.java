@@ -11,11 +11,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The function {@code info}, which gives series the labels of their targets' info series. */
 public final class InfoLabels {
   /** The labels that name a target. */
   public static final Grouping IDENTITY = new Grouping(false, List.of("instance", "job"));
+
+  /** The same with the label that tells apart OTLP's resources of one job and instance. */
+  private static final Grouping RESOURCE =
+      new Grouping(false, List.of("instance", "job", "otel_resource"));
 
   private final List<Matcher> onName;
   private final List<Matcher> onData;
@@ -36,9 +41,11 @@ public final class InfoLabels {
   public List<Row> enrich(List<Row> rows, List<Row> infos) {
     Map<Labels, List<Row>> byTarget = new HashMap<>();
     for (Row info : infos) {
-      Labels target = IDENTITY.of(info.labels());
-      budget.reserve(96 + target.heapBytes());
-      byTarget.computeIfAbsent(target, _ -> new ArrayList<>(1)).add(info);
+      for (Labels target :
+          Set.copyOf(List.of(IDENTITY.of(info.labels()), RESOURCE.of(info.labels())))) {
+        budget.reserve(96 + target.heapBytes());
+        byTarget.computeIfAbsent(target, _ -> new ArrayList<>(1)).add(info);
+      }
     }
     byTarget.remove(Labels.EMPTY);
     try (var result = new RowSet(Row.SAME_LABELS, budget)) {
@@ -47,7 +54,7 @@ public final class InfoLabels {
         if (onName.stream().allMatch(matcher -> matcher.matches(row.labels().metric()))) {
           result.add(row, row);
         } else {
-          divide(row, byTarget.getOrDefault(IDENTITY.of(row.labels()), List.of()), result);
+          divide(row, byTarget.getOrDefault(RESOURCE.of(row.labels()), List.of()), result);
         }
       }
       return result.rows();

@@ -1,0 +1,104 @@
+package io.skerry.promql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.series.Labels;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Labels and names that mean something because Prometheus or OTLP gave them. */
+class SendersLabelsTest {
+  private static final List<String> JOINS =
+      List.of(
+          "a / b",
+          "a > b",
+          "rate(a[2m]) / b",
+          "sum(a * b)",
+          "a and b",
+          "a unless b",
+          "a or b",
+          "a / ignoring (none) b",
+          "a * ignoring (id) group_left sum without (id, __type__, __unit__) (b)",
+          "a{__type__!='none'} / b / a",
+          "max_over_time((a - b)[2m:1m])");
+
+  private final TestStore store = new TestStore();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void typeAndUnitChangeNoJoin(int seed) {
+    var random = new Random(seed);
+    var plain = new TestStore();
+    for (int id = 0; id < 40; id++) {
+      for (String metric : List.of("a", "b")) {
+        Labels labels =
+            Labels.of("__name__", metric, "Id", "x", "id", "" + id, "zone", id % 3 == 0 ? "" : "z");
+        // With some seeds, only one side has them.
+        boolean typed = random.nextInt(3) > 0 && seed % 3 != (metric.equals("a") ? 0 : 1);
+        Labels sent =
+            typed ? labels.with(random.nextBoolean() ? "__type__" : "__unit__", metric) : labels;
+        for (int minute = 0; minute < 3 && id % 7 != metric.charAt(0) % 7; minute++) {
+          int value = 1 + random.nextInt(9);
+          store.add(sent, minute * 60_000L, value);
+          plain.add(labels, minute * 60_000L, value);
+        }
+      }
+    }
+    for (String join : JOINS) {
+      String query = "sort_by_label(sum by (id) (" + join + "), 'id')";
+      List<String> expected = describe(run(plain, query, false));
+      assertThat(expected).isNotEmpty();
+      assertThat(describe(run(store, query, true))).as(join).isEqualTo(expected);
+      assertThat(describe(run(store, query, false))).as(join).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aMatcherOnOneSidesTypeIsNotCarriedToTheOther() {
+    store.add(Labels.of("__name__", "a", "__type__", "counter"), 0, 6);
+    store.add(Labels.of("__name__", "b", "__type__", "gauge"), 0, 2);
+    assertThat(describe(run(store, "a{__type__='counter'} / b", true))).containsExactly("{}=3.0");
+    assertThat(describe(run(store, "a / on (__type__) b", true))).isEmpty();
+  }
+
+  @Test
+  void infoGivesEachWorkerOfOneInstanceItsOwnDescription() {
+    for (int pid = 1; pid <= 2; pid++) {
+      Labels worker = Labels.of("job", "shop", "otel_resource", "r" + pid);
+      store.add(worker.with("__name__", "m"), 0, pid);
+      store.add(worker.with("__name__", "target_info").with("pid", "" + pid), pid, 1);
+    }
+    assertThat(describe(run(store, "sort(sum by (pid) (info(m)))", true)))
+        .containsExactly("{pid=\"1\"}=1.0", "{pid=\"2\"}=2.0");
+    assertThat(describe(run(store, "sum by (pid) (info(sum by (job) (m)))", true)))
+        .containsExactly("{pid=\"2\"}=3.0");
+  }
+
+  @Test
+  void aRateOfDeltasWarns() {
+    for (String query : List.of("rate(t_delta_count[1m])", "increase({'a.b_delta'}[1m])")) {
+      assertThat(run(store, query, true).notes().warnings())
+          .singleElement()
+          .asString()
+          .contains("sum_over_time");
+    }
+    for (String query : List.of("sum_over_time(t_delta[1m])", "rate(t_delta__count[1m])")) {
+      assertThat(run(store, query, true).notes().warnings()).isEmpty();
+    }
+  }
+
+  private static TestStore.Answer run(TestStore of, String query, boolean pushDown) {
+    var shards = of.shards(3, new Random(1));
+    return TestStore.run(query, QueryTimes.instant(120_000), pushDown, shards, TestStore.budget());
+  }
+
+  private static List<String> describe(TestStore.Answer answer) {
+    return Results.series(answer.result()).stream()
+        .map(series -> series.labels() + "=" + series.values()[0])
+        .toList();
+  }
+}
