@@ -49,7 +49,7 @@ class SendersLabelsTest {
       }
     }
     for (String join : JOINS) {
-      String query = "sort_by_label(sum by (id) (" + join + "), 'id')";
+      String query = "sum by (id) (" + join + ")";
       List<String> expected = describe(run(plain, query, false));
       assertThat(expected).isNotEmpty();
       assertThat(describe(run(store, query, true))).as(join).isEqualTo(expected);
@@ -72,7 +72,7 @@ class SendersLabelsTest {
       store.add(worker.with("__name__", "m"), 0, pid);
       store.add(worker.with("__name__", "target_info").with("pid", "" + pid), pid, 1);
     }
-    assertThat(describe(run(store, "sort(sum by (pid) (info(m)))", true)))
+    assertThat(describe(run(store, "sum by (pid) (info(m))", true)))
         .containsExactly("{pid=\"1\"}=1.0", "{pid=\"2\"}=2.0");
     assertThat(describe(run(store, "sum by (pid) (info(sum by (job) (m)))", true)))
         .containsExactly("{pid=\"2\"}=3.0");
@@ -99,6 +99,7 @@ class SendersLabelsTest {
   private static List<String> describe(TestStore.Answer answer) {
     return Results.series(answer.result()).stream()
         .map(series -> series.labels() + "=" + series.values()[0])
+        .sorted()
         .toList();
   }
 }

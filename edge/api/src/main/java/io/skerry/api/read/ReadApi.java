@@ -1,5 +1,7 @@
 package io.skerry.api.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.skerry.api.params.InfluxHandshake;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
@@ -173,8 +175,8 @@ public final class ReadApi {
                     .handle(InfluxHandshake.announce(exchange))),
         // Grafana reads the version to learn which parameters it may use.
         fixed("status/buildinfo", "{\"application\":\"Skerry\",\"version\":\"3.0.0\"}"),
-        // Skerry keeps none of these, so the true answers are empty.
-        fixed("metadata", "{}"),
+        route("metadata", MetadataEndpoint::serve),
+        // Skerry keeps none, so the true answer is empty.
         fixed("query_exemplars", "[]"));
   }
 
@@ -335,6 +337,6 @@ public final class ReadApi {
     var json = new JsonWriter();
     json.raw("{\"status\":\"error\",\"errorType\":").string(outcome.type);
     json.raw(",\"error\":").string(cause).raw("}\n");
-    exchange.respond(outcome.status, HttpExchange.JSON, json.bytes().toArray());
+    exchange.fail(outcome.status, cause, new String(json.bytes().toArray(), UTF_8));
   }
 }

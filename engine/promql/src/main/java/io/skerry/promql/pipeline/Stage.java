@@ -49,8 +49,8 @@ public sealed interface Stage {
   /** See {@link Pipeline#after}. */
   default Stage after(int others) {
     return switch (this) {
-      case WithPartner(var operator, var returnBool, int fragment) ->
-          new WithPartner(operator, returnBool, others + fragment);
+      case WithPartner(var operator, var returnBool, int fragment, boolean stopsAtTypes) ->
+          new WithPartner(operator, returnBool, others + fragment, stopsAtTypes);
       case Joined(var operator, var returnBool, var matching, int fragment) ->
           new Joined(operator, returnBool, matching, others + fragment);
       default -> this;
@@ -114,9 +114,13 @@ public sealed interface Stage {
    * A binary operator whose right side is the series with the same labels in an earlier fragment.
    * Each side has one metric name, so there is at most one such series, and it is in the same
    * region.
+   *
+   * @param stopsAtTypes whether either side's {@link io.skerry.promql.model.TypeLabels} fail the
+   *     scan. A gateway of 0.8.0 would not plan again, and leaves it out
    */
   @Tag(4)
-  record WithPartner(Operator operator, boolean returnBool, int fragment) implements Stage {
+  record WithPartner(Operator operator, boolean returnBool, int fragment, boolean stopsAtTypes)
+      implements Stage {
     @Override
     public boolean dropsName() {
       return !operator.isSetOperator() && (!operator.isComparison() || returnBool);

@@ -55,7 +55,7 @@ final class JoinPlanner {
         && partner.hasOneMetric()) {
       return new VectorPlan.Pushed(
           main.then(
-              new Stage.WithPartner(binary.operator(), binary.returnBool(), keep(partner, true))));
+              new Stage.WithPartner(binary.operator(), binary.returnBool(), keep(partner), true)));
     }
     if (partnersShareARegion(binary.matching())) {
       Side leftSide = sideOf(left);
@@ -84,15 +84,15 @@ final class JoinPlanner {
                     binary.operator(),
                     binary.returnBool(),
                     binary.matching(),
-                    keep(partner.placed, false))));
+                    keep(partner.placed))));
     return main.rest == null
         ? placed
         : new VectorPlan.Divided(
             placed, onGateway(binary, left.restOrNothing(), right.restOrNothing()));
   }
 
-  private int keep(Fragment partner, boolean byKey) {
-    return planner.fetch(partner.yielding(new Pipeline.KeptAsPartner(byKey)));
+  private int keep(Fragment partner) {
+    return planner.fetch(partner.yielding(new Pipeline.KeptAsPartner()));
   }
 
   private boolean partnersShareARegion(Matching matching) {
