@@ -12,7 +12,8 @@ public final class Limits {
 
   /**
    * A request's rows, with labels and names spelled out in each, but for a key that neighbours
-   * share. Protocols other than lines have {@link #repeatingRowsBytes}.
+   * share. Of remote write and JSON lines it is the rows for one region, which become one log
+   * entry.
    */
   public static final int ROWS_BYTES = RoutedRows.BATCH_BYTES_MAX;
 

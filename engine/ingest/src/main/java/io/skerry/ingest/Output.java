@@ -40,6 +40,7 @@ final class Output {
 
   private int rowsBytesMax = Limits.ROWS_BYTES;
   private int causesMax = CAUSES_KEPT;
+  private boolean mayBeDivided;
   private int rowCount;
   private int rejected;
   private String replicaLabel = "";
@@ -65,9 +66,14 @@ final class Output {
     return effort;
   }
 
-  /** Lets this request's rows pass {@link Limits#ROWS_BYTES}. */
+  /** Lets this request's rows pass {@link Limits#ROWS_BYTES}, if no region's do. */
   void allowRows(int bytes) {
     rowsBytesMax = bytes;
+  }
+
+  /** Lets one region's pass it too. The gateway then stores them as several batches. */
+  void allowDividing() {
+    mayBeDivided = true;
   }
 
   /** Lets this request have more causes. Those past the usual number are kept brief. */
@@ -205,6 +211,9 @@ final class Output {
   /** See {@link RowsBuilder#build(UnaryOperator)}. */
   Parsed build(UnaryOperator<Slice> parseKey) {
     RoutedRows built = rows.build(parseKey);
+    if (!mayBeDivided && rows.batchBytes() > Limits.ROWS_BYTES) {
+      RegionShares.check(built, partitioner);
+    }
     return new Parsed(built, rejected, List.copyOf(causes));
   }
 
@@ -212,6 +221,7 @@ final class Output {
     effort.reset();
     causesMax = CAUSES_KEPT;
     rowsBytesMax = Limits.ROWS_BYTES;
+    mayBeDivided = false;
     rows.reset();
     causes.clear();
     rowCount = 0;

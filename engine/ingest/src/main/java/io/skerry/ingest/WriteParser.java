@@ -133,6 +133,7 @@ public final class WriteParser {
       load(OtlpJson.toProtobuf(input), false, labels);
     }
     output.allowRows(repeatingRowsBytes);
+    output.allowDividing();
     var parser = new OtlpParser(input, new PointWriter(output, labels), otlpRows, settings);
     String warning = parser.parse();
     return output.build().with(otlpRows.takeDataPoints(), warning);

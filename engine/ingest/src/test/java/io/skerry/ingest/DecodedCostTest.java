@@ -16,7 +16,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -100,6 +102,20 @@ class DecodedCostTest {
     assertThat(otlp(body).rows().points()).isEqualTo(4096 * 16);
     parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(64 << 20));
     assertTooLarge(() -> otlp(body), Limits.ROWS_BYTES + " bytes");
+  }
+
+  @Test
+  void anImportOfWhichOneRegionWouldGetOverABatchIsRefused() {
+    Map<String, String> added = new HashMap<>();
+    IntStream.range(0, 15).forEach(label -> added.put("a" + label, "x".repeat(1000)));
+    String line = "{'metric':{'__name__':'m','id':'%d'},'values':[1],'timestamps':[1]}\n";
+    String body = IntStream.range(0, 3400).mapToObj(line::formatted).collect(Collectors.joining());
+    Slice bytes = Slice.of(body.replace('\'', '"').getBytes(UTF_8));
+    parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(512 << 20));
+    otlp(request(gauges(1)));
+    assertTooLarge(
+        () -> parser.jsonLines(bytes, false, Precision.MILLISECONDS, RequestLabels.of(added)),
+        "one region's share");
   }
 
   @Test

@@ -7,10 +7,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Divides a write of which one region would get more than a log entry holds. Its sender cannot
- * foresee that: each bucket of an OTLP histogram repeats the resource's labels, so a body of 800
- * KiB can become 75 MiB. The write is still admitted and answered whole, but that region stores its
- * rows as several batches, in their order. Every other region's stay one batch, in the first piece.
+ * Divides a write of which one region would get more than a log entry holds. Parsers refuse any but
+ * OTLP's, whose sender cannot foresee that: each bucket of an OTLP histogram repeats the resource's
+ * labels, so a body of 800 KiB can become 75 MiB. The write is still admitted and answered whole,
+ * but that region stores its rows as several batches, in their order. Every other region's stay one
+ * batch, in the first piece.
  */
 final class WritePieces {
   /** So that other writes to the node pass between them. */
