@@ -16,7 +16,7 @@ assert c.write('\n'.join(f'm,site=s{s} v=1 {t - early}' for s in range(10) for t
 assert c.post('/admin/flush')[0] == 200
 assert c.post(f'/admin/retention?period={days}d&rollup=1d:2y&grace=1s&confirm=true')[0] == 200
 series = 'm_v{site="s1"}'
-assert until(lambda: sum(map(len, c.export(series, end=(day + DAY) // 1000)[1].values())) < 5, 100, 1), 'nothing was rolled up'
+assert until(lambda: sum(map(len, c.export(series, end=(day + DAY) // 1000, rollups='last')[1].values())) < 5, 100, 1), 'nothing was rolled up'
 
 
 def total(window, end):

@@ -132,7 +132,8 @@ class BackupCareTest {
     }
 
     String store = dir.resolve("restored").toString();
-    assertThat(skerry("restore", from, "--store=" + store)).contains("5 of 5 regions");
+    assertThat(skerry("restore", from, "--store=" + store, "--undo-deletes"))
+        .contains("5 of 5 regions");
     try (var cluster = LocalCluster.start(dir.resolve("second"), SHAPE + " --store " + store)) {
       String url = "--url=" + cluster.url();
       assertThat(export(url, "kept")).isEqualTo(kept).hasLineCount(3);
