@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Query {
   /** A query is planned once for each run of equal steps. This bounds the characters in all. */
-  private static final int PLANNED_TEXT_MAX = 1 << 18;
+  private static final int PLANNED_TEXT_MAX = Parser.LENGTH_MAX;
 
   /** Roughly the heap of a slice's plan without its fragments, and more for each character. */
   private static final int SLICE_BYTES = 1 << 10;
@@ -68,6 +68,7 @@ public final class Query {
       PushDown pushDown,
       int slices,
       QueryBudget budget) {
+    Parser.checkLength(text);
     var query = new Query(budget);
     if (times.isInstant()) {
       query.addSlice(
@@ -99,8 +100,7 @@ public final class Query {
       Grid steps,
       long lookback,
       PushDown pushDown) {
-    budget.reserve(
-        SLICE_BYTES + (long) BYTES_PER_CHARACTER * Math.min(text.length(), Parser.LENGTH_MAX));
+    budget.reserve(SLICE_BYTES + (long) BYTES_PER_CHARACTER * text.length());
     var planner = new Planner(times, lookback, pushDown, fragments, budget, notes);
     Expr expr = Parser.parse(text, times, place);
     Function<Run, Result> slice =

@@ -202,7 +202,8 @@ class AnswersTest {
           clamp_max(five * NaN, -Inf);                {} [-Infinity]
           clamp_min(five * NaN, Inf);                 {} [Infinity]
           clamp(five * NaN, Inf, Inf);                {} [Infinity]
-          count_over_time(five[120.0009]);            {} [2.0]
+          count_over_time(five[120.0004]);            {} [2.0]
+          count_over_time(five[120.0005]);            {} [3.0]
           count_over_time(five[120s1ms]);             {} [3.0]
           """)
   void cornersAreAsInPrometheus(String query, String expected) {

@@ -11,9 +11,11 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.Period;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +104,29 @@ class CalendarTest {
             zone);
     assertThat(counts.values())
         .containsExactly(Stream.of(hours.split(" ")).mapToDouble(Double::parseDouble).toArray());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Europe/Berlin, 2026-03-28",
+    "Europe/Berlin, 2026-10-24",
+    "Australia/Lord_Howe, 2026-04-04",
+    "America/St_Johns, 2026-10-31"
+  })
+  void localHoursFollowAChangeOfTheClocks(String name, String day) {
+    ZoneId zone = ZoneId.of(name);
+    long start = midnight(day, zone);
+    var times = new QueryTimes(start, start + 3 * 86_400_000, 900_000);
+    String text = "hour(time() + timezone_offset('" + name + "'))";
+    Result.Series hours =
+        Results.series(TestStore.run(text, times, true, List.of(), TestStore.budget()).result())
+            .getFirst();
+    assertThat(hours.values())
+        .hasSize(3 * 96 + 1)
+        .containsExactly(
+            LongStream.of(hours.millis())
+                .mapToDouble(millis -> Instant.ofEpochMilli(millis).atZone(zone).getHour())
+                .toArray());
   }
 
   private Result.Series answer(String text, long start, long end, Period period, ZoneId zone) {

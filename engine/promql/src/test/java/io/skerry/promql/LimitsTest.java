@@ -40,6 +40,8 @@ class LimitsTest {
     refused("rate(a[5m:] anchored)", "must follow a selector's range");
     refused("info(a, b)", "expected label selectors");
     refused("1 > 2", "BOOL");
+    refused("timezone_offset('Berlin')", "is not a time zone");
+    refused("rate(a[0.0004])", "must be greater than 0");
     refused("sum_over_time(nope(a)[1ms:1h])", "unknown function");
   }
 
@@ -50,6 +52,8 @@ class LimitsTest {
     refused("a" + "+a".repeat(20_000), "nested more than 256");
     refused("a[" + "-".repeat(20_000) + "1]", "nested more than 100");
     refused(" ".repeat(70_000), "longer than");
+    refused("# it's\n" + "a or ".repeat(14_000) + "a # '", "outside of quotes");
+    refused("a{zone='" + "x".repeat(1 << 20) + "'}", "longer than");
     refused("sum_over_time(a[1y:1s])", "more than 1000000 steps");
     refused("a[999y]", "bad number or duration");
   }

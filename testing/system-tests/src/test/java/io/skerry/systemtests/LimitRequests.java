@@ -71,7 +71,7 @@ final class LimitRequests {
           new Limit("selectors", 1000, 400, (_, n) -> selectors(n)),
           new Limit("form", MIB, 413, (_, n) -> form("query", pad("query=1&x=", n, "x"))),
           new Limit("parameters", 9999, 400, (_, n) -> form("query", parameters(n))),
-          new Limit("URL", 16_384, 414, (_, n) -> url(n)),
+          new Limit("URL", MIB, 414, (_, n) -> url(n)),
           new Limit("headers", 16_000, 16_385, 431, (_, n) -> header(n)));
 
   private LimitRequests() {}

@@ -196,12 +196,10 @@ final class Parameters {
     List<String> texts =
         Stream.concat(exchange.parameters(name + "[]").stream(), exchange.parameters(name).stream())
             .toList();
-    if (texts.size() > SELECTORS_MAX
-        || texts.stream().mapToInt(String::length).sum() > Parser.LENGTH_MAX) {
+    if (texts.size() > SELECTORS_MAX || Parser.isTooLong(texts)) {
       throw invalid(
           name + "[]",
-          "the limits are %d selectors and %d characters"
-              .formatted(SELECTORS_MAX, Parser.LENGTH_MAX));
+          "the limits are %d selectors and %s".formatted(SELECTORS_MAX, Parser.LENGTH_LIMITS));
     }
     return texts.stream()
         .map(text -> name.equals("match") ? Parser.parseSelector(text) : Parser.parseFilter(text))

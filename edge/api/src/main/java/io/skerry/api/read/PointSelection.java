@@ -9,6 +9,7 @@ import io.skerry.series.Selection;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The raw points that a request names, so that a delete removes just what an export shows. */
 public final class PointSelection {
@@ -23,10 +24,24 @@ public final class PointSelection {
 
   private static final long DAY_SECONDS = 86_400;
 
+  /** A delete's selectors go into the settings, which every node holds. */
+  private static final int STORED_LENGTH_MAX = 64 * 1024;
+
   private PointSelection() {}
 
-  /** One filter for each selector, all with the same range of time. */
+  /** For a removal: one filter for each selector, all with the same range of time. */
   public static List<ReadTask.Filter> of(HttpExchange exchange) {
+    for (String name : List.of("match", "extra_filters")) {
+      int length =
+          Stream.concat(
+                  exchange.parameters(name + "[]").stream(), exchange.parameters(name).stream())
+              .mapToInt(String::length)
+              .sum();
+      if (length > STORED_LENGTH_MAX) {
+        throw Parameters.invalid(
+            name + "[]", "the limit of a delete is " + STORED_LENGTH_MAX + " characters");
+      }
+    }
     return of(new Parameters(exchange));
   }
 

@@ -626,13 +626,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private static HttpException malformed(Throwable cause) {
-    String limit = " over the limit of " + HttpLimits.HEAD_BYTES + " bytes";
     return switch (cause) {
       case TooLongHttpLineException _ ->
-          new HttpException(414, "the URL is" + limit + "; use POST");
+          new HttpException(
+              414, "the URL is over the limit of " + HttpLimits.LINE_BYTES + " bytes");
       case TooLongHttpHeaderException _ ->
           new HttpException(
-              431, "the headers are" + limit + ", or more than " + HttpLimits.HEADERS);
+              431,
+              "the headers are over the limit of %d bytes, or more than %d"
+                  .formatted(HttpLimits.HEADER_BYTES, HttpLimits.HEADERS));
       default -> new HttpException(400, "malformed HTTP: " + cause.getMessage());
     };
   }

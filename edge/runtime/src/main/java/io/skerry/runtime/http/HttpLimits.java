@@ -15,8 +15,11 @@ import java.time.Duration;
  */
 public record HttpLimits(
     int connections, long bodyBudgetBytes, Duration slowBody, Duration transfer, Duration idle) {
-  /** The longest request line, and the most bytes of headers. */
-  static final int HEAD_BYTES = 16 << 10;
+  /** The longest request line. Grafana asks for label values by GET, with "All" spelled out. */
+  static final int LINE_BYTES = 1 << 20;
+
+  /** The most bytes of headers. */
+  static final int HEADER_BYTES = 16 << 10;
 
   /** The most headers of a request. A short one takes far more memory than its bytes. */
   static final int HEADERS = 200;
@@ -27,7 +30,9 @@ public record HttpLimits(
   /** The most requests that one read of a connection may leave waiting for their turn. */
   static final int PIPELINED = 1024;
 
-  /** The memory for long heads and forms, until they are answered. Any one of them fits. */
+  /**
+   * The memory for long heads and forms, until they are answered. Any one of them fits a real heap.
+   */
   long headBudgetBytes() {
     return Math.max(bodyBudgetBytes / 2, 4 << 20);
   }

@@ -159,8 +159,8 @@ public final class HttpServer implements AutoCloseable {
     channel.pipeline().addLast(answerBudget.newAccount(channel));
     HttpDecoderConfig decoding =
         new HttpDecoderConfig()
-            .setMaxInitialLineLength(HttpLimits.HEAD_BYTES)
-            .setMaxHeaderSize(HttpLimits.HEAD_BYTES)
+            .setMaxInitialLineLength(HttpLimits.LINE_BYTES)
+            .setMaxHeaderSize(HttpLimits.HEADER_BYTES)
             .setMaxChunkSize(MAX_READ_BYTES);
     RequestDecoder decoder = new RequestDecoder(decoding);
     HttpConnection connection = new HttpConnection(this, channel, decoder);

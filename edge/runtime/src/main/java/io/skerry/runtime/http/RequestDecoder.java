@@ -23,6 +23,9 @@ final class RequestDecoder extends HttpRequestDecoder {
   /** Whether it has lost its place, and drops all further bytes. */
   private boolean failed;
 
+  /** How much of an unfinished line has been searched for its end. */
+  private int searchedBytes;
+
   RequestDecoder(HttpDecoderConfig config) {
     super(config);
   }
@@ -39,7 +42,15 @@ final class RequestDecoder extends HttpRequestDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> parts)
       throws Exception {
     int before = in.readableBytes();
+    // Netty searches a line from its start after each read, which a slow sender makes quadratic.
+    if (searchedBytes > HttpLimits.HEADER_BYTES
+        && before <= HttpLimits.LINE_BYTES
+        && in.indexOf(in.readerIndex() + searchedBytes, in.writerIndex(), (byte) '\n') < 0) {
+      searchedBytes = before;
+      return;
+    }
     super.decode(context, in, parts);
+    searchedBytes = in.readableBytes() == before && parts.isEmpty() ? before : 0;
     unfinishedBytes =
         parts.isEmpty() && !failed ? unfinishedBytes + before - in.readableBytes() : 0;
     for (Object part : parts) {

@@ -163,6 +163,23 @@ class HttpServerTest {
   }
 
   @Test
+  void aLongUrlMayComeInPiecesAndBeFollowedByAnother() throws Exception {
+    String name = "x".repeat(300_000);
+    String two = "GET /label/" + name + " HTTP/1.1\r\n\r\nGET /label/b HTTP/1.1\r\n" + CLOSE;
+    try (Socket socket = send(server, "")) {
+      socket.setTcpNoDelay(true);
+      for (int at = 0; at < two.length(); at += 211) {
+        socket
+            .getOutputStream()
+            .write(two.substring(at, Math.min(two.length(), at + 211)).getBytes(UTF_8));
+      }
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains(name)
+          .endsWith("b[]");
+    }
+  }
+
+  @Test
   void aBodyWithTwoFramingsEndsTheConnection() throws Exception {
     String both = post("/echo", 5) + "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n";
     assertThat(ask(server, both + "GET /later HTTP/1.1\r\n\r\n"))

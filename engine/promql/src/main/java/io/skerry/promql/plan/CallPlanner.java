@@ -139,10 +139,15 @@ final class CallPlanner {
     int max = 1 + function.scalarArguments();
     boolean lastIsOptional = function.isCalendar() || function == ValueFunction.ROUND;
     List<Expr> arguments = arguments(call, lastIsOptional ? max - 1 : max, max);
-    VectorPlan input =
-        arguments.isEmpty()
-            ? vectorOf(scalars.time(times), times)
-            : planner.vector(arguments.getFirst(), times);
+    VectorPlan input;
+    if (arguments.isEmpty()) {
+      input = vectorOf(scalars.time(times), times);
+    } else if (function.isCalendar() && ValueType.of(arguments.getFirst()) == ValueType.SCALAR) {
+      // As MetricsQL has it: hour(time() + timezone_offset("Europe/Berlin")).
+      input = vectorOf(scalars.plan(arguments.getFirst(), times), times);
+    } else {
+      input = planner.vector(arguments.getFirst(), times);
+    }
     ScalarPlan first =
         function == ValueFunction.ROUND && arguments.size() == 1
             ? ScalarPlan.of(1)

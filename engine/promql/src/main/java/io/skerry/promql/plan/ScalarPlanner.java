@@ -8,6 +8,11 @@ import io.skerry.promql.model.Row;
 import io.skerry.promql.model.Scalars;
 import io.skerry.promql.syntax.Expr;
 import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.series.Labels;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.DoubleBinaryOperator;
@@ -64,10 +69,12 @@ final class ScalarPlanner {
 
   private ScalarPlan call(Expr.Call call, Grid times) {
     String name = call.function();
-    int count = name.equals("scalar") ? 1 : name.endsWith("_of") ? 2 : 0;
+    int count =
+        name.equals("scalar") || name.equals("timezone_offset") ? 1 : name.endsWith("_of") ? 2 : 0;
     List<Expr> arguments = CallPlanner.arguments(call, count, count);
     return switch (name) {
       case "time" -> time(times);
+      case "timezone_offset" -> secondsAheadOfUtc(CallPlanner.string(arguments.getFirst()), times);
       case "pi" -> ScalarPlan.of(Math.PI);
       case "start" -> ScalarPlan.of(query.startMillis() / 1e3);
       case "end" -> ScalarPlan.of(query.endMillis() / 1e3);
@@ -89,6 +96,21 @@ final class ScalarPlanner {
       }
       default -> throw new IllegalStateException("not a scalar function: " + name);
     };
+  }
+
+  private ScalarPlan secondsAheadOfUtc(String zone, Grid times) {
+    ZoneRules rules;
+    try {
+      rules = ZoneId.of(zone).getRules();
+    } catch (DateTimeException unknown) {
+      throw QueryException.badRequest(
+          Labels.quote(zone) + " is not a time zone such as \"Europe/Berlin\"");
+    }
+    return ScalarPlan.of(
+        Scalars.tabulate(
+            times.count(),
+            step -> rules.getOffset(Instant.ofEpochMilli(times.at(step))).getTotalSeconds(),
+            budget));
   }
 
   private static double onlyValue(List<Row> rows, int step) {

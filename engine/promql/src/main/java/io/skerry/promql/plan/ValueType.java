@@ -12,7 +12,17 @@ public enum ValueType {
   RANGE_VECTOR("range vector");
 
   private static final Set<String> SCALAR_FUNCTIONS =
-      Set.of("time", "pi", "scalar", "start", "end", "step", "range", "min_of", "max_of");
+      Set.of(
+          "time",
+          "pi",
+          "scalar",
+          "start",
+          "end",
+          "step",
+          "range",
+          "min_of",
+          "max_of",
+          "timezone_offset");
 
   private final String description;
 

@@ -15,7 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A precedence-climbing parser. It checks the grammar; the planner checks the types. */
 public final class Parser {
-  public static final int LENGTH_MAX = 64 * 1024;
+  /** Room for a dashboard's variable that lists 40,000 sites, twice. */
+  public static final int LENGTH_MAX = 1 << 20;
+
+  /** The part of that outside of quotes, which is what a plan grows with. */
+  public static final int UNQUOTED_MAX = 64 * 1024;
+
+  public static final String LENGTH_LIMITS =
+      LENGTH_MAX + " characters, or " + UNQUOTED_MAX + " outside of quotes";
 
   /** Bounds the recursion of whatever walks the tree. A chain of operators is a tall tree. */
   private static final int HEIGHT_MAX = 256;
@@ -49,11 +56,33 @@ public final class Parser {
   }
 
   private Parser(String text, QueryTimes times, CalendarStep.@Nullable Place place) {
-    if (text.length() > LENGTH_MAX) {
-      throw QueryException.badRequest("the query is longer than " + LENGTH_MAX + " characters");
-    }
+    checkLength(text);
     lexer = new Lexer(text);
     timeParser = new TimeParser(lexer, times, place);
+  }
+
+  public static void checkLength(String query) {
+    if (isTooLong(List.of(query))) {
+      throw QueryException.badRequest("the query is longer than " + LENGTH_LIMITS);
+    }
+  }
+
+  /** Whether some texts are together past the limits of one query. */
+  public static boolean isTooLong(List<String> texts) {
+    long length = texts.stream().mapToLong(String::length).sum();
+    return length > LENGTH_MAX
+        || (length > UNQUOTED_MAX
+            && length - texts.stream().mapToLong(Parser::quotedLength).sum() > UNQUOTED_MAX);
+  }
+
+  private static int quotedLength(String text) {
+    int length = 0;
+    for (var tokens = new Lexer(text); tokens.peek().kind() != Kind.END; tokens.next()) {
+      if (tokens.peek().kind() == Kind.STRING) {
+        length += tokens.mark().position() - tokens.peek().start() - 2;
+      }
+    }
+    return length;
   }
 
   /**

@@ -131,10 +131,9 @@ final class TimeParser {
     if (Double.isNaN(seconds) || Math.abs(seconds * 1e3) > (double) Grid.STORABLE_MILLIS_MAX) {
       throw lexer.error("duration is out of range");
     }
-    // As in Prometheus, a duration is rounded to nanoseconds, and then cut to milliseconds.
     return BigDecimal.valueOf(seconds)
-        .setScale(9, RoundingMode.HALF_UP)
         .movePointRight(3)
+        .setScale(0, RoundingMode.HALF_UP)
         .longValue();
   }
 
