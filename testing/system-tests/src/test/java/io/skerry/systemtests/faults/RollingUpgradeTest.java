@@ -1,6 +1,5 @@
 package io.skerry.systemtests.faults;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,9 +9,6 @@ import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import io.skerry.systemtests.harness.Programs;
 import io.skerry.systemtests.harness.Scale;
-import io.skerry.testkit.Installed;
-import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,13 +22,13 @@ import org.junit.jupiter.api.io.TempDir;
  * client deletes and purges.
  */
 class RollingUpgradeTest {
-  private static final int NO_HISTORY = 3;
+
   private static final int BEFORE = Levels.OF_THIS_RELEASE.oldest();
   private static final int AFTER = Levels.OF_THIS_RELEASE.newest();
 
   @Test
   void upgradesAndRollsBackUnderLoad(@TempDir Path dir) throws Exception {
-    String previous = previousRelease();
+    String previous = PreviousRelease.launcher();
     String shape =
         Scale.pick("--small --storage 2 --regions 8 --auto-split off", "--storage 6 --regions 600");
     String load =
@@ -81,17 +77,6 @@ class RollingUpgradeTest {
       assertThat(audit.finish(dir.resolve("history.jsonl"))).isTrue();
       checkRefuses(cluster.nodes("storage").getFirst(), previous);
     }
-  }
-
-  private static String previousRelease() throws IOException, InterruptedException {
-    Process build =
-        new ProcessBuilder("./previous-release").redirectError(Redirect.INHERIT).start();
-    String launcher = new String(build.getInputStream().readAllBytes(), UTF_8).strip();
-    if (build.waitFor() == NO_HISTORY) {
-      Installed.skipOutsideCi("the previous release is not in this checkout's history");
-    }
-    assertThat(build.exitValue()).isZero();
-    return launcher;
   }
 
   private static void checkMixed(LocalCluster cluster) throws Exception {

@@ -1,0 +1,27 @@
+package io.skerry.systemtests.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.testkit.Installed;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+
+/** The last release, which is built from the history on first use. */
+final class PreviousRelease {
+  private static final int NO_HISTORY = 3;
+
+  private PreviousRelease() {}
+
+  /** Its {@code bin/skerry}. */
+  static String launcher() throws IOException, InterruptedException {
+    Process build =
+        new ProcessBuilder("./previous-release").redirectError(Redirect.INHERIT).start();
+    String launcher = new String(build.getInputStream().readAllBytes(), UTF_8).strip();
+    if (build.waitFor() == NO_HISTORY) {
+      Installed.skipOutsideCi("the previous release is not in this checkout's history");
+    }
+    assertThat(build.exitValue()).isZero();
+    return launcher;
+  }
+}
