@@ -152,6 +152,10 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Wide scans of recent data](wide-scans.md)
 - [Joins, and queries that do not fit](joins.md)
 - [Local days and calendar months](calendar-steps.md)
+- [Bills that are right or refused](bills.md)
+- [Copies that would flatten rollups](flattened-rollups.md)
+- [Queries that list a whole fleet](long-variables.md)
+- [A storage node that wakes from a suspension](woken-storage-nodes.md)
 
 ## Removing and restoring
 

@@ -24,4 +24,6 @@ would have become an expression to evaluate on the nodes. Its gain is that serie
 - `increase` extrapolates, so its days do not add up to its month. `anchored`, from Prometheus 3, takes the last reading before the window instead. A node of 0.6.0 would ignore that
   field and extrapolate, so it is refused until the finalize.
 
+Later, [multiples of `step()` came to count steps](bills.md#the-month-before), and `anchored` to look back without limit.
+
 `CalendarTest` compares a year of days and of months in four zones with sums by each reading's local date. They are equal.

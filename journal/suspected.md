@@ -13,6 +13,4 @@ These were found by reading, in the simulator or in a few runs, and have no scri
 - [In the simulator](stricter-checks.md#what-they-found), moves delay the verdict on a cut link, and a small log tail hides a slow disk.
   In about 1 run of 400 on a slow store, none of a flood is stored for 20 s. A region that is [held by mistake](bugs/innocent_region_held_for_twenty_seconds.md), beside one that kills its leaders, can be unreadable for 20 s.
 - A region that stalls its leaders only later than 5 s after its replay is not held. A harmless one can be held if two storage nodes die often.
-- A storage node that wakes from a suspension trusts its old settings for up to 5 s.
-- A gateway that wakes from a suspension and hears no log nodes [may store an old write](bugs/slow_clock_hides_suspension.md) at a new storage node whose clock is behind.
 - A forced recovery may keep an entry that was never committed, if every entry that replaced it is lost.

@@ -6,7 +6,7 @@
 
 **Cause.** [Any wall clock that was not ahead](move_stalls_gateway_cut_from_log.md) vouched for the gateway.
 
-**Open.** The fix and test below were built, but were ready too late for the release, and are not in the code.
+**Fixed in 0.9.0.** The fix below came too late for 0.8.0, and was [tested and merged](../woken-storage-nodes.md) afterwards.
 
 **Fix.** It must be within 3 s of the gateway's, either way.
 

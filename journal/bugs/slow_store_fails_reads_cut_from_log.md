@@ -6,7 +6,7 @@
 
 **Cause.** A read waits for the load of the settings that is under way, and then for its own. Each takes two calls, and the read had 5 s for all four.
 
-**Open.** The fix and test below were built, but were ready too late for the release, and are not in the code.
+**Fixed in 0.9.0.** The fix below came too late for 0.8.0, and was [tested and merged](../woken-storage-nodes.md) afterwards.
 
 **Fix.** That wait has a limit of its own, of two terms. A load that takes over one term renews no lease anyway. All 50 reads then got 200, in one run.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A gateway can tell a node only of the time that it missed since that gateway's first reading of its clock.
 
-**Open.** The fix and test below were built, but were ready too late for the release, and are not in the code.
+**Fixed in 0.9.0.** The fix below came too late for 0.8.0, and was [tested and merged](../woken-storage-nodes.md) afterwards.
 
 **Fix.** A frame names its sender's first and latest readings. Once a gateway has written, the node refuses frames whose latest reading is older than that gateway's first. A part that is still wanted is sent again. The node gives every gateway a reading when it meets a new one.
 
@@ -15,5 +15,3 @@
 **Cost.** Two numbers in each frame. When a gateway starts, other gateways' frames that are under way may be sent again after 20 ms. One that cannot hear the node can then not write to it.
 
 **Left.** The abandoned write can still be logged after its 504, if it comes before the correction. By reading, a first reply that was made just before the suspension, and delivered after it, defeats the fix.
-
-[The patch](suspended_storage_meets_new_gateway.patch) came too late for an independent test, and is not in the product.

@@ -1,0 +1,83 @@
+# Bills that are right or refused
+
+## The problem
+
+Tried as a grid operator would, 0.8.0's billing command gave wrong figures with no warning. Each followed from PromQL's rules, and each is a script now.
+
+| Case | Right | 0.8.0 | Why |
+| --- | --: | --: | --- |
+| One estimate is 1 kWh above the next reading | 310 | 48,461 | `increase` took the fall for a restart |
+| A day of a meter that reports every 15 minutes, off the hour | 96 | 95 | Its last reading before midnight was older than the lookback of 5 minutes |
+| Two readings are missed at a month's end, in a year | 350,400 | 350,370 | The same, with a lookback of 20 minutes |
+| January, seen from February with `offset step()` | 310 | 280 | It went back by February's length |
+| The meter's `site` changes during a gap | 310 | 270 | That begins a new series |
+
+[The earlier fix](bugs/monthly_bills_lose_energy_in_gap.md) for the gap was a flag in the recipe, `--lookback 400d`. It left the default wrong, and made every meter's month read 14 months.
+
+## The reading that a bill starts from
+
+| Option | Verdict |
+| --- | --- |
+| Look back by the range as well, and refuse a series that has no anchor there but began earlier | To refuse, one must already search all history. Having found the reading, it is better to use it. One silent meter would also stop the fleet's bills |
+| Read all history, and let the store skip to the last point before the window | Every meter pays for every old file, and the skip does not work for pairs, rollups or after a stale marker |
+| The gateway asks again for the series that lack an anchor | It would work on nodes of 0.8.0, but reads a region from two snapshots, and an aggregate on the node does not say which series those are |
+| **The node puts such series off, and reads them again from further back** | Built, as `AnchorSearch` |
+
+The first three were argued, and not built. A scan reads a 16th of the range before it, or half an hour. A series with no point there is remembered by its labels.
+After the cursor's end, those series are read again from the same snapshot with 32 times the reach, until that passes 100 days, and then from the beginning. Matchers made of their labels let the indexes skip the others.
+
+Each pass is an ordinary scan of a wider range, so pairs, rollups and deletes needed no case. Holding the points and fetching only the anchor would save the second read of the month, but would have had to join a pair's copies and buckets across two cursors.
+
+Three things had to follow:
+
+- **The cache.** A step now depends on all earlier time, so a change discards every later step of such a query in its region.
+- **Rollups.** Each step gathered everything since the earliest possible anchor, which would have been quadratic. It now keeps the last bucket and the last raw point.
+- **Subqueries over several metrics.** They join a key's metrics within a batch, and a series that is put off leaves its batch. Such a subquery now runs on the gateway.
+
+Prometheus' scripts want `changes(x[1m] anchored)` to ignore a point six minutes back, so not every anchored range can look back without limit. `increase` and `delta` always do, since amounts must add up.
+`rate`, `changes` and `resets` do from a day on. A short rate is better without it: a month's gap would be one spike, and each new pod would search history.
+
+A node of 0.8.0 skips the new field, and would look back less far than its neighbours. So the gateway sets it from level 6, and until then every node has the old meaning.
+
+## A fall
+
+Prometheus' scripts require a fall from 3 to 2 to be a restart. So the recipe now uses `delta`, which is exact whatever the estimates, and lists falls with `resets`. That left the old recipe, which is in users' scripts.
+
+| Option | Verdict |
+| --- | --- |
+| A warning | The wrong figure still goes into the file, and the command succeeds |
+| Take a small fall as no restart, as VictoriaMetrics does. It gave 311 | A guess, and wrong for a young meter. A bucket keeps only the sum of the values that fell, so rollups would answer otherwise |
+| Refuse every fall under calendar steps | A daily count of requests could not be asked once a process had restarted, and `[31d]` would still overcharge |
+| Refuse small falls at every range | A counter that mostly rises as its process starts falls a little at each restart, and would fail a fleet's rule |
+| **Refuse a fall to more than half, in an anchored range of a day or more** | Built, as `DoubtfulFall` |
+
+A bucket cannot show where a fall ended. It passes only if it ends at half its first value or less, and lost no more than one and a half times that value. So rollups can refuse a restart that raw points took.
+An estimate of over twice the register, such as one with an extra digit, still counts as a restart in `increase`. `delta` is right there too.
+
+## The month before
+
+Under calendar steps, a range or an offset that is a whole multiple of `step()` now counts steps. The parser finds the multiple by evaluating the duration for two other lengths of a step.
+[Runs of equal steps](calendar-steps.md) are cut wherever any such distance changes. Nothing below the planner changed, so it is right in a mixed cluster.
+
+`offset 1mo` was the other choice. It needs a unit that is no duration, and would have left `offset step()` and `[12 * step()]` silently wrong.
+
+## A meter that changes site
+
+The store cannot know that two series are one register, and they may lie in different regions. So this is a second recipe, which picks each meter's latest reading with `topk` of `ts_of_last_over_time`.
+
+- `max by (meter)` is shorter, but bills an estimate that was the last reading at the old site.
+- A plain selector with a long lookback reads less, but a stale marker hides the old series, and its gap is lost again.
+- A function that joins series by a label would have to look for the anchor in every region, for series with no point in the month. That is the same scan of history.
+
+## The test
+
+`BillsModelTest` runs the simulated cluster against a calculation from local dates. Its meters go silent for up to 130 days, change sites, get estimates and stale markers, and come from HA pairs. Readings are deleted and rolled up, while regions flush, move and split.
+Each bill is asked with the cache before and after a change, and without it, with and without push-down. 40 seeds pass.
+
+| Planted bug | Seeds of 6 that fail |
+| --- | --: |
+| The cache ignores changes before the first reach | 5 |
+| Falls inside a bucket are not checked | 4 |
+| The search ends at 100 days | 6 |
+
+Its first version asked every panel in each round. The simulator's small cache then served as few as 72 steps in a run. Its pairs also failed in 2 seeds of 12, which was the test's fault: with the default interval of an hour, readings of two replicas 15 minutes apart count as one.
