@@ -1,6 +1,6 @@
 # Seven bugs before the finalize from 0.6.0
 
-Found by independent tests of the upgrade to 0.7.0. None is fixed. 0.8.0 does not [run at level 3](../old-releases.md#level-3-goes-in-080), so it cannot show them, but users who pass through 0.7.0 still can. The [manual](../../docs/upgrading.md#through-070) says how to avoid them.
+Found by independent tests of the upgrade to 0.7.0. None is fixed. 0.8.0 does not [run at level 3](../old-releases.md#level-3-goes-in-080), so it cannot show them, but users who pass through 0.7.0 still can. The [manual](../../CHANGELOG.md#until-the-finalize) says how to avoid them.
 
 | Script | What happened at level 3 |
 | --- | --- |
