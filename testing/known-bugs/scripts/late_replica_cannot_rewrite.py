@@ -4,7 +4,7 @@ Promised (docs/ha-pairs.md): a replica that sends that very timestamp again repl
 """
 from lib import CONTROL, Cluster, ms, verdict
 
-c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'])
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1m'])
 at = ms() - 3_600_000
 a, b, correction, again = ',replica=a kw=1', ',replica=b kw=1', ' kw=2', ',replica=b kw=3'
 for line in (a, b, correction, again) if CONTROL else (a, correction, b, again):

@@ -8,7 +8,7 @@ from lib import CONTROL, Cluster, ms, until, verdict
 
 DAY = 86_400_000
 APART = 60_000 * (10 if CONTROL else 40)
-c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'])
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1m'])
 t0 = ms() - 30 * DAY
 lines = '\n'.join(f'meter,replica={r} kwh=1 {t0 + DAY * n + APART * (r == "b")}' for n in range(30) for r in 'ab')
 assert until(lambda: c.write(lines)[0] == 204, 30)

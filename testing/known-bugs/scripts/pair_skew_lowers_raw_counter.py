@@ -7,7 +7,7 @@ A pair scrapes every second, and b's clock is 5 s ahead. a misses one scrape. b'
 from lib import CONTROL, Cluster, ms, verdict
 
 SKEW = 400 if CONTROL else 5000
-c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'])
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1m'])
 t0 = ms() - 3_600_000
 assert c.write('\n'.join(f'meter,replica={r} total={1_000_000 + n} {t0 + 1000 * n + SKEW * (r == "b")}'
                          for n in range(60) for r in 'ab' if (r, n) != ('a', 30)))[0] == 204

@@ -5,7 +5,7 @@ the change of replica counts as a reset, for good. In --control the clocks agree
 """
 from lib import CONTROL, DATA, Cluster, ms, until, verdict
 
-c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'])
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1m'])
 start = ms() // 3_600_000 * 3600 - 24 * 3600
 skew = 0 if CONTROL else 50
 lines = [f'm,replica=a v={100000 + at} {1000 * (start + at)}' for at in range(15, 10801, 15) if not 5000 < at < 5300]

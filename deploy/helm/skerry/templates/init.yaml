@@ -1,4 +1,8 @@
 {{- if .Release.IsInstall }}
+{{- $initArgs := join " " .Values.initArgs }}
+{{- if and (contains "--replica-label" $initArgs) (not (regexMatch "--replica-label[= ]none( |$)|--replica-interval" $initArgs)) }}
+{{- fail "initArgs has --replica-label, which needs the longest time between a pair's scrapes or polls. Add it as in --replica-interval=1m" }}
+{{- end }}
 apiVersion: batch/v1
 kind: Job
 metadata:

@@ -5,7 +5,7 @@ A pair scrapes every 15 s, both on the same tick. a misses one scrape, and b's s
 """
 from lib import CONTROL, Cluster, ms, until, verdict
 
-c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'])
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1m'])
 t0 = (ms() - 600_000) // 1000 * 1000
 lines = [f'meter,replica=a v={n} {t0 + 15_000 * n}' for n in range(30) if n != 1]
 lines += [f'meter,replica=b v={n} {t0 + 15_000 * n}' for n in range(30)]

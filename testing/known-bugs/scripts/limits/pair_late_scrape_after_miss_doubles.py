@@ -4,7 +4,7 @@ A pair scrapes every 15 s, b 2 s after a. a misses one scrape, and takes the nex
 """
 from lib import CONTROL, Cluster, ms, until, verdict
 
-c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'])
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1m'])
 t0 = ms() - 3_600_000
 lines = [f'meter,replica=a kw=1 {t0 + 15_000 * n + 10_000 * (n == 20)}' for n in range(40) if CONTROL or n != 19]
 lines += [f'meter,replica=b kw=1 {t0 + 15_000 * n + 2000}' for n in range(40)]

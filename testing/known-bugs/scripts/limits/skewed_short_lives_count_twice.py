@@ -6,7 +6,7 @@ Twenty targets restart without end, and live for a few scrapes each time. b's cl
 import random
 from lib import CONTROL, Cluster, ms, until, verdict
 
-c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica'])
+c = Cluster(n=(3, 1, 1, 1), regions=1, init=['--replica-label', 'replica', '--replica-interval', '1m'])
 t0, draw, lines = (ms() - 7_200_000) // 1000, random.Random(1), []
 for target in range(20):
     born = 0

@@ -23,6 +23,9 @@ public final class ReplicaMarks {
    */
   public static final Set<String> SENDER_LABELS = Set.of("cluster", "db", "instance", "job");
 
+  /**
+   * The least {@link #INTERVAL}, and that of a cluster that set its label before 0.9.0 without one.
+   */
   public static final Duration DEFAULT_INTERVAL = Duration.ofHours(1);
 
   /**

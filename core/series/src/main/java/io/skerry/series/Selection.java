@@ -53,6 +53,11 @@ public record Selection(
     REMOTE_COUNTERS,
     /** It wants the value in force at some times, and a stale marker only ends that. */
     INSTANTS,
+    /**
+     * It wants {@link #INSTANTS}, and takes those for {@link #COUNTERS}, as a subquery under {@code
+     * rate} does.
+     */
+    COUNTER_INSTANTS,
     /** It follows values through time. */
     TRENDS,
     /** It adds them up, or counts them. */
@@ -65,7 +70,11 @@ public record Selection(
     RESTORE;
 
     public boolean isOfCounters() {
-      return this == COUNTERS || this == REMOTE_COUNTERS;
+      return this == COUNTERS || this == REMOTE_COUNTERS || this == COUNTER_INSTANTS;
+    }
+
+    public boolean isOfInstants() {
+      return this == INSTANTS || this == COUNTER_INSTANTS;
     }
   }
 

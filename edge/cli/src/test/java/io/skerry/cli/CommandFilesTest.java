@@ -11,6 +11,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.base.cluster.SettingsStore;
 import io.skerry.base.env.Address;
 import io.skerry.cli.options.S3Options;
+import io.skerry.gateway.replicas.Replicas;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import java.io.IOException;
@@ -128,10 +129,31 @@ class CommandFilesTest {
   void aRefusedInitOrUpChangesNoSetting() throws IOException {
     assertThat(run("init --store DIR/store --log-nodes m1,m2,m3 --retention 1d")).isZero();
     long before = settings().version();
-    String changes = " --retention 2d --lookback 1m --replica-label replica";
+    String changes = " --retention 2d --lookback 1m --replica-label replica --replica-interval 1m";
     assertThat(run("init --store DIR/store --log-nodes l1,l2,l3" + changes)).isEqualTo(2);
     assertThat(run("up --port 0 --dir DIR" + changes)).isEqualTo(2);
     assertThat(settings().version()).isEqualTo(before);
+  }
+
+  @Test
+  void aReplicaLabelNeedsAnIntervalUnlessItIsSetAlready() throws IOException {
+    String init = "init --store DIR/store --log-nodes l1,l2,l3 --replica-label ";
+    assertThat(complaint(init + "r")).contains("count twice", "--replica-interval");
+    assertThat(complaint("up --port 0 --dir DIR --replica-label r")).contains("--replica-interval");
+    assertThat(settings().version()).isZero();
+
+    // As 0.8.0 may have left it.
+    assertThat(run(init + "none")).isZero();
+    SettingsStore.update(
+        new S3Options().create(dir.resolve("store").toString()),
+        old -> old.with(Replicas.LABEL, "r"));
+    assertThat(run(init + "r")).isZero();
+    assertThat(settings().has(Replicas.INTERVAL)).isFalse();
+    assertThat(complaint(init + "other")).contains("--replica-interval");
+
+    assertThat(run(init + "other --replica-interval 15s")).isZero();
+    assertThat(settings().get(Replicas.INTERVAL)).isEqualTo(3_600_000);
+    assertThat(run(init + "r")).isZero();
   }
 
   @Test

@@ -100,7 +100,7 @@ class BackupScanTest implements BackupScan.Sink {
   }
 
   @Test
-  void onlyTheSelectorThatNamesAReplicaGivesCopies() throws IOException {
+  void everySelectorGivesCopiesAndEachOnce() throws IOException {
     writePairs();
     Selection copies =
         Selection.of(
@@ -112,11 +112,13 @@ class BackupScanTest implements BackupScan.Sink {
             Cutoffs.NONE,
             Workforce.SERIAL,
             () -> this);
-    assertThat(restored).containsExactlyInAnyOrder("kw", "a copy of volts", "a copy of volts");
+    assertThat(restored)
+        .containsExactlyInAnyOrder(
+            "a copy of kw", "a copy of kw", "a copy of volts", "a copy of volts");
   }
 
   @Test
-  void aPairComesApartIfALaterDeleteByReplicaIsUndone() throws IOException {
+  void aLaterDeleteByReplicaCountsAsUndone() throws IOException {
     writePairs();
     BackupScan scan = backUp();
     var ofA =
@@ -134,7 +136,9 @@ class BackupScanTest implements BackupScan.Sink {
         Workforce.SERIAL,
         () -> this);
     assertThat(scan.undoneDeletes()).extracting(AuditLine::id).containsExactly(1L);
-    assertThat(restored).containsExactlyInAnyOrder("a copy of kw", "a copy of kw", "volts");
+    assertThat(restored)
+        .containsExactlyInAnyOrder(
+            "a copy of kw", "a copy of kw", "a copy of volts", "a copy of volts");
   }
 
   @Test

@@ -31,7 +31,9 @@ class MatchRestoreTest {
     backups = dir.resolve("backups").toString();
     cluster =
         LocalCluster.start(
-            dir, "--small --storage 1 --regions 1 --deletion-delay 1s --replica-label replica");
+            dir,
+            "--small --storage 1 --regions 1 --deletion-delay 1s --replica-interval 1m"
+                + " --replica-label replica");
     StringBuilder lines = new StringBuilder();
     for (long at = 60; at <= END; at += 60) {
       lines.append(line("m,meter=a v=1,fine=1,raw=1,state=\"on\"", at));

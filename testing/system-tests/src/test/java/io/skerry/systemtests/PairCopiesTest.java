@@ -155,8 +155,9 @@ class PairCopiesTest {
     }
     assertThat(export("weekly_v").get("")).hasSize(6);
     assertThatIOException()
-        .isThrownBy(() -> skerry("replica-label", "--interval=1m"))
-        .withMessageContaining("from an hour to a year");
+        .isThrownBy(() -> skerry("replica-label", "--interval=400d"))
+        .withMessageContaining("of up to a year");
+    assertThat(skerry("replica-label", "--interval=1m")).contains("1h");
     assertThat(skerry("replica-label", "--interval=7d")).contains("1w");
     assertThat(export("weekly_v").get("")).containsExactly(0, 1, 2);
   }
@@ -167,7 +168,7 @@ class PairCopiesTest {
     scrape(next);
     String metric = next + "_v";
     try {
-      cluster.client().post("/admin/replica-label?name=" + next);
+      cluster.client().post("/admin/replica-label?interval=1h&name=" + next);
       for (String matcher : List.of("replica!='a'", "replica=''", "replica=~'b|'")) {
         assertThatIOException()
             .isThrownBy(() -> delete(metric + "{" + matcher + "}"))
@@ -176,7 +177,7 @@ class PairCopiesTest {
       write(next, "c", 0, 300);
       delete(metric + "{replica!='a',replica!=''}");
     } finally {
-      cluster.client().post("/admin/replica-label?name=replica");
+      cluster.client().post("/admin/replica-label?interval=1h&name=replica");
     }
     assertThat(export(metric + "{replica=~'.*'}")).isEqualTo(Map.of("a", OF_A, "b", OF_B));
     delete(metric + "{replica!='a'}");
@@ -188,10 +189,10 @@ class PairCopiesTest {
   void aSeriesFromBeforeTheLabelWasSetNeverCountsBesideItsCopy(boolean flushed) throws Exception {
     String name = "early" + flushed;
     try {
-      cluster.client().post("/admin/replica-label?name=none");
+      cluster.client().post("/admin/replica-label?interval=1h&name=none");
       write(name, "a", 0, 10);
     } finally {
-      cluster.client().post("/admin/replica-label?name=replica");
+      cluster.client().post("/admin/replica-label?interval=1h&name=replica");
     }
     write(name, "a", 15, 11);
     write(name, "b", 17, 21);

@@ -50,8 +50,8 @@ class PairTest {
     try (LocalCluster cluster =
             LocalCluster.start(
                 dir,
-                "--small --storage 1 --gateways 2 --controllers 1 --regions 2 --replica-label"
-                    + " replica");
+                "--small --storage 1 --gateways 2 --controllers 1 --regions 2 --replica-interval 1m"
+                    + " --replica-label replica");
         Programs.Running a = prometheus("a", cluster, 0, port, first)) {
       Await.until("the first replica is stored", () -> query(cluster, "sum(kw)").equals("2"));
       try (Programs.Running _ = prometheus("b", cluster, 1, port, Programs.freePort())) {

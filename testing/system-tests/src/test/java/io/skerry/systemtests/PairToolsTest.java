@@ -258,7 +258,7 @@ class PairToolsTest {
   }
 
   private static void setLabel(LocalCluster of, String name) throws IOException {
-    of.client().post("/admin/replica-label?name=" + name);
+    of.client().post("/admin/replica-label?interval=1m&name=" + name);
   }
 
   private static void skerry(String... words) throws IOException, InterruptedException {

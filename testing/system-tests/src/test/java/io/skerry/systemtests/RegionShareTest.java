@@ -28,8 +28,8 @@ class RegionShareTest {
             .collect(joining(","));
     String body = bodyOf(points).replace('\'', '"');
     String options =
-        "--small --storage 1 --controllers 1 --regions 8 --replica-label replica --gateway-buffer"
-            + " 512MiB";
+        "--small --storage 1 --controllers 1 --regions 8 --replica-interval 1m --replica-label"
+            + " replica --gateway-buffer 512MiB";
     try (LocalCluster cluster = LocalCluster.start(dir, options);
         HttpClient http = HttpClient.newHttpClient()) {
       HttpRequest request =

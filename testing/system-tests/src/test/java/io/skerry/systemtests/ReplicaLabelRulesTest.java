@@ -38,8 +38,8 @@ class ReplicaLabelRulesTest {
     try (LocalCluster cluster =
         LocalCluster.start(
             dir,
-            "--small --storage 1 --controllers 1 --regions 1 --retention 1h --replica-label"
-                + " replica")) {
+            "--small --storage 1 --controllers 1 --regions 1 --retention 1h --replica-interval 1m"
+                + " --replica-label replica")) {
       String rule = "/admin/retention?period=30d&match=";
       assertThatThrownBy(() -> cluster.client().post(rule + escape("{replica=~'a|b'}")))
           .hasMessageContaining("without the replica label replica");

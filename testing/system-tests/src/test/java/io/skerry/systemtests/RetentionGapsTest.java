@@ -130,7 +130,8 @@ class RetentionGapsTest {
 
   @Test
   void aDeleteTakesNoSampleForTheTwinOfAHiddenLeftover(@TempDir Path dir) throws Exception {
-    String options = "--small --storage 1 --regions 1 --replica-label replica";
+    String options =
+        "--small --storage 1 --regions 1 --replica-interval 1m --replica-label replica";
     try (LocalCluster cluster = LocalCluster.start(dir, options)) {
       long now = System.currentTimeMillis() / 1_000;
       long old = now - Duration.ofHours(2).toSeconds();
@@ -193,7 +194,8 @@ class RetentionGapsTest {
 
   @Test
   void aPurgeOfTwinsOnBothSidesOfALapseUncoversNoLeftovers(@TempDir Path dir) throws Exception {
-    String options = "--small --storage 1 --regions 1 --replica-label replica";
+    String options =
+        "--small --storage 1 --regions 1 --replica-interval 1m --replica-label replica";
     try (LocalCluster cluster = LocalCluster.start(dir, options)) {
       long now = System.currentTimeMillis() / 1_000;
       long start = now - 600;

@@ -115,7 +115,8 @@ class RunbookTest {
   @Test
   void writesOfAnotherHistoryAreExportedAndNotReplayed() throws Exception {
     try (var cluster =
-        LocalCluster.start(dir, "--small --storage 1 --regions 1 --replica-label copy")) {
+        LocalCluster.start(
+            dir, "--small --storage 1 --regions 1 --replica-interval 1m --replica-label copy")) {
       Path store = cluster.dataDir().resolve("store");
       cluster.killAll();
       copyLogs(cluster, "", ".old");

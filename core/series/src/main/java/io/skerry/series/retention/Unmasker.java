@@ -2,7 +2,6 @@ package io.skerry.series.retention;
 
 import io.skerry.series.Condition;
 import io.skerry.series.Matcher;
-import io.skerry.series.Selection;
 import io.skerry.series.retention.AuditLine.Masked;
 import io.skerry.series.retention.AuditLine.MaskedCondition;
 import io.skerry.series.retention.AuditLine.MaskedSelector;
@@ -76,32 +75,9 @@ public final class Unmasker {
     }
   }
 
-  /** It grows whenever an offer changes the {@link #deletes}. */
-  public int valuesKnown() {
-    return valueOfDigest.size() + textOfRun.size();
-  }
-
   /** Oldest first. One that can match none of the data has no selectors. */
   public List<Deletes.Delete> deletes() {
     return lines.stream().map(this::unmask).toList();
-  }
-
-  /** What each selector with a condition on the replica would select without it. */
-  public List<Selection> seriesByReplica() {
-    List<Selection> all = new ArrayList<>();
-    for (AuditLine line : lines) {
-      Masked deleted = line.deleted().orElseThrow();
-      for (MaskedSelector selector : deleted.selectors()) {
-        List<MaskedCondition> rest =
-            selector.conditions().stream().filter(each -> !each.condition().onReplica()).toList();
-        if (rest.size() < selector.conditions().size()) {
-          unmask(new MaskedSelector(rest), deleted.salt())
-              .map(each -> each.compile().between(deleted.minNanos(), deleted.maxNanos()))
-              .ifPresent(all::add);
-        }
-      }
-    }
-    return all;
   }
 
   private Deletes.Delete unmask(AuditLine line) {

@@ -19,6 +19,7 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -161,13 +162,17 @@ public final class AdminApi {
   }
 
   private static AdminRequest setReplicaInterval(HttpExchange exchange) {
-    String period = required(exchange, "period", "a time such as 1d");
+    return intervalRequest(required(exchange, "period", "a time such as 1d"));
+  }
+
+  private static AdminRequest intervalRequest(String period) {
     try {
       return AdminRequest.Configure.of(
           ReplicaMarks.INTERVAL,
           Replicas.intervalOf(Duration.ofMillis(Durations.parseMillis(period))));
     } catch (IllegalArgumentException _) {
-      throw new HttpException(400, "period must be a time such as 1d, from an hour to a year");
+      throw new HttpException(
+          400, "a pair's interval must be a time such as 15s or 1d, of up to a year");
     }
   }
 
@@ -175,8 +180,21 @@ public final class AdminApi {
     String name = required(exchange, "name", "a label's name, or none");
     try {
       String label = Replicas.labelOf(name, context.cluster().partitionBy());
-      ReplicaLabelRules.objectionToLabel(label, link.settings()).ifPresent(AdminApi::conflict);
-      return ReplicaLabelRules.changeTo(label, link.settings());
+      ClusterSettings settings = link.settings();
+      ReplicaLabelRules.objectionToLabel(label, settings).ifPresent(AdminApi::conflict);
+      List<AdminRequest> changes = new ArrayList<>(ReplicaLabelRules.changeTo(label, settings));
+      String interval = exchange.parameter("interval");
+      if (interval != null) {
+        changes.addFirst(intervalRequest(interval));
+      } else {
+        ReplicaLabelRules.objectionWithoutInterval(
+                label, settings, "it as in interval=1m, or to the command as --interval 1m")
+            .ifPresent(
+                cause -> {
+                  throw new HttpException(400, cause);
+                });
+      }
+      return changes;
     } catch (IllegalArgumentException bad) {
       throw new HttpException(400, String.valueOf(bad.getMessage()));
     }

@@ -111,6 +111,24 @@ public final class ReplicaLabelRules {
         : Optional.empty();
   }
 
+  /**
+   * Why a label cannot be set without an interval: samples do not tell one that is long, and each
+   * such poll would count twice. One that was declared earlier still holds.
+   *
+   * @param remedy the option or parameter that gives it
+   */
+  public static Optional<String> objectionWithoutInterval(
+      String label, ClusterSettings settings, String remedy) {
+    return label.isEmpty()
+            || label.equals(settings.get(Replicas.LABEL))
+            || settings.has(Replicas.INTERVAL)
+        ? Optional.empty()
+        : Optional.of(
+            "a replica label needs the longest time between two scrapes or polls of any series that"
+                + " a pair sends, or rare polls would count twice. Add "
+                + remedy);
+  }
+
   /** Why this cannot become the replica label. */
   public static Optional<String> objectionToLabel(String label, ClusterSettings settings) {
     return settings.get(Retention.SETTING).policy().rulesOn(label).stream()

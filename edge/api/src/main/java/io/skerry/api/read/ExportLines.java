@@ -11,10 +11,13 @@ import io.skerry.ingest.JsonValues;
 import io.skerry.ingest.Precision;
 import io.skerry.promql.model.Grid;
 import io.skerry.query.protocol.SeriesStreamReader;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.LabelKeys;
+import io.skerry.series.Labels;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,11 +80,38 @@ final class ExportLines implements SeriesStreamReader.Listener {
         explained.length > 0
             && LabelKeys.find(key.bytes(), key.offset(), key.length(), explained)
                 != LabelKeys.ABSENT;
-    begin(key, hasLabel ? explanation : exact && explained.length > 0 ? "" : null);
+    if (ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length()) < key.length()) {
+      beginStored(key, new String(explained, UTF_8));
+    } else {
+      begin(key, hasLabel ? explanation : exact && explained.length > 0 ? "" : null);
+    }
     // A renamed series' name says it. If that is edited, the points must not be renamed again.
     if (NameKeptApart.spellingOf(key.metric()).isEmpty()) {
       stateSpelling(Spelling.measurement(key.spelling(), key.metric()));
     }
+  }
+
+  /**
+   * Begins a line that says whether a stored key is a replica's.
+   *
+   * @param replicaLabel what to call its replica if it has no such label, or an empty text for any
+   *     name
+   */
+  void beginStored(SeriesKey stored, String replicaLabel) {
+    Slice key = new Slice(stored.bytes(), stored.offset(), stored.length());
+    byte[] labels = ReplicaMarks.seriesOf(key).toArray();
+    String name = "";
+    if (labels.length < key.length()) {
+      Labels others = Labels.wrap(stored.metric(), labels);
+      name =
+          Stream.iterate(replicaLabel.isEmpty() ? "replica" : replicaLabel, taken -> taken + "_")
+              .filter(each -> others.get(each).isEmpty())
+              .findFirst()
+              .orElseThrow();
+      Slice mark = key.slice(labels.length, key.length() - labels.length);
+      labels = LabelKeys.with(labels, name.getBytes(UTF_8), ReplicaMarks.replicaOf(mark).toArray());
+    }
+    begin(new SeriesKey().set(stored.metric(), labels, 0, labels.length), name);
   }
 
   /** Says which measurement the series of a line that has just begun has, unless that is empty. */

@@ -43,8 +43,35 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
         .collect(Collectors.joining(" "));
   }
 
-  private static @Nullable Bucket parse(Slice text, long lastNanos) {
-    String[] words = new String(text.toArray(), UTF_8).split(" ", 11);
+  /** That of a bucket's note on a pair's sample, which lies so much later. */
+  public static String textOf(RollupMark notes, long laterNanos) {
+    return "%s %d %s %d"
+        .formatted(notes.column(), notes.resolutionMillis(), notes.readers(), laterNanos);
+  }
+
+  /** None if the words are no such note. */
+  private static List<Row> ofNote(String[] words, SeriesKey series, long nanos) {
+    try {
+      var mark =
+          new RollupMark(
+              Long.parseLong(words[1]),
+              RollupMark.Readers.valueOf(words[2]),
+              RollupMark.Column.valueOf(words[0]));
+      long laterNanos = Long.parseLong(words[3]);
+      return mark.column().isOfBucket() || !isResolution(mark.resolutionMillis()) || laterNanos <= 0
+          ? List.of()
+          : List.of(
+              new Row(Slice.of(mark.after(series)), nanos, encode(Points.INTEGER, laterNanos)));
+    } catch (IllegalArgumentException malformed) {
+      return List.of();
+    }
+  }
+
+  private static boolean isResolution(long millis) {
+    return 0 < millis && millis <= TimeUnit.DAYS.toMillis(1);
+  }
+
+  private static @Nullable Bucket parse(String[] words, long lastNanos) {
     try {
       return words.length < 11
           ? null
@@ -69,11 +96,15 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
   /** Where writes and deletes would not expect such a bucket, its last point stands for it. */
   @Override
   public List<Row> of(String metric, Slice key, long nanos, Slice text) {
-    Bucket bucket = parse(text, nanos);
+    SeriesKey series = new SeriesKey().set(metric, key.array(), key.offset(), key.length());
+    String[] words = new String(text.toArray(), UTF_8).split(" ", 11);
+    if (words.length == 4) {
+      return ofNote(words, series, nanos);
+    }
+    Bucket bucket = parse(words, nanos);
     if (bucket == null || !isPossible(bucket)) {
       return List.of();
     }
-    SeriesKey series = new SeriesKey().set(metric, key.array(), key.offset(), key.length());
     if (!rolledUp.mayHaveBucket(series, bucket.resolutionMillis(), nanos)) {
       return List.of(new Row(key, nanos, encode(bucket.lastKind(), bucket.lastBits())));
     }
@@ -89,8 +120,7 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
   /** 0.7.0 may have begun a bucket up to its resolution too early. */
   private static boolean isPossible(Bucket bucket) {
     long millis = bucket.resolutionMillis();
-    return 0 < millis
-        && millis <= TimeUnit.DAYS.toMillis(1)
+    return isResolution(millis)
         && List.of(Points.FLOAT, Points.INTEGER, Points.UNSIGNED).contains(bucket.lastKind())
         && (bucket.firstNanos() == bucket.lastNanos() ? bucket.count() == 1 : bucket.count() > 1)
         && bucket.firstNanos() <= bucket.lastNanos()

@@ -16,6 +16,7 @@ import io.skerry.runtime.store.DirectoryStore;
 import io.skerry.runtime.store.LocalDisk;
 import io.skerry.series.Bucket;
 import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Retention;
@@ -87,7 +88,7 @@ final class PointRestore implements Closeable {
       RestoredRange range)
       throws IOException {
     long intervalMillis = scan.backup().settings().get(Replicas.INTERVAL);
-    if (scan.mayGiveCopies(selections) && intervalMillis > receiver.get(Replicas.INTERVAL)) {
+    if (intervalMillis > receiver.get(Replicas.INTERVAL)) {
       throw new StartupException(
           "the backup's HA pairs poll more rarely than this cluster expects, and would count twice; run 'skerry replica-label --interval %ds' first"
               .formatted(Math.ceilDiv(intervalMillis, 1000)));
@@ -131,7 +132,18 @@ final class PointRestore implements Closeable {
     @Override
     public void add(SeriesKey key, Points part) throws IOException {
       Points kept = range.of(key, part);
-      if (kept.size() > 0) {
+      RollupMark notes = RollupMark.of(key.bytes(), key.offset(), key.length());
+      if (notes != null) {
+        Points texts = new Points();
+        for (int at = 0; at < kept.size(); at++) {
+          texts.addString(kept.timestamps()[at], BucketTexts.textOf(notes, kept.values()[at]));
+        }
+        int length = key.length() - RollupMark.BYTES;
+        addTexts(
+            new SeriesKey().set(key.metric(), key.bytes(), key.offset(), length),
+            spellingOf(key),
+            texts);
+      } else if (kept.size() > 0) {
         lines.add(key, spellingOf(key), kept);
         sendIfFull();
       }
@@ -143,8 +155,12 @@ final class PointRestore implements Closeable {
       buckets.stream()
           .filter(each -> range.has(key, each))
           .forEach(each -> texts.addString(each.lastNanos(), BucketTexts.textOf(each)));
+      addTexts(key, spellingOf(key), texts);
+    }
+
+    private void addTexts(SeriesKey series, String spelling, Points texts) throws IOException {
       if (texts.size() > 0) {
-        bucketLines.add(key, spellingOf(key), texts);
+        bucketLines.add(series, spelling, texts);
         sendIfFull();
       }
     }

@@ -20,17 +20,25 @@ public final class ReplicaLabelCommand extends AdminCommand {
   @Option(
       names = "--interval",
       paramLabel = "TIME",
-      description = "The longest time between a pair's polls, as in 1d (at first 1h).")
+      description =
+          "The longest time between a pair's scrapes or polls, as in 1m or 1d. The first label"
+              + " needs it.")
   @Nullable TimeSpan interval;
 
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
     String url = admin + "/replica-label";
+    String period = interval == null ? "" : interval.duration().toMillis() + "ms";
     if (name != null) {
-      client.post(url + "?name=" + ClusterClient.escape(name));
+      client.post(
+          url
+              + "?name="
+              + ClusterClient.escape(name)
+              + (interval == null ? "" : "&interval=" + period));
     }
+    // Also after a label, since a gateway of 0.8.0 would have passed over that parameter.
     if (interval != null) {
-      client.post(admin + "/replica-interval?period=" + interval.duration().toMillis() + "ms");
+      client.post(admin + "/replica-interval?period=" + period);
     }
     JsonNode setting = client.get(url);
     String label = setting.path("replica_label").asString("");

@@ -65,6 +65,13 @@ final class FormatOptions {
           "Of senders that differ only in this label, show one at a time (at first none).")
   @Nullable String replicaLabel;
 
+  @Option(
+      names = "--replica-interval",
+      paramLabel = "TIME",
+      description =
+          "The longest time between such senders' scrapes or polls, as in 1m. The label needs it.")
+  @Nullable TimeSpan replicaInterval;
+
   /** A command's own reasons to refuse a cluster. */
   @FunctionalInterface
   interface Check {
@@ -83,6 +90,13 @@ final class FormatOptions {
     List<String> partitionLabels = stored.map(ClusterSpec::partitionBy).orElseGet(this::labels);
     Optional<String> label =
         Optional.ofNullable(replicaLabel).map(name -> labelOf(name, partitionLabels));
+    Optional<Long> intervalMillis =
+        Optional.ofNullable(replicaInterval).map(FormatOptions::intervalMillis);
+    if (label.isPresent() && intervalMillis.isEmpty()) {
+      refuse(
+          ReplicaLabelRules.objectionWithoutInterval(
+              label.get(), SettingsStore.load(store), "it as in --replica-interval 1m"));
+    }
     if (stored.isEmpty()) {
       ClusterSpec planned = plan(logZones);
       StoreCheck.run(store);
@@ -99,11 +113,7 @@ final class FormatOptions {
     checkSame("--topics", topics, cluster.topics());
     checkSame("--partition-by", partitionBy == null ? null : labels(), cluster.partitionBy());
     if (label.isPresent()) {
-      Optional<String> objection =
-          ReplicaLabelRules.objectionToLabel(label.get(), SettingsStore.load(store));
-      if (objection.isPresent()) {
-        throw new StartupException(objection.get());
-      }
+      refuse(ReplicaLabelRules.objectionToLabel(label.get(), SettingsStore.load(store)));
     }
     check.run(cluster);
     if (retention != null) {
@@ -112,10 +122,19 @@ final class FormatOptions {
     if (lookbackMillis.isPresent()) {
       SettingsStore.update(store, old -> old.with(Lookback.SETTING, lookbackMillis.get()));
     }
+    if (intervalMillis.isPresent()) {
+      SettingsStore.update(store, old -> old.with(Replicas.INTERVAL, intervalMillis.get()));
+    }
     if (label.isPresent()) {
       SettingsStore.update(store, old -> ReplicaLabelRules.withLabel(old, label.get()));
     }
     return cluster;
+  }
+
+  private static void refuse(Optional<String> objection) {
+    if (objection.isPresent()) {
+      throw new StartupException(objection.get());
+    }
   }
 
   /** Writes a new cluster's settings, in place of what a command that failed has left. */
@@ -143,14 +162,31 @@ final class FormatOptions {
       throw refusalOf("lookback", lookback);
     } else if (replicaLabel != null
         && !labelOf(replicaLabel, partitionLabels).equals(settings.get(Replicas.LABEL))) {
-      throw refusalOf("replica-label", replicaLabel);
+      throw refusalOf(
+          "replica-label",
+          replicaLabel + " --interval " + Objects.requireNonNullElse(replicaInterval, "TIME"));
+    } else if (replicaInterval != null
+        && intervalMillis(replicaInterval) != settings.get(Replicas.INTERVAL)) {
+      throw refusalOf("replica-interval", "replica-label --interval", replicaInterval);
     }
   }
 
   private static StartupException refusalOf(String setting, Object value) {
+    return refusalOf(setting, setting, value);
+  }
+
+  private static StartupException refusalOf(String option, String command, Object value) {
     return new StartupException(
-        "--%1$s differs from the setting of a cluster that has already started. Leave it out, and run 'skerry %1$s %2$s'"
-            .formatted(setting, value));
+        "--%s differs from the setting of a cluster that has already started. Leave it out, and run 'skerry %s %s'"
+            .formatted(option, command, value));
+  }
+
+  private static long intervalMillis(TimeSpan interval) {
+    try {
+      return Replicas.intervalOf(interval.duration());
+    } catch (IllegalArgumentException bad) {
+      throw new StartupException(String.valueOf(bad.getMessage()), bad);
+    }
   }
 
   private static String labelOf(String name, List<String> partitionBy) {

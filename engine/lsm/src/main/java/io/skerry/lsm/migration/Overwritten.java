@@ -210,7 +210,7 @@ public final class Overwritten {
     if (ReplicaMarks.isClaim(mark)) {
       Claims.overrule(points, from, isLost);
     } else {
-      WriteContests.putVoids(points, from, isLost);
+      Voids.put(points, from, isLost);
     }
   }
 }

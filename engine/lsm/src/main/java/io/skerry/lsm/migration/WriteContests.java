@@ -8,8 +8,6 @@ import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.Stretch;
 import io.skerry.lsm.scan.Voids;
 import io.skerry.lsm.scan.Windows;
-import io.skerry.rows.ReplicaMarks;
-import io.skerry.rows.Values;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,8 +25,9 @@ import java.util.stream.Stream;
  *
  * <p>Between a point with no mark and a replica's point of the same time, the last write won,
  * {@linkplain Overruling unless the replica was only late}. The loser reads as one of the {@link
- * Voids}, and the fixed rank then gives the same answer. A file does not know the order of its
- * writes, so flushes and merges {@linkplain Overwritten store} those voids.
+ * Voids}, and the fixed rank then gives the same answer. Without its time, the copy would seem to
+ * have a longer interval, and the choice would take the points beside it for twins. A file does not
+ * know the order of its writes, so flushes and merges {@linkplain Overwritten store} those voids.
  *
  * <p>Only {@linkplain Source#isOrdered ordered} pieces contest. A write from level 6 on lies over
  * the outcome in its own key, and bears on no other.
@@ -84,7 +83,7 @@ public final class WriteContests {
 
   private List<Stretch> surviving(Piece piece, boolean withLate) {
     return contests(piece)
-        ? edited(piece.stretches(), WriteContests::putVoids, times -> lost(piece, times, withLate))
+        ? edited(piece.stretches(), Voids::put, times -> lost(piece, times, withLate))
         : piece.stretches();
   }
 
@@ -207,19 +206,6 @@ public final class WriteContests {
                       return complete;
                     }))
         .toList();
-  }
-
-  /**
-   * Each leaves a void, in whose place the winner shows. Without its time, the copy would seem to
-   * have a longer interval, and the choice would take the points beside it for twins.
-   */
-  static void putVoids(Column points, int from, LongPredicate isOverwritten) {
-    for (int at = from; at < points.size(); at++) {
-      if (isOverwritten.test(points.times()[at])) {
-        points.tags()[at] = Values.DOUBLE;
-        points.numbers()[at] = ReplicaMarks.VOID_BITS;
-      }
-    }
   }
 
   /**

@@ -78,6 +78,13 @@ public final class Copies {
     return rollups;
   }
 
+  /** The columns of its buckets, or else those of their notes. */
+  Map<RollupMark, List<Stretch>> rollups(boolean ofBuckets) {
+    Map<RollupMark, List<Stretch>> some = new LinkedHashMap<>(rollups);
+    some.keySet().removeIf(mark -> mark.column().isOfBucket() != ofBuckets);
+    return some;
+  }
+
   /** Only what its {@linkplain Source#isOrdered ordered} sources have. */
   public Copies ordered() {
     return new Copies(pieces.stream().filter(Piece::ordered).toList(), guard);

@@ -8,6 +8,7 @@ import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Function;
@@ -64,15 +65,21 @@ final class CopyJoin {
         List.copyOf(copies.keySet()), each, by, wanted.minNanos(), wanted.maxNanos(), guard);
   }
 
+  /** The ascending times of the raw samples that the buckets in a range hide. */
+  long[] hiddenByBuckets(Copies copies, Selection wanted) {
+    return new StoredRollups(
+            copies.rollups(false), wanted.use(), Set.of(), each -> alone(each, wanted, false))
+        .laterNanos(RollupMark.Column.HIDES);
+  }
+
   /** Raw points, which a function gives for a range, and those columns of a series' rollups. */
   RolledUpParts withRollups(
-      Copies copies,
+      Map<RollupMark, List<Stretch>> rollups,
       Function<Selection, Parts> raw,
       Selection wanted,
       Set<RollupMark.Column> columns) {
     var stored =
-        new StoredRollups(
-            copies.rollups(), wanted.use(), columns, each -> decoder.partsOf(each, false));
+        new StoredRollups(rollups, wanted.use(), columns, each -> decoder.partsOf(each, false));
     return new RolledUpParts(stored, raw, wanted, guard);
   }
 }

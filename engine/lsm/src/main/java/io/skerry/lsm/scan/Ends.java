@@ -46,7 +46,7 @@ final class Ends {
         if (!other.isStaleMarker(next) && other.timestamps()[next] - nanos <= patience) {
           return OptionalLong.empty();
         }
-      } else if ((near.use() == Selection.Use.INSTANTS || near.use() == Selection.Use.REMOTE_READ)
+      } else if ((near.use().isOfInstants() || near.use() == Selection.Use.REMOTE_READ)
           && each > 0
           && near.isInReach(other, next - 1, nanos)
           && !other.isStaleMarker(next - 1)) {

@@ -4,11 +4,15 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.Bucket;
 import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,9 @@ final class JoiningCursor implements SeriesCursor {
   private final SeriesKey copyKey = new SeriesKey();
   private final Points points = new Points();
   private @Nullable Parts parts;
+
+  /** The current series' columns of notes that are still to come, if it {@link #givesNotes}. */
+  private Iterator<Map.Entry<RollupMark, List<Stretch>>> notes = Collections.emptyIterator();
 
   JoiningCursor(OpenScans scans, Selection asked, long reachNanos, ScanGuard guard) {
     this.asked = asked;
@@ -59,6 +66,7 @@ final class JoiningCursor implements SeriesCursor {
         continue;
       } else if (apart != null) {
         apart.begin(walk.key(), walk.marks());
+        notes = givesNotes() ? walk.copies().rollups(false).entrySet().iterator() : notes;
       }
       if (apart == null ? loadWhole() : loadNextCopy(apart)) {
         return true;
@@ -75,7 +83,23 @@ final class JoiningCursor implements SeriesCursor {
         return true;
       }
     }
+    while (notes.hasNext()) {
+      Map.Entry<RollupMark, List<Stretch>> column = notes.next();
+      if (begin(join.alone(column.getValue(), asked, false))) {
+        byte[] key = column.getKey().after(walk.key());
+        copyKey.set(walk.key().metric(), key, 0, key.length);
+        return true;
+      }
+    }
     return false;
+  }
+
+  /**
+   * A restore gets the notes that buckets keep on a pair's next samples as they are stored, each
+   * column under its own key, and none of them applied.
+   */
+  private boolean givesNotes() {
+    return apart != null && asked.use() == Selection.Use.RESTORE;
   }
 
   /** Fills in the first part, and says whether the series is to be yielded. */
@@ -95,7 +119,12 @@ final class JoiningCursor implements SeriesCursor {
     Copies copies = walk.copies();
     boolean keepsVoids = wanted.keepsOverwritten();
     if (mark.length() > 0) {
-      return begin(join.alone(copies.ofReplica(mark, keepsVoids), asked, keepsVoids));
+      List<Stretch> copy = copies.ofReplica(mark, keepsVoids);
+      if (keepsVoids && !givesNotes()) {
+        // Whoever gets a bucket's last point without its notes would see that scrape twice.
+        copy = Voids.at(copy, join.hiddenByBuckets(copies, asked));
+      }
+      return begin(join.alone(copy, asked, keepsVoids));
     }
     // Nothing can write claims again, so an import gets the samples that have them as they show.
     boolean joinsClaims = wanted.isForImport();
@@ -113,7 +142,7 @@ final class JoiningCursor implements SeriesCursor {
     if (!copies.rollups().isEmpty()) {
       return begin(
           join.withRollups(
-              copies,
+              givesNotes() ? copies.rollups(true) : copies.rollups(),
               times -> join.joined(raw, times, onlyUnmarked),
               asked,
               StoredRollups.neededBy(asked.use())));
@@ -121,7 +150,8 @@ final class JoiningCursor implements SeriesCursor {
         && asked.use().isOfCounters()
         && guard.partPoints() == Integer.MAX_VALUE) {
       // Skew takes many neighbours to judge, and bears only on a change of replica.
-      ChosenParts plain = join.chosen(raw, asked.withUse(Selection.Use.POINTS), onlyUnmarked);
+      var use = asked.use().isOfInstants() ? Selection.Use.INSTANTS : Selection.Use.POINTS;
+      ChosenParts plain = join.chosen(raw, asked.withUse(use), onlyUnmarked);
       if (!begin(plain) || plain.isFirstSendersAlone(points)) {
         return points.size() > 0;
       }

@@ -52,7 +52,7 @@ final class StoredRollups {
 
   static Set<Column> neededBy(Selection.Use use) {
     return switch (use) {
-      case POINTS, REMOVAL, REMOTE_READ, REMOTE_COUNTERS, INSTANTS, TRENDS ->
+      case POINTS, REMOVAL, REMOTE_READ, REMOTE_COUNTERS, INSTANTS, COUNTER_INSTANTS, TRENDS ->
           EnumSet.of(Column.LAST);
       case COUNTERS -> EnumSet.of(Column.LAST, Column.FALLS);
       case RESTORE -> EnumSet.allOf(Column.class);

@@ -132,7 +132,7 @@ public final class StoredSeries {
     NavigableMap<Slice, List<Stretch>> raw = copies().bySender();
     RolledUpParts parts =
         join.withRollups(
-            copies(),
+            copies().rollups(),
             times -> join.joined(raw, times),
             asked,
             EnumSet.allOf(RollupMark.Column.class));

@@ -200,7 +200,15 @@ public final class BucketWindows {
       case SUMS -> add(bucket.lastNanos(), bucket.sum() * ((last - first + 1.0) / bucket.count()));
       case MINIMA -> add(nanosOf(bucket, last), bucket.min());
       case MAXIMA -> add(nanosOf(bucket, last), bucket.max());
-      case POINTS, REMOVAL, RESTORE, REMOTE_READ, REMOTE_COUNTERS, INSTANTS, COUNTERS, TRENDS ->
+      case POINTS,
+          REMOVAL,
+          RESTORE,
+          REMOTE_READ,
+          REMOTE_COUNTERS,
+          INSTANTS,
+          COUNTER_INSTANTS,
+          COUNTERS,
+          TRENDS ->
           addEnds(function, bucket, first, last);
     }
   }

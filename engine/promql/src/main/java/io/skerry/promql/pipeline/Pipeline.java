@@ -78,13 +78,18 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
               ? Selection.Use.REMOTE_COUNTERS
               : Selection.Use.POINTS;
     }
-    return source.function().use();
+    return source.function() == RangeFunction.LATEST
+            && !stages.isEmpty()
+            && stages.getFirst() instanceof Stage.OverSubquery subquery
+            && subquery.call().function().use().isOfCounters()
+        ? Selection.Use.COUNTER_INSTANTS
+        : source.function().use();
   }
 
   /** Adds to a selection of its series and times what it needs of their points. */
   public Selection reading(Selection selection) {
     Selection used = selection.withUse(use());
-    return used.use() == Selection.Use.INSTANTS
+    return used.use().isOfInstants()
         ? used.withFirstInstant(Grid.lastNano(source.ends().startMillis()))
         : used;
   }

@@ -33,12 +33,15 @@ public final class Replicas {
     return name;
   }
 
-  /** The {@link ReplicaMarks#INTERVAL} for a time, or an IllegalArgumentException. */
+  /**
+   * The {@link ReplicaMarks#INTERVAL} for a time, or an IllegalArgumentException. Reads find a
+   * shorter interval than an hour from the samples, and look that far to judge skewed clocks.
+   */
   public static long intervalOf(Duration interval) {
-    if (interval.compareTo(ReplicaMarks.DEFAULT_INTERVAL) < 0
-        || interval.toDays() > INTERVAL_DAYS_MAX) {
-      throw new IllegalArgumentException("out of range");
+    if (!interval.isPositive() || interval.toDays() > INTERVAL_DAYS_MAX) {
+      throw new IllegalArgumentException(
+          "a pair's interval must be a time such as 15s or 1d, of up to a year");
     }
-    return interval.toMillis();
+    return Math.max(interval.toMillis(), ReplicaMarks.DEFAULT_INTERVAL.toMillis());
   }
 }

@@ -13,6 +13,7 @@ import io.skerry.rows.Spellings;
 import io.skerry.series.Bucket;
 import io.skerry.series.Matcher;
 import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -34,7 +35,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedSet;
@@ -51,7 +51,10 @@ import java.util.function.Supplier;
 public final class BackupScan {
   /** Takes one region's points, on one thread. */
   public interface Sink {
-    /** A long series comes in several parts. Each copy of a pair comes under its stored key. */
+    /**
+     * A long series comes in several parts. Each copy of a pair comes under its stored key. With
+     * buckets, so do the notes that they keep on the pair's next samples.
+     */
     void add(SeriesKey key, Points part) throws IOException;
 
     /** A part's buckets, for a selection whose use is {@link Selection.Use#RESTORE}. */
@@ -126,12 +129,6 @@ public final class BackupScan {
     return this;
   }
 
-  /** Whether a run may give a pair's copies apart. */
-  public boolean mayGiveCopies(List<Selection> asked) {
-    var later = new UndoneDeletes(erasures.plainDeletes(), 0);
-    return asked.stream().anyMatch(each -> each.namesReplica() || later.anyByReplicaDuring(each));
-  }
-
   /** After the run, the later deletes that cover some of its points. */
   public List<AuditLine> undoneDeletes() {
     return undone.list();
@@ -139,16 +136,15 @@ public final class BackupScan {
 
   /**
    * Returns the number of series. The selections must all have one range of time. A pair comes as
-   * one series if a selection that names no replica has it, unless a later delete by replica does
-   * too, which could then not be repeated.
+   * its copies, each of which counts, since its joined series could neither be judged for skew nor
+   * be deleted by replica.
    *
    * @param receiver points that were hidden and in their grace are read if these keep them
    */
   public long run(
-      List<Selection> asked, Cutoffs receiver, Workforce workforce, Supplier<Sink> sinks)
+      List<Selection> selections, Cutoffs receiver, Workforce workforce, Supplier<Sink> sinks)
       throws IOException {
-    List<Selection> selections =
-        asked.stream().sorted(Comparator.comparing(Selection::namesReplica)).toList();
+
     undone =
         new UndoneDeletes(
             erasures.plainDeletes(), new RolledUpTimes(catalog.settings()).coarsestMillis());
@@ -300,18 +296,10 @@ public final class BackupScan {
       List<Selection> earlier = selections.subList(0, index);
       Selection asked = selections.get(index);
       Predicate<SeriesKey> isNew = key -> earlier.stream().noneMatch(other -> other.matches(key));
-      boolean anyApart = asked.namesReplica() || undone.anyByReplicaDuring(asked);
-      Predicate<SeriesKey> isApart =
-          key -> asked.namesReplica() || (anyApart && undone.anyByReplicaOf(key, asked));
-      if (!asked.namesReplica()) {
-        series += copyAll(view.open(asked, IN_PARTS), isNew.and(isApart.negate()), receiver, sink);
-      }
-      if (anyApart) {
-        Selection copies =
-            asked.withMatchers(
-                Selection.of(Matcher.COPIES_FOR_IMPORT).and(asked.matchers()).matchers());
-        series += copyAll(view.open(copies, IN_PARTS), isNew.and(isApart), receiver, sink);
-      }
+      Selection copies =
+          asked.withMatchers(
+              Selection.of(Matcher.COPIES_FOR_IMPORT).and(asked.matchers()).matchers());
+      series += copyAll(view.open(copies, IN_PARTS), isNew, receiver, sink);
     }
     sink.finish();
     return series;
@@ -323,7 +311,9 @@ public final class BackupScan {
     long series = 0;
     try (cursor) {
       while (cursor.next()) {
-        series += wanted.test(cursor.key()) && copy(cursor, receiver, sink) ? 1 : 0;
+        SeriesKey key = cursor.key();
+        boolean isNotes = RollupMark.ends(key.bytes(), key.offset(), key.length());
+        series += wanted.test(key) && copy(cursor, receiver, sink) && !isNotes ? 1 : 0;
       }
     }
     return series;

@@ -46,40 +46,11 @@ final class UndoneDeletes {
   private final List<Part> batch = new ArrayList<>();
   private long batchBytes;
 
-  /** The series of the deletes by replica, as far as so many values have unmasked them. */
-  private List<Selection> byReplica = List.of();
-
-  private int valuesKnown = -1;
-
   /** The length is that of the coarsest rollups, or 0 if there are none. */
   UndoneDeletes(List<AuditLine> lines, long bucketMillis) {
     this.bucketMillis = bucketMillis;
     this.lines = lines;
     unmasker = new Unmasker(lines);
-  }
-
-  boolean anyByReplicaDuring(Selection times) {
-    return lines.stream()
-        .map(line -> line.deleted().orElseThrow())
-        .filter(each -> each.minNanos() <= times.maxNanos() && times.minNanos() <= each.maxNanos())
-        .flatMap(each -> each.selectors().stream())
-        .flatMap(selector -> selector.conditions().stream())
-        .anyMatch(masked -> masked.condition().onReplica());
-  }
-
-  /** Whether one may have taken some copies of a series at these times. */
-  synchronized boolean anyByReplicaOf(SeriesKey key, Selection times) {
-    offerLabelsOf(key);
-    if (valuesKnown != unmasker.valuesKnown()) {
-      valuesKnown = unmasker.valuesKnown();
-      byReplica = unmasker.seriesByReplica();
-    }
-    return byReplica.stream()
-        .anyMatch(
-            each ->
-                each.minNanos() <= times.maxNanos()
-                    && times.minNanos() <= each.maxNanos()
-                    && each.matches(key));
   }
 
   synchronized void onRestored(SeriesKey key, Points points) {

@@ -42,7 +42,7 @@ final class Pair {
   Pair(LocalCluster cluster, History history, long seed) throws IOException {
     this.cluster = cluster;
     this.history = history;
-    cluster.client().post("/admin/replica-label?name=replica");
+    cluster.client().post("/admin/replica-label?interval=1m&name=replica");
     for (int replica : List.of(0, 1)) {
       replicas.add(Background.call(() -> send(replica, new Random(2 * seed + replica))));
     }
