@@ -170,7 +170,10 @@ class CommandFilesTest {
     assertThat(run(init + " --retention 2d --lookback 1m")).isZero();
     assertThat(complaint(init + " --retention 3d")).contains("skerry retention 3d");
     assertThat(complaint(init + " --lookback 2m")).contains("skerry lookback 2m");
-    assertThat(complaint(init + " --replica-label r")).contains("skerry replica-label r");
+    assertThat(complaint(init + " --replica-label r --replica-interval 1m"))
+        .contains("skerry replica-label r --interval 1m");
+    assertThat(complaint(init + " --replica-interval 1d"))
+        .contains("skerry replica-label --interval 1d");
     assertThat(settings().version()).isEqualTo(before);
   }
 

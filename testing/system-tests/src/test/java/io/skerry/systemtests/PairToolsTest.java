@@ -33,7 +33,7 @@ class PairToolsTest {
   @TempDir static Path dir;
   private static LocalCluster cluster;
   private static List<String> written;
-  private static List<String> joined;
+
   private static List<String> plainExport;
   private static int joinedAcrossLabel;
 
@@ -62,7 +62,7 @@ class PairToolsTest {
             .at("/data/result")
             .size();
     written = contents(cluster);
-    joined = export(cluster, "m_v", "&exact=true");
+    skerry("export", "m_v", "-o", dir + "/unmatched.jsonl");
     skerry("export", "m_v{probe=~'.*'}", "-o", dir + "/exported.jsonl");
     setLabel(cluster, "none");
     cluster.killAll();
@@ -130,11 +130,9 @@ class PairToolsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"none", "replica"})
-  void withNoMatcherOnTheLabelTheJoinedSeriesAreRestored(String label) throws Exception {
-    clear(label);
-    skerry("restore", "--from=" + dir + "/backups", "--match=m_v");
-    setLabel(cluster, "probe");
-    assertThat(export(cluster, "m_v", "&exact=true")).isEqualTo(joined);
+  void withNoMatcherOnTheLabelTheCopiesAreRestoredAndExportedToo(String label) throws Exception {
+    assertBringsAllBack(label, "restore", "--from=" + dir + "/backups", "--match=m_v");
+    assertBringsAllBack(label, "import", dir + "/unmatched.jsonl");
   }
 
   @Test
@@ -181,8 +179,8 @@ class PairToolsTest {
       skerry("restore", from, erasures, "--match=" + selector);
       setLabel(cluster, "probe");
       assertThat(export(cluster, "node_load", "")).isEqualTo(shown);
+      assertThat(export(cluster, "node_load{probe=~'.+'}", "")).isEqualTo(copies);
     }
-    assertThat(export(cluster, "node_load{probe=~'.+'}", "")).isEqualTo(copies);
   }
 
   @Test
@@ -240,7 +238,8 @@ class PairToolsTest {
   /** The joined series, and every copy under a label that no series has. */
   private static List<String> contents(LocalCluster of) throws IOException {
     setLabel(of, "probe");
-    List<String> all = new ArrayList<>(export(of, "m_v", "&exact=true"));
+    List<String> all = new ArrayList<>(export(of, "m_v", ""));
+    all.addAll(export(of, "m_v", "&exact=true"));
     all.addAll(export(of, "m_v{probe=~'.*'}", "&exact=true"));
     return all;
   }

@@ -34,7 +34,9 @@ class RollupsTest {
   void dashboardsOutliveTheRawPoints(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster =
         LocalCluster.start(
-            dir, "--small --storage 1 --regions 2 --deletion-delay 1s --replica-label replica")) {
+            dir,
+            "--small --storage 1 --regions 2 --deletion-delay 1s --replica-interval 1m"
+                + " --replica-label replica")) {
       StringBuilder lines = new StringBuilder();
       for (long minute = 1; minute <= 12 * 60; minute++) {
         for (int meter = 0; meter < 3; meter++) {

@@ -95,7 +95,9 @@ final class ExportEndpoint {
     var all = new ReadTask.StreamPoints(filters, false, false, exact);
     lines.explain(replicas.label(), false);
     if (!replicas.isNamedBy(filters)) {
-      stream(request, all, lines, out);
+      // A pair's joined series could not be judged for skew again, so an import gets its copies.
+      var stored = new ReadTask.StreamPoints(ReplicaFilters.forImport(filters), false, false, true);
+      stream(request, exact ? stored : all, lines, out);
       return;
     }
     var older =
