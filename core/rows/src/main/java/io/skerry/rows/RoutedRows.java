@@ -12,8 +12,8 @@ import java.util.function.UnaryOperator;
  * kept in the form in which it was sent. Immutable.
  */
 public final class RoutedRows {
-  /** The most {@link #spelledBytes} of one batch, which becomes one log entry. */
-  public static final int BATCH_BYTES_MAX = 48 << 20;
+  /** The {@link #batchBytesMax} of rows whose every share is one batch. */
+  public static final int UNDIVIDED = Integer.MAX_VALUE;
 
   // A row's words. The first two are those of its key's digest.
   static final int LOW = 0;
@@ -50,6 +50,7 @@ public final class RoutedRows {
   private final long bytes;
   private final Partitioner partitioner;
   private final UnaryOperator<Slice> keyOfSent;
+  private final int batchBytesMax;
 
   RoutedRows(
       byte[] bodies,
@@ -59,7 +60,9 @@ public final class RoutedRows {
       int points,
       long bytes,
       Partitioner partitioner,
-      UnaryOperator<Slice> keyOfSent) {
+      UnaryOperator<Slice> keyOfSent,
+      int batchBytesMax) {
+    this.batchBytesMax = batchBytesMax;
     this.bodies = bodies;
     this.words = words;
     this.schemaIndexes = schemaIndexes;
@@ -208,6 +211,17 @@ public final class RoutedRows {
     return FRAMING_BYTES + bytes(row) + schema(row).bytes().length();
   }
 
+  /** The same rows, of which a region's may be stored as several batches if they pass a size. */
+  public RoutedRows divisiblePast(int spelledBytes) {
+    return new RoutedRows(
+        bodies, words, schemaIndexes, schemas, points, bytes, partitioner, keyOfSent, spelledBytes);
+  }
+
+  /** The {@link #spelledBytes} up to which a region's rows must stay one batch. */
+  public int batchBytesMax() {
+    return batchBytesMax;
+  }
+
   /** A copy in which some rows have other times. */
   public RoutedRows withNanos(BitSet rows, IntToLongFunction nanosOfRow) {
     long[] changed = words.clone();
@@ -215,7 +229,15 @@ public final class RoutedRows {
       changed[WORDS * row + NANOS] = nanosOfRow.applyAsLong(row);
     }
     return new RoutedRows(
-        bodies, changed, schemaIndexes, schemas, points, bytes, partitioner, keyOfSent);
+        bodies,
+        changed,
+        schemaIndexes,
+        schemas,
+        points,
+        bytes,
+        partitioner,
+        keyOfSent,
+        batchBytesMax);
   }
 
   /** A copy of some rows, by ascending index. It keeps the whole request's points and bytes. */
@@ -241,7 +263,15 @@ public final class RoutedRows {
     }
     int[] keptSchemas = Arrays.stream(rows).map(row -> schemaIndexes[row]).toArray();
     return new RoutedRows(
-        kept, keptWords, keptSchemas, schemas, points, bytes, partitioner, keyOfSent);
+        kept,
+        keptWords,
+        keptSchemas,
+        schemas,
+        points,
+        bytes,
+        partitioner,
+        keyOfSent,
+        batchBytesMax);
   }
 
   private boolean repeatsText(int[] rows, int index) {

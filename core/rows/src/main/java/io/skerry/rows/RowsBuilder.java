@@ -208,9 +208,8 @@ public final class RowsBuilder {
             points,
             bytes,
             partitioner,
-            label.length == 0
-                ? parse
-                : sent -> ReplicaMarks.replaceLabel(label, parse.apply(sent)));
+            label.length == 0 ? parse : sent -> ReplicaMarks.replaceLabel(label, parse.apply(sent)),
+            RoutedRows.UNDIVIDED);
     if (bodies.size() > KEPT_BYTES) {
       bodies = new ByteWriter();
     }

@@ -1,7 +1,5 @@
 package io.skerry.ingest;
 
-import io.skerry.rows.RoutedRows;
-
 /** The sizes past which input is refused. */
 public final class Limits {
   /** A body, both as sent and after decompression. */
@@ -15,7 +13,7 @@ public final class Limits {
    * share. Of remote write and JSON lines it is the rows for one region, which become one log
    * entry.
    */
-  public static final int ROWS_BYTES = RoutedRows.BATCH_BYTES_MAX;
+  public static final int ROWS_BYTES = 48 << 20;
 
   /** More than fit in {@link #ROWS_BYTES}. Each takes memory besides its bytes. */
   public static final int ROWS = 1 << 21;

@@ -211,7 +211,9 @@ final class Output {
   /** See {@link RowsBuilder#build(UnaryOperator)}. */
   Parsed build(UnaryOperator<Slice> parseKey) {
     RoutedRows built = rows.build(parseKey);
-    if (!mayBeDivided && rows.batchBytes() > Limits.ROWS_BYTES) {
+    if (rows.batchBytes() > Limits.ROWS_BYTES && mayBeDivided) {
+      built = built.divisiblePast(Limits.ROWS_BYTES);
+    } else if (rows.batchBytes() > Limits.ROWS_BYTES) {
       RegionShares.check(built, partitioner);
     }
     return new Parsed(built, rejected, List.copyOf(causes));

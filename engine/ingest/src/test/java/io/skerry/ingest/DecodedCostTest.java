@@ -100,6 +100,7 @@ class DecodedCostTest {
     Slice body = request(resource);
     parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(512 << 20));
     assertThat(otlp(body).rows().points()).isEqualTo(4096 * 16);
+    assertThat(otlp(body).rows().batchBytesMax()).isEqualTo(Limits.ROWS_BYTES);
     parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(64 << 20));
     assertTooLarge(() -> otlp(body), Limits.ROWS_BYTES + " bytes");
   }

@@ -20,12 +20,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes of which a region gets more than a log entry holds. */
 class WritePiecesTest {
-  private static final int ROW_BYTES = 100_000;
-  private static final int TOO_MANY = RoutedRows.BATCH_BYTES_MAX / ROW_BYTES + 20;
+  private static final int BATCH_BYTES = 3 << 20;
+  private static final int ROW_BYTES = 6_250;
+  private static final int TOO_MANY = BATCH_BYTES / ROW_BYTES + 20;
   private static final int JUST_FEWER = TOO_MANY - 40;
 
   /** With this little memory, the gateway lets go of what it can of a slow write. */
-  private final Rig rig = new Rig(1, GatewaySettings.defaults().withMemoryBytes(256 << 20));
+  private final Rig rig = new Rig(1, GatewaySettings.defaults().withMemoryBytes(16 << 20));
 
   private final List<WriteResult> results = new ArrayList<>();
 
@@ -91,7 +92,8 @@ class WritePiecesTest {
         }
       }
     }
-    RoutedRows rows = RoutedRows.of(batch.build(), rig.gateway.partitioner());
+    RoutedRows rows =
+        RoutedRows.of(batch.build(), rig.gateway.partitioner()).divisiblePast(BATCH_BYTES);
     rig.world.network().addFilter((_, _, message) -> note(message));
     rig.host.post(() -> rig.gateway.write(rows, results::add));
     return rows;
