@@ -39,6 +39,13 @@ Prometheus' scripts want `changes(x[1m] anchored)` to ignore a point six minutes
 
 A node of 0.8.0 skips the new field, and would look back less far than its neighbours. So the gateway sets it from level 6, and until then every node has the old meaning.
 
+### Measured
+
+A month's bills for 30,000 meters with 14 months of history took 0.29 to 0.35 CPU-seconds, against 0.97 to 1.24 for 0.8.0's recipe with 400 days. Both were right.
+0.8.0's default took 0.12 to 0.22, and got 29,700 bills wrong. So being right costs about twice that, with one meter in 50 read again. These are five runs each, in turn, on a machine that was too busy for wall times to say much. [The manual](../docs/benchmarks.md#bills) has the method.
+
+In a cluster's very first month no meter has an anchor, and each is read three times. That was not timed.
+
 ## A fall
 
 Prometheus' scripts require a fall from 3 to 2 to be a restart. So the recipe now uses `delta`, which is exact whatever the estimates, and lists falls with `resets`. That left the old recipe, which is in users' scripts.
@@ -69,10 +76,21 @@ The store cannot know that two series are one register, and they may lie in diff
 - A plain selector with a long lookback reads less, but a stale marker hides the old series, and its gap is lost again.
 - A function that joins series by a label would have to look for the anchor in every region, for series with no point in the month. That is the same scan of history.
 
+It took 2.2 to 2.6 CPU-seconds in the run above, seven times the plain recipe, and that grows with the history. Letting `last_over_time` skip to a series' newest file, as a plain selector does, should remove most of it, and is not built.
+
+## Smoothed ranges
+
+`smoothed` needs the point after a window too. With an anchor of any age but Prometheus' lookback ahead, a month would end at its last reading while the next began on the line across the gap, and the part between would be in neither.
+
+Searching forward without limit would mend that, but every live series lacks a next point, so each would be read three times more, and no step could stay cached. So a gap is shared only if it is short enough to be seen from either side. That depends on the gap alone, and both windows agree.
+The limit is twice the lookback, which covers every gap that Prometheus shares at a window's end, or half an hour for meters under the default lookback.
+
+Prometheus 3.17's candidate has `min_of` and `max_of` ignore a NaN, while 3.14's scripts demand NaN. Both cannot pass, so those functions stay as they are until the scripts in use are renewed.
+
 ## The test
 
 `BillsModelTest` runs the simulated cluster against a calculation from local dates. Its meters go silent for up to 130 days, change sites, get estimates and stale markers, and come from HA pairs. Readings are deleted and rolled up, while regions flush, move and split.
-Each bill is asked with the cache before and after a change, and without it, with and without push-down. 40 seeds pass.
+Bills are anchored, smoothed and by meter. Each is asked with the cache before and after a change, and without it, with and without push-down. 40 seeds pass.
 
 | Planted bug | Seeds of 6 that fail |
 | --- | --: |

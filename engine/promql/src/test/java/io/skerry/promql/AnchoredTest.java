@@ -84,6 +84,34 @@ class AnchoredTest {
     var source = query.fragments().getFirst().pipeline().source();
     assertThat(source.anchorsAnywhere()).isFalse();
     assertThat(source.anchorMillis()).isEqualTo(7_000);
+
+    for (String smoothed : List.of("kwh smoothed", "rate(kwh[1m] smoothed)")) {
+      assertThatThrownBy(
+              () -> Query.plan(smoothed, QueryTimes.instant(DAY), 7_000, mixed, TestStore.budget()))
+          .hasMessageContaining("--finalize");
+    }
+  }
+
+  @Test
+  void smoothedWindowsShareAMetersIntervalAndLoseNothingOfALongerGap() {
+    store.add(KWH, -10 * MINUTE, 10);
+    store.add(KWH, 5 * MINUTE, 16);
+    store.add(KWH, 59 * MINUTE, 20);
+    store.add(KWH, 121 * MINUTE, 50);
+    long hour = 60 * MINUTE;
+    assertThat(values("delta(kwh[1h] smoothed)", new QueryTimes(0, 3 * hour, hour)))
+        .containsExactly(4, 6, 30);
+  }
+
+  @Test
+  void aBareRangeHasAPointAtEachEdge() {
+    for (int minute = 0; minute < 4; minute++) {
+      store.add(KWH, minute * MINUTE, 2 * minute);
+    }
+    QueryTimes time = QueryTimes.instant(150_000);
+    assertThat(values("kwh[2m] anchored", time)).containsExactly(0, 2, 4, 4);
+    assertThat(values("kwh[2m] smoothed", time)).containsExactly(1, 2, 4, 5);
+    assertThat(values("kwh[2m] smoothed", QueryTimes.instant(3 * MINUTE))).containsExactly(2, 4, 6);
   }
 
   private double[] values(String text, QueryTimes times) {

@@ -61,7 +61,7 @@ class ConformanceTest {
     outcomes.forEach(
         (outcome, count) -> System.out.printf("PromQL conformance: %4d %s%n", count, outcome));
     assertThat(String.join("\n", failures)).isEmpty();
-    assertThat(outcomes.get("passed")).isGreaterThan(1090);
+    assertThat(outcomes.get("passed")).isGreaterThan(1130);
   }
 
   private void runFile(Path file) throws IOException {

@@ -36,7 +36,9 @@ class LimitsTest {
     refused("rat(a[5m])", "unknown function with name \"rat\"");
     refused("a[5min]", "bad number or duration syntax");
     refused("{zone=~'.*'}", "at least one non-empty matcher");
-    refused("rate(a[5m] smoothed)", "not supported");
+    refused("rate(a[5m] smoothed anchored)", "must follow a selector's range, once");
+    refused("rate(a[5m:] smoothed)", "must follow a selector's range");
+    refused("a anchored", "must follow a selector's range");
     refused("rate(a[5m:] anchored)", "must follow a selector's range");
     refused("info(a, b)", "expected label selectors");
     refused("1 > 2", "BOOL");

@@ -41,12 +41,14 @@ final class SyntaxEndpoints {
           out.raw("\"numberLiteral\",\"val\":\"").number(value).raw('"');
       case Expr.StringLiteral(String value) -> out.raw("\"stringLiteral\",\"val\":").string(value);
       case Expr.Selector selector -> writeSelector(selector, out.string("vectorSelector"));
-      case Expr.RangeSelector(Expr.Selector selector, long range, boolean anchored) ->
+      case Expr.Smoothed(Expr.Selector selector) ->
+          writeSelector(selector, out.string("vectorSelector").raw(",\"smoothed\":true"));
+      case Expr.RangeSelector(Expr.Selector selector, long range, Expr.Edges edges) ->
           writeSelector(
               selector,
               out.raw("\"matrixSelector\",\"range\":")
                   .integer(range)
-                  .raw(anchored ? ",\"anchored\":true" : ""));
+                  .raw(edges == Expr.Edges.PLAIN ? "" : ",\"" + edges.keyword() + "\":true"));
       case Expr.Subquery subquery -> {
         out.raw("\"subquery\",\"range\":").integer(subquery.rangeMillis());
         writeShift(subquery.shift(), out.raw(",\"step\":").integer(subquery.stepMillis()));

@@ -54,7 +54,8 @@ public final class BucketWindows {
               true;
           default -> false;
         };
-    boolean startMatters = !call.function().seesStaleMarkers();
+    boolean isSmoothedSelector = call.aheadMillis() > 0 && call.anchorMillis() == 0;
+    boolean startMatters = !call.function().seesStaleMarkers() && !isSmoothedSelector;
     for (int step = 0; exact && step < call.ends().count(); step++) {
       long end = call.ends().at(step);
       exact =
@@ -103,7 +104,11 @@ public final class BucketWindows {
       while (from < to && buckets.get(from).lastNanos() <= beforeAnchor) {
         from++;
       }
-      if (from == to) {
+      boolean smoothed = call.aheadMillis() > 0;
+      if (smoothed) {
+        findNext(call.function(), raw, buckets, to, lastIncluded);
+      }
+      if (from == to && !(smoothed && to < buckets.size())) {
         continue;
       }
       size = 0;
@@ -117,10 +122,23 @@ public final class BucketWindows {
           DoubtfulFall.check(buckets.get(at));
         }
       }
-      out[step] = points == 0 ? Row.ABSENT : apply(call, step);
+      out[step] = points == 0 && !smoothed ? Row.ABSENT : apply(call, step);
       tally.work += size;
       if (size > LARGE_WINDOW) {
         guard.check();
+      }
+    }
+  }
+
+  /** Finds the first point after a window: a raw one, or one of the buckets around its end. */
+  private void findNext(
+      RangeFunction function, Samples raw, List<Bucket> buckets, int to, long lastIncluded) {
+    window.setNext(raw, firstAfter(raw, lastIncluded));
+    for (Bucket bucket : buckets.subList(Math.max(0, to - 1), Math.min(to + 1, buckets.size()))) {
+      long place = pointsThrough(bucket, lastIncluded);
+      if (place < bucket.count() && nanosOf(bucket, place) < window.nextNanos) {
+        window.nextNanos = nanosOf(bucket, place);
+        window.nextValue = valueOf(function, bucket, place);
       }
     }
   }
@@ -140,6 +158,9 @@ public final class BucketWindows {
     window.unseenPoints = points - size;
     window.unseenRise = unseenRise;
     call.describe(step, window);
+    if (call.aheadMillis() > 0) {
+      return Smoothing.apply(call, window);
+    }
     return switch (call.function()) {
       case COUNT_OVER_TIME -> (double) points;
       case AVG_OVER_TIME -> Statistics.mean(values, 0, size, points);

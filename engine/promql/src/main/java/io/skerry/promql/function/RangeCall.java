@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
  *     0
  * @param anchorsAnywhere whether that point may be of any age, so that {@code anchorMillis} is only
  *     how far a scan looks at first
+ * @param aheadMillis for a {@code smoothed} window, how far after it its last point may be. Else 0
  */
 public record RangeCall(
     RangeFunction function,
@@ -28,7 +29,8 @@ public record RangeCall(
     Scalars first,
     Scalars second,
     long anchorMillis,
-    boolean anchorsAnywhere) {
+    boolean anchorsAnywhere,
+    long aheadMillis) {
   /** The shortest local day. An anchored range of this length or more is taken for a bill. */
   public static final long DAY_MILLIS_MIN = 23 * 3_600_000;
 
@@ -43,7 +45,7 @@ public record RangeCall(
       long rangeMillis,
       Scalars first,
       Scalars second) {
-    this(function, times, ends, rangeMillis, first, second, 0, false);
+    this(function, times, ends, rangeMillis, first, second, 0, false, 0);
   }
 
   /** The same function at other steps, for which its scalars are changed too. */
@@ -56,7 +58,8 @@ public record RangeCall(
         change.apply(first),
         change.apply(second),
         anchorMillis,
-        anchorsAnywhere);
+        anchorsAnywhere,
+        aheadMillis);
   }
 
   /** Where a scan begins. */
@@ -92,7 +95,7 @@ public record RangeCall(
   }
 
   public long maxNanos() {
-    return Grid.lastNano(ends.endMillis());
+    return Grid.lastNano(ends.endMillis() + aheadMillis);
   }
 
   /** Whether only the newest point between those bounds can matter. */
@@ -130,18 +133,22 @@ public record RangeCall(
       if (block.points > StepBlock.POINTS_MAX) {
         guard.check();
       }
+      if (aheadMillis > 0) {
+        applyToEach(block, samples, window, out);
+        continue;
+      }
       switch (function) {
         case LATEST, LAST_OVER_TIME -> block.lasts(samples.values, out);
         case SUM_OVER_TIME -> block.sums(samples.values, out);
         case AVG_OVER_TIME -> block.means(samples.values, out);
         case MIN_OVER_TIME -> block.extremes(samples.values, -1, out);
         case MAX_OVER_TIME -> block.extremes(samples.values, 1, out);
-        default -> applyToEach(block, window, out);
+        default -> applyToEach(block, samples, window, out);
       }
     }
   }
 
-  private void applyToEach(StepBlock block, Window window, double[] out) {
+  private void applyToEach(StepBlock block, Samples samples, Window window, double[] out) {
     for (int index = 0; index < block.steps; index++) {
       int step = block.firstStep + index;
       int from = block.froms[index];
@@ -152,7 +159,12 @@ public record RangeCall(
               && from > 0
               && window.nanos[from - 1] > beforeAnchorNanos(window.endMillis);
       window.from = hasAnchor ? from - 1 : from;
-      out[step] = from == window.to ? Row.ABSENT : function.apply(window);
+      if (aheadMillis > 0) {
+        window.setNext(samples, window.to);
+        out[step] = Smoothing.apply(this, window);
+      } else {
+        out[step] = from == window.to ? Row.ABSENT : function.apply(window);
+      }
     }
   }
 

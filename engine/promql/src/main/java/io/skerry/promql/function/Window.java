@@ -5,6 +5,8 @@ import java.util.Arrays;
 
 /** The points {@code [from, to)} of a series that one step of a range function sees; never none. */
 public final class Window {
+  static final long NO_NEXT = Long.MAX_VALUE;
+
   final StepBlock block = new StepBlock();
   final Extrapolation extrapolation = new Extrapolation();
   long[] nanos = new long[0];
@@ -20,6 +22,11 @@ public final class Window {
   /** Whether a {@link DoubtfulFall} is refused. */
   boolean doubtsFalls;
 
+  /** The first point after it, which only {@link Smoothing} needs. */
+  long nextNanos;
+
+  double nextValue;
+
   long evaluationMillis;
   double firstArgument;
   double secondArgument;
@@ -34,6 +41,12 @@ public final class Window {
 
   public long work() {
     return work;
+  }
+
+  /** Takes a series' point for the first after the window, if it has so many. */
+  void setNext(Samples series, int index) {
+    nextNanos = index < series.size ? series.nanos[index] : NO_NEXT;
+    nextValue = index < series.size ? series.values[index] : 0;
   }
 
   int count() {

@@ -45,6 +45,7 @@ final class CarriedFilters {
   private static Stream<Matcher> metByAll(Expr expr) {
     return switch (expr) {
       case Expr.Selector selector -> selector.matchers().stream();
+      case Expr.Smoothed(Expr.Selector selector) -> metByAll(selector);
       case Expr.RangeSelector range -> metByAll(range.selector());
       case Expr.Subquery subquery -> metByAll(subquery.inner());
       case Expr.Negation(Expr operand) -> metByAll(operand);
@@ -67,8 +68,9 @@ final class CarriedFilters {
     }
     return switch (expr) {
       case Expr.Selector selector -> withMatchers(selector, matchers);
-      case Expr.RangeSelector(var selector, long range, boolean anchored) ->
-          new Expr.RangeSelector(withMatchers(selector, matchers), range, anchored);
+      case Expr.Smoothed(var selector) -> new Expr.Smoothed(withMatchers(selector, matchers));
+      case Expr.RangeSelector(var selector, long range, var edges) ->
+          new Expr.RangeSelector(withMatchers(selector, matchers), range, edges);
       case Expr.Subquery(Expr inner, long range, long step, var shift) ->
           new Expr.Subquery(narrow(inner, matchers), range, step, shift);
       case Expr.Negation(Expr operand) -> new Expr.Negation(narrow(operand, matchers));

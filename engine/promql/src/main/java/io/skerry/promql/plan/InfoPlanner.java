@@ -58,6 +58,7 @@ final class InfoPlanner {
     return switch (expr) {
       case Expr.Selector selector ->
           Stream.of(Optional.of(within(selector.shift(), Expr.Shift.NONE)));
+      case Expr.Smoothed(Expr.Selector selector) -> shifts(selector);
       case Expr.RangeSelector range -> shifts(range.selector());
       case Expr.Subquery subquery ->
           shifts(subquery.inner()).map(each -> each.map(inner -> within(inner, subquery.shift())));

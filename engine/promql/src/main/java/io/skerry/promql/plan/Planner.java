@@ -125,6 +125,7 @@ public final class Planner {
     }
     return switch (expr) {
       case Expr.Selector selector -> latest(selector, RangeFunction.LATEST, times);
+      case Expr.Smoothed(Expr.Selector selector) -> ranges.smoothed(selector, times);
       case Expr.Call call -> calls.plan(call, times);
       case Expr.Aggregate aggregate -> aggregate(aggregate, times);
       case Expr.Binary binary -> binary(binary, times);

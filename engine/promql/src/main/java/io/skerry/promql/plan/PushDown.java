@@ -11,7 +11,8 @@ import java.util.List;
  * @param partitionBy labels such that series which agree in all of them, and have any, are scanned
  *     together. Empty if there are none
  * @param replicaLabel the label whose matchers select an HA pair's copies, or an empty text
- * @param anchorsAnywhere whether they all know {@link RangeCall#anchorsAnywhere}
+ * @param anchorsAnywhere whether they all know {@link RangeCall#anchorsAnywhere} and {@link
+ *     RangeCall#aheadMillis}
  * @param joinsByKey false once such a join has met {@link TypeLabels}
  */
 public record PushDown(

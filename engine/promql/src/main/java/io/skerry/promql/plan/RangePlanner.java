@@ -1,8 +1,10 @@
 package io.skerry.promql.plan;
 
+import io.skerry.base.format.Feature;
 import io.skerry.promql.function.RangeCall;
 import io.skerry.promql.function.RangeFunction;
 import io.skerry.promql.function.Samples;
+import io.skerry.promql.function.Smoothing;
 import io.skerry.promql.function.Window;
 import io.skerry.promql.model.DeltaNames;
 import io.skerry.promql.model.Grid;
@@ -16,7 +18,6 @@ import io.skerry.promql.pipeline.Stage;
 import io.skerry.promql.syntax.Expr;
 import io.skerry.series.Matcher;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -29,14 +30,14 @@ final class RangePlanner {
   private static final int SUBQUERY_STEPS_MAX = 1_000_000;
   private static final List<String> ANCHORED_FUNCTIONS =
       List.of("changes", "delta", "increase", "rate", "resets");
+  private static final List<String> SMOOTHED_FUNCTIONS = List.of("delta", "increase", "rate");
   private static final List<String> COUNTER_FUNCTIONS = List.of("increase", "irate", "rate");
 
-  /**
-   * What a scan first reads before a range: a share of it, but enough for a meter's two reports.
-   */
+  /** A scan first reads this share of a range before it. */
   private static final int FIRST_REACH_DIVISOR = 16;
 
-  private static final long FIRST_REACH_MIN_MILLIS = 1_800_000;
+  /** Meters report every 15 or 30 minutes, whatever the lookback is. */
+  private static final long METERS_REACH_MILLIS = 1_800_000;
 
   private final Planner planner;
 
@@ -67,18 +68,17 @@ final class RangePlanner {
     }
     warnOfDeltas(function, selector.selector());
     Grid ends = selector.selector().shift().apply(times);
+    if (selector.edges() != Expr.Edges.PLAIN) {
+      var pipeline = Pipeline.of(withEdges(function, selector, times, ends));
+      return new VectorPlan.Pushed(new Fragment(selector.selector().matchers(), pipeline));
+    }
     BiFunction<Scalars, Scalars, RangeCall> bind =
-        selector.anchored()
-            ? (_, _) -> anchored(function, times, ends, selector.rangeMillis())
-            : (a, b) -> new RangeCall(function, times, ends, selector.rangeMillis(), a, b);
+        (a, b) -> new RangeCall(function, times, ends, selector.rangeMillis(), a, b);
     if (planner.takeForSending(first, second)) {
       var pipeline = Pipeline.of(bind.apply(first.requireKnown(), second.requireKnown()));
       return new VectorPlan.Pushed(new Fragment(selector.selector().matchers(), pipeline));
     }
-    if (selector.anchored()) {
-      throw notAnchored(nameOf(function));
-    }
-    int output = fetchPoints(selector, times);
+    int output = fetchPoints(selector.selector(), times, selector.rangeMillis(), 0);
     return new VectorPlan.Local(
         run -> {
           RangeCall call = bind.apply(first.evaluate(run), second.evaluate(run));
@@ -102,10 +102,16 @@ final class RangePlanner {
    * Amounts must add up over any gap, and so must all that is asked of a day or more. The rest
    * keeps Prometheus' lookback, which spares short rates a search of history for each new series.
    */
-  private RangeCall anchored(RangeFunction function, Grid times, Grid ends, long rangeMillis) {
-    if (!ANCHORED_FUNCTIONS.contains(nameOf(function))) {
-      throw notAnchored(nameOf(function));
+  private RangeCall withEdges(
+      RangeFunction function, Expr.RangeSelector range, Grid times, Grid ends) {
+    boolean smoothed = range.edges() == Expr.Edges.SMOOTHED;
+    List<String> allowed = smoothed ? SMOOTHED_FUNCTIONS : ANCHORED_FUNCTIONS;
+    if (!allowed.contains(nameOf(function))) {
+      throw QueryException.badRequest(
+          "%s modifier can only be used with: %s - not with %s"
+              .formatted(range.edges().keyword(), String.join(", ", allowed), nameOf(function)));
     }
+    long rangeMillis = range.rangeMillis();
     boolean anywhere =
         planner.pushDown().anchorsAnywhere()
             && (function == RangeFunction.INCREASE
@@ -113,10 +119,33 @@ final class RangePlanner {
                 || rangeMillis >= RangeCall.DAY_MILLIS_MIN);
     long anchorMillis =
         anywhere
-            ? Math.max(rangeMillis / FIRST_REACH_DIVISOR, FIRST_REACH_MIN_MILLIS)
+            ? Math.max(rangeMillis / FIRST_REACH_DIVISOR, METERS_REACH_MILLIS)
             : planner.lookbackMillis();
+    long aheadMillis = smoothed ? lookaheadMillis() : 0;
+    if (smoothed && anywhere) {
+      // The longest gap that lies within the lookback of an edge on both sides.
+      aheadMillis = Math.max(2 * aheadMillis, METERS_REACH_MILLIS);
+    }
+    Scalars none = Scalars.UNUSED;
     return new RangeCall(
-        function, times, ends, rangeMillis, Scalars.UNUSED, Scalars.UNUSED, anchorMillis, anywhere);
+        function, times, ends, rangeMillis, none, none, anchorMillis, anywhere, aheadMillis);
+  }
+
+  VectorPlan smoothed(Expr.Selector selector, Grid times) {
+    long millis = lookaheadMillis();
+    Grid ends = selector.shift().apply(times);
+    Scalars none = Scalars.UNUSED;
+    var source =
+        new RangeCall(
+            RangeFunction.LAST_OVER_TIME, times, ends, millis, none, none, 0, false, millis);
+    return new VectorPlan.Pushed(new Fragment(selector.matchers(), Pipeline.of(source)));
+  }
+
+  private long lookaheadMillis() {
+    if (!planner.pushDown().anchorsAnywhere()) {
+      throw QueryException.badRequest(Feature.ANCHORS_ANYWHERE.refusal("smoothed"));
+    }
+    return planner.lookbackMillis();
   }
 
   private void warnOfDeltas(RangeFunction function, Expr.Selector selector) {
@@ -138,12 +167,6 @@ final class RangePlanner {
     return function.name().toLowerCase(Locale.ROOT);
   }
 
-  private static QueryException notAnchored(String use) {
-    return QueryException.badRequest(
-        "anchored modifier can only be used with: %s - not with %s"
-            .formatted(String.join(", ", ANCHORED_FUNCTIONS), use));
-  }
-
   /** A range vector as a query's whole result. */
   Function<Run, List<Result.Series>> result(Expr range, Grid time) {
     if (range instanceof Expr.Subquery subquery) {
@@ -151,34 +174,51 @@ final class RangePlanner {
       var rows = planner.rows(innerPlan(subquery, inner));
       return run -> Result.Series.of(rows.apply(run), inner, run.budget());
     }
-    int output = fetchPoints((Expr.RangeSelector) range, time);
-    return run ->
-        run.outputs().get(output).stream()
-            .map(
-                series -> {
-                  long[] times = series.nanos();
-                  Arrays.setAll(times, index -> Grid.toMillis(times[index]));
-                  return new Result.Series(series.labels(), times, series.values());
-                })
-            .toList();
+    var selector = (Expr.RangeSelector) range;
+    boolean isPlain = selector.edges() == Expr.Edges.PLAIN;
+    boolean smoothed = selector.edges() == Expr.Edges.SMOOTHED;
+    long margin = isPlain ? 0 : planner.lookbackMillis();
+    int output =
+        fetchPoints(
+            selector.selector(), time, selector.rangeMillis() + margin, smoothed ? margin : 0);
+    long end = selector.selector().shift().apply(time).startMillis();
+    return run -> {
+      List<Result.Series> all = new ArrayList<>();
+      for (Partial series : run.outputs().get(output)) {
+        long[] times = series.nanos();
+        double[] values = series.values();
+        if (!isPlain) {
+          run.budget().reserve(series.heapBytes());
+          Samples framed =
+              Smoothing.framed(
+                  new Samples().wrap(times, values), end - selector.rangeMillis(), end, smoothed);
+          times = framed.copyNanos();
+          values = framed.copyValues();
+        }
+        for (int index = 0; index < times.length; index++) {
+          times[index] = Grid.toMillis(times[index]);
+        }
+        if (isPlain || times.length > 0) {
+          all.add(new Result.Series(series.labels(), times, values));
+        }
+      }
+      return all;
+    };
   }
 
-  private int fetchPoints(Expr.RangeSelector range, Grid times) {
-    if (range.anchored()) {
-      throw notAnchored("a bare range");
-    }
-    Grid ends = range.selector().shift().apply(times);
+  /** The points of some windows, and those that lie so long after each. */
+  private int fetchPoints(Expr.Selector selector, Grid times, long rangeMillis, long afterMillis) {
+    Grid ends = selector.shift().apply(times);
     var source =
         new RangeCall(
             RangeFunction.LAST_OVER_TIME,
             times,
-            ends,
-            range.rangeMillis(),
+            new Grid(ends.startMillis() + afterMillis, ends.stepMillis(), ends.count()),
+            rangeMillis + afterMillis,
             Scalars.UNUSED,
             Scalars.UNUSED);
     return planner.fetch(
-        new Fragment(
-            range.selector().matchers(), Pipeline.of(source).yielding(new Pipeline.RawPoints())));
+        new Fragment(selector.matchers(), Pipeline.of(source).yielding(new Pipeline.RawPoints())));
   }
 
   private VectorPlan innerPlan(Expr.Subquery subquery, Grid inner) {

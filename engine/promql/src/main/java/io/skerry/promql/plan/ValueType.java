@@ -34,7 +34,7 @@ public enum ValueType {
     return switch (expr) {
       case Expr.NumberLiteral _ -> SCALAR;
       case Expr.StringLiteral _ -> STRING;
-      case Expr.Selector _, Expr.Aggregate _ -> INSTANT_VECTOR;
+      case Expr.Selector _, Expr.Smoothed _, Expr.Aggregate _ -> INSTANT_VECTOR;
       case Expr.RangeSelector _, Expr.Subquery _ -> RANGE_VECTOR;
       case Expr.Call call -> SCALAR_FUNCTIONS.contains(call.function()) ? SCALAR : INSTANT_VECTOR;
       case Expr.Parentheses(Expr inner) -> of(inner);

@@ -7,6 +7,7 @@ import io.skerry.promql.model.Matching;
 import io.skerry.promql.model.Operator;
 import io.skerry.series.Matcher;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed expression. Durations and {@code @} times are already resolved to milliseconds. */
@@ -31,8 +32,24 @@ public sealed interface Expr {
     }
   }
 
-  /** An anchored range also has the last point before it, within the lookback. */
-  record RangeSelector(Selector selector, long rangeMillis, boolean anchored) implements Expr {}
+  /** A selector's value on the line between the points around its time. */
+  record Smoothed(Selector selector) implements Expr {}
+
+  record RangeSelector(Selector selector, long rangeMillis, Edges edges) implements Expr {}
+
+  /** What a range takes for a series' values at its start and end. */
+  enum Edges {
+    /** Nothing: it has only the points inside. */
+    PLAIN,
+    /** The last point by each. */
+    ANCHORED,
+    /** The value on the line between the points around each. */
+    SMOOTHED;
+
+    public String keyword() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
 
   /** A step of zero asks for the default. */
   record Subquery(Expr inner, long rangeMillis, long stepMillis, Shift shift) implements Expr {}

@@ -158,8 +158,8 @@ public final class Parser {
     int tallestSibling = tallest;
     tallest = 0;
     Expr left = unary();
-    if (lexer.at("anchored")) {
-      throw lexer.error("anchored must follow a selector's range, once");
+    if (lexer.at("anchored") || lexer.at("smoothed")) {
+      throw misplaced(lexer.peek().text());
     }
     addLevel();
     while (lexer.peek().kind() != Kind.STRING) {
@@ -229,23 +229,29 @@ public final class Parser {
     boolean parenthesized = lexer.at("(");
     Expr expr = primary();
     if (!parenthesized && expr instanceof Expr.Selector selector) {
-      Expr.Shift shift = modifiers().shift;
-      expr = new Expr.Selector(selector.matchers(), shift);
+      Modifiers before = modifiers();
+      if (before.edges == Expr.Edges.ANCHORED) {
+        throw misplaced(before.edges.keyword());
+      }
+      var shifted = new Expr.Selector(selector.matchers(), before.shift);
+      expr = before.edges == Expr.Edges.SMOOTHED ? new Expr.Smoothed(shifted) : shifted;
       if (lexer.accept("[")) {
         TimeParser.Range range = timeParser.range();
         if (lexer.at(":")) {
           return subquery(expr, range);
         }
-        if (!shift.equals(Expr.Shift.NONE)) {
+        if (!before.shift.equals(Expr.Shift.NONE)) {
           throw lexer.error("no offset or @ modifiers allowed before range");
         }
+        if (before.edges != Expr.Edges.PLAIN) {
+          throw misplaced(before.edges.keyword());
+        }
         lexer.expect("]");
-        boolean anchored = lexer.accept("anchored");
-        Modifiers modifiers = modifiers();
+        Modifiers after = modifiers();
         return new Expr.RangeSelector(
-            new Expr.Selector(selector.matchers(), modifiers.shift),
-            timeParser.rangeMillis(range, modifiers.offset),
-            anchored || lexer.accept("anchored"));
+            new Expr.Selector(selector.matchers(), after.shift),
+            timeParser.rangeMillis(range, after.offset),
+            after.edges);
       }
     } else if (lexer.accept("[")) {
       return subquery(expr, timeParser.range());
@@ -262,14 +268,22 @@ public final class Parser {
     long step = lexer.at("]") ? 0 : timeParser.positiveMillis();
     lexer.expect("]");
     Modifiers modifiers = modifiers();
+    if (modifiers.edges != Expr.Edges.PLAIN) {
+      throw misplaced(modifiers.edges.keyword());
+    }
     return new Expr.Subquery(
         inner, timeParser.rangeMillis(range, modifiers.offset), step, modifiers.shift);
   }
 
-  private record Modifiers(Expr.Shift shift, TimeParser.Offset offset) {}
+  private record Modifiers(Expr.Shift shift, TimeParser.Offset offset, Expr.Edges edges) {}
+
+  private QueryException misplaced(String keyword) {
+    return lexer.error(keyword + " must follow a selector's range, once");
+  }
 
   private Modifiers modifiers() {
     TimeParser.Offset offset = null;
+    Expr.Edges edges = Expr.Edges.PLAIN;
     Long at = null;
     String atFunction = null;
     while (true) {
@@ -278,11 +292,13 @@ public final class Parser {
       } else if (at == null && lexer.accept("@")) {
         atFunction = lexer.at("start") ? "start" : lexer.at("end") ? "end" : null;
         at = timeParser.atMillis();
-      } else if (lexer.at("smoothed")) {
-        throw lexer.error("experimental modifier " + lexer.peek().text() + " is not supported");
+      } else if (edges == Expr.Edges.PLAIN && lexer.accept("anchored")) {
+        edges = Expr.Edges.ANCHORED;
+      } else if (edges == Expr.Edges.PLAIN && lexer.accept("smoothed")) {
+        edges = Expr.Edges.SMOOTHED;
       } else {
         TimeParser.Offset given = offset == null ? TimeParser.Offset.NONE : offset;
-        return new Modifiers(new Expr.Shift(given.millis(), at, atFunction), given);
+        return new Modifiers(new Expr.Shift(given.millis(), at, atFunction), given, edges);
       }
     }
   }

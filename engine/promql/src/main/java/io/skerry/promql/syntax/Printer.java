@@ -64,11 +64,13 @@ public final class Printer {
       case Expr.NumberLiteral(double value) -> Numbers.format(value);
       case Expr.StringLiteral(String value) -> Labels.quote(value);
       case Expr.Selector selector -> selector(selector) + shift(selector.shift());
-      case Expr.RangeSelector(Expr.Selector selector, long range, boolean anchored) ->
+      case Expr.Smoothed(Expr.Selector selector) ->
+          selector(selector) + " smoothed" + shift(selector.shift());
+      case Expr.RangeSelector(Expr.Selector selector, long range, Expr.Edges edges) ->
           selector(selector)
               + "["
               + duration(range)
-              + (anchored ? "] anchored" : "]")
+              + (edges == Expr.Edges.PLAIN ? "]" : "] " + edges.keyword())
               + shift(selector.shift());
       case Expr.Subquery subquery -> line(subquery.inner()) + window(subquery);
       case Expr.Call call when isInfoWithMatchers(call) ->

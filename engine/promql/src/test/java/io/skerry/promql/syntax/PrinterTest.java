@@ -22,6 +22,7 @@ class PrinterTest {
           a>bool on(x)group_left b            | a > bool on (x) group_left () b
           m[14d] offset -90d @ end()          | m[2w] @ end() offset -90d
           max_over_time(m@1.5[1h:] offset 1s) | max_over_time(m @ 1.500[1h:] offset 1s)
+          m offset 1m smoothed+rate(m[1h]@5 smoothed) | m smoothed offset 1m + rate(m[1h] smoothed @ 5.000)
           {"a.b","c d"!="e"} or {"nan"}       | {"c d"!="e",__name__="a.b"} or {__name__="nan"}
           """)
   void aShortQueryTakesOneLine(String query, String expected) {

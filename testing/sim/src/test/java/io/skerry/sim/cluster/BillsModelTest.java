@@ -226,6 +226,7 @@ final class BillsModelTest {
       panels.add(() -> checkDelta("[3 * step()] anchored offset -step()", steps, -1, 3));
       panels.add(() -> compare(BY_METER, steps, bills(join(Place::meter), steps, 0, 1)));
       panels.add(() -> checkTotal(steps));
+      panels.add(() -> checkSmoothed(steps));
     }
     panels.add(() -> IntStream.range(0, METERS).forEach(meter -> checkIncrease("m" + meter)));
     for (Runnable panel : panels) {
@@ -238,6 +239,24 @@ final class BillsModelTest {
 
   private void checkDelta(String range, Calendar steps, int back, int length) {
     compare("delta(kwh" + range + ")", steps, bills(series(), steps, back, length));
+  }
+
+  /** Gives the model a reading at each midnight that lies in a gap of up to half an hour. */
+  private void checkSmoothed(Calendar steps) {
+    var smoothed = series();
+    for (NavigableMap<Long, Double> readings : smoothed.values()) {
+      for (LocalDate day = FIRST; !day.isAfter(LAST); day = day.plusDays(1)) {
+        var before = readings.floorEntry(midnight(day));
+        var after = readings.higherEntry(midnight(day));
+        if (before != null && after != null && after.getKey() - before.getKey() <= 30 * MINUTE) {
+          double slope =
+              (after.getValue() - before.getValue()) / (after.getKey() - before.getKey());
+          readings.put(
+              midnight(day), before.getValue() + slope * (midnight(day) - before.getKey()));
+        }
+      }
+    }
+    compare("delta(kwh[step()] smoothed)", steps, bills(smoothed, steps, 0, 1));
   }
 
   private void checkTotal(Calendar steps) {
@@ -304,7 +323,8 @@ final class BillsModelTest {
     return bills;
   }
 
-  private void compare(String text, Calendar steps, Map<String, Double> expected) {
+  private void compare(String text, Calendar steps, Map<String, Double> bills) {
+    Map<String, Double> expected = rounded(bills);
     assertThat(ask(text, steps, PairedCluster.BY_SITE, true)).as(text).isEqualTo(expected);
     PushDown other = random.nextBoolean() ? PushDown.NONE : PairedCluster.BY_SITE;
     assertThat(ask(text, steps, other, false)).as("%s, uncached", text).isEqualTo(expected);
@@ -318,6 +338,11 @@ final class BillsModelTest {
         assertThat(bills.put(name + " " + series.millis()[at], series.values()[at])).isNull();
       }
     }
+    return rounded(bills);
+  }
+
+  private static Map<String, Double> rounded(Map<String, Double> bills) {
+    bills.replaceAll((_, bill) -> Math.round(bill * 1e4) / 1e4);
     return bills;
   }
 
