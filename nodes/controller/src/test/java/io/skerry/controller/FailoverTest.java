@@ -12,6 +12,7 @@ import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +123,30 @@ class FailoverTest {
 
     cluster.world.hosts(Role.STORAGE).forEach(host -> host.pause());
     cluster.await("it is down", 46_000, () -> cluster.stateOf("s1").equals("down"));
+  }
+
+  /** The stalls end before, while and after the nodes are given up, one by one. */
+  @Test
+  void aStallOfAllStorageNodesMovesNoRegionWhateverItsLength() {
+    for (int nodes : new int[] {3, 24}) {
+      var cluster = ModelCluster.running(nodes, 96, nodes, STILL);
+      long epochs = cluster.epochs();
+      for (int millis = 700; millis <= 10_000; millis += 130) {
+        eachStorageNodeInTurn(cluster, SimHost::pause);
+        cluster.run(millis);
+        eachStorageNodeInTurn(cluster, SimHost::resume);
+        cluster.run(4_000);
+        assertThat(cluster.epochs()).as("%d nodes, %d ms", nodes, millis).isEqualTo(epochs);
+      }
+      cluster.awaitServed(5_000);
+    }
+  }
+
+  private static void eachStorageNodeInTurn(ModelCluster cluster, Consumer<SimHost> action) {
+    for (SimHost host : cluster.world.hosts(Role.STORAGE)) {
+      action.accept(host);
+      cluster.run(5);
+    }
   }
 
   @Test

@@ -180,13 +180,19 @@ final class Admission {
   private Unwanted judgeUnwanted(long nowNanos) {
     if (waitingBytes < settings.memoryBytes() / 32) {
       return Unwanted.NONE;
-    } else if (!hasRoom(admittedBytes, settings.memoryBytes() / 2, false)
-        && waitingBytes >= settings.memoryBytes() / 8) {
+    } else if (waitingBytes >= settings.memoryBytes() / 8 && admitsNothingLarge()) {
       return Unwanted.ALL;
     }
     return largeBackFill.isFull(nowNanos) && waiting.stream().anyMatch(write -> write.backFill)
         ? Unwanted.BACK_FILL
         : Unwanted.NONE;
+  }
+
+  /** As when the log has stalled. One node with room is enough to go on parsing for. */
+  private boolean admitsNothingLarge() {
+    return !hasRoom(admittedBytes, settings.memoryBytes() / 2, false)
+        || destinations.peers().stream()
+            .noneMatch(peer -> peer.regions > 0 && hasRoom(peer, false));
   }
 
   /** The node in whose window and share a write counts. */

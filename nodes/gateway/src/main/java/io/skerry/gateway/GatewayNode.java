@@ -33,7 +33,7 @@ public final class GatewayNode implements Node {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
 
   /** How often deadlines are checked and nodes probed, while any write is unanswered. */
-  private static final Duration SWEEP = Duration.ofMillis(100);
+  static final Duration SWEEP = Duration.ofMillis(100);
 
   /** Nodes are counted over several ticks, so that all gateways choose the same period. */
   private static final long FAN_OUT_WINDOW_NANOS = 200_000_000;
@@ -270,6 +270,8 @@ public final class GatewayNode implements Node {
       if (rows >= Admission.FULL_TICK_ROWS && admission.waitingWrites() > 0) {
         ticks.hurry();
       }
+    } else {
+      ticks.tickedInVain(nowNanos, admission.waitingWrites());
     }
   }
 

@@ -76,6 +76,15 @@ final class Retransmitter {
   private final BitSet waiting = new BitSet();
   private final BitSet due = new BitSet();
   private long sweeps;
+  private long sweptNanos;
+
+  /**
+   * How many times as long as planned the last sweep took to come. A loop that is behind reads its
+   * receipts as much later. Inquiries would then only add to its work: a node that is asked answers
+   * for every part itself for some seconds.
+   */
+  private long slowdown = 1;
+
   private long restUntilNanos;
 
   Retransmitter(
@@ -96,6 +105,7 @@ final class Retransmitter {
     cluster = context.cluster();
     this.onEnd = onEnd;
     restUntilNanos = loop.nowNanos();
+    sweptNanos = loop.nowNanos();
     resize(destinations.regions());
     resends =
         context
@@ -262,6 +272,9 @@ final class Retransmitter {
    */
   long sweep(long nowNanos, boolean shortOfMemory) {
     sweeps++;
+    slowdown =
+        Math.max(1, Math.round((double) (nowNanos - sweptNanos) / GatewayNode.SWEEP.toNanos()));
+    sweptNanos = nowNanos;
     long freedBytes = 0;
     destinations.peers().forEach(peer -> peer.lagging = false);
     long doubtNanos = settings.doubtAfter().toNanos();
@@ -313,7 +326,7 @@ final class Retransmitter {
     }
     int doublings = topicLags(region, cut) ? MAX_DOUBLINGS : Math.min(delay.resends, MAX_DOUBLINGS);
     long patienceNanos =
-        (settings.resendAfter().toNanos() << doublings)
+        Math.max(1L << doublings, slowdown) * settings.resendAfter().toNanos()
             + destinations.unansweredBytes(region) * NANOS_PER_UNANSWERED_BYTE;
     long silentNanos = leaderOf(region).nanosWithoutProgressTo(cut, nowNanos);
     if (Math.min(silentNanos, nowNanos - delay.resentNanos) >= patienceNanos) {

@@ -42,6 +42,8 @@ final class TickTimer {
 
   private static final int MANY_PARTS = 1_500;
 
+  private static final int MANY_WAITING = 100;
+
   /**
    * A tick with this many rows, and as many as its nodes and parts call for, has long paid for
    * itself. It only holds up senders that wait for their answers, so the period is then halved.
@@ -92,6 +94,7 @@ final class TickTimer {
     this.loop = loop;
     this.basePeriodNanos = period.toNanos();
     this.tick = tick;
+    periodNanos = basePeriodNanos;
     busyUntilNanos = loop.nowNanos();
     dueNanos = busyUntilNanos - MAX_PERIODS * basePeriodNanos;
   }
@@ -161,6 +164,16 @@ final class TickTimer {
 
     if (openWrites > 1 || manyNodes || parts > MANY_PARTS) {
       busyUntilNanos = nowNanos + BUSY_PERIODS * basePeriodNanos * periods;
+    }
+  }
+
+  /**
+   * Ends a tick that has sent nothing. Each looks at every waiting write, and each message asks for
+   * one, so they stay spaced while many wait.
+   */
+  void tickedInVain(long nowNanos, int waitingWrites) {
+    if (waitingWrites > MANY_WAITING) {
+      busyUntilNanos = nowNanos + BUSY_PERIODS * basePeriodNanos * MAX_PERIODS;
     }
   }
 

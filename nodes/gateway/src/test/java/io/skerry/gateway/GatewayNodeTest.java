@@ -14,6 +14,7 @@ import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -365,6 +366,52 @@ class GatewayNodeTest {
     rig.hosts.getFirst().resume();
     all.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(Stored.class));
     assertThat(all).allMatch(sent -> rig.rowsStored(sent, 0) == Math.ceilDiv(rows, 100));
+  }
+
+  @Test
+  void isSaturatedWhileEveryNodeLagsThoughItHasMemoryLeft() {
+    rig.hosts.forEach(SimHost::pause);
+    for (int write = 0; write < 30; write++) {
+      rig.writeMany(write % 2, largeRows);
+      rig.world.runFor(ofMillis(50));
+    }
+    assertThat(rig.gateway.saturation().unwanted()).isEqualTo(Saturation.Unwanted.ALL);
+
+    rig.hosts.getFirst().resume();
+    rig.world.runFor(ofMillis(500));
+    assertThat(rig.gateway.saturation()).isEqualTo(Saturation.NONE);
+  }
+
+  @Test
+  void ticksStaySpacedWhileManyWritesWaitInVain() {
+    Room.Limit closed = Room.Limit.closing(0, Room.Closure.LOG);
+    Rig stuck = new Rig(1, GatewaySettings.defaults(), node -> node.setRoom(1 << 30, closed));
+    Stream.generate(() -> stuck.write(0)).limit(200).forEach(_ -> {});
+    stuck.world.runFor(ofMillis(10));
+    Set<Long> tickNanos = new HashSet<>();
+    for (int millis = 0; millis < 1000; millis++) {
+      stuck.host.post(
+          () -> stuck.gateway.beforeNextTick(() -> tickNanos.add(stuck.world.nowNanos())));
+      stuck.world.runFor(ofMillis(1));
+    }
+    assertThat(tickNanos).hasSizeBetween(25, 110);
+  }
+
+  @Test
+  void aLoopThatIsBehindBlamesNoNodeForAnswersThatItHasYetToRead() {
+    rig.hosts.forEach(SimHost::pause);
+    Sent sent = rig.write(0, 1);
+    rig.world.runFor(ofMillis(20));
+    for (int turn = 0; turn < 3; turn++) {
+      rig.host.work(ofMillis(300));
+      rig.world.runFor(ofMillis(301));
+    }
+    assertThat(rig.host.metrics().sum("skerry_gateway_inquiries_total")).isZero();
+
+    rig.world.runFor(ofMillis(200));
+    assertThat(rig.host.metrics().sum("skerry_gateway_inquiries_total")).isEqualTo(2);
+    rig.hosts.forEach(SimHost::resume);
+    assertThat(rig.await(sent)).isInstanceOf(Stored.class);
   }
 
   @Test

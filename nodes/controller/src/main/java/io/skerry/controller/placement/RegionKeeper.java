@@ -51,12 +51,16 @@ public final class RegionKeeper {
   private final Set<Integer> huddled = new TreeSet<>();
 
   /**
-   * Whether the storage nodes are joining a new controller, or coming back from all being down.
-   * Failover waits meanwhile, or the first one back would be given every region.
+   * Whether the storage nodes are joining a new controller, or coming back from all being down or
+   * quiet. Failover waits meanwhile, or the first one back would be given every region, and so
+   * would the last one to be given up.
    */
   private boolean gathering = true;
 
   private int ticksWithANodeUp;
+
+  /** After all the nodes that are up have been quiet, they have until then to be heard again. */
+  private long hushEndsAt;
 
   public RegionKeeper(
       Surroundings around, Roster roster, RegionMap regions, Moves moves, IntSupplier followers) {
@@ -90,22 +94,27 @@ public final class RegionKeeper {
   /** Looks at the storage nodes as a whole. Failover waits for this, so call it when one joins. */
   public void reviewGathering() {
     boolean anyUp = false;
+    boolean anyHeard = false;
     boolean allUp = true;
     boolean anyJoining = false;
     for (Member node : roster.withRole(Role.STORAGE)) {
       anyUp |= node.up();
+      anyHeard |= node.up() && !around.liveness().quiet(node.id());
       allUp &= node.up() || node.involved.isEmpty();
       anyJoining |= !node.down() && !(node.up() && node.process != null && node.process.reported());
     }
 
     boolean joined = !anyJoining || ticksWithANodeUp == JOINING_TICKS;
     long lull = Math.max(GATHERING_LULL_TICKS, Founding.lullTicks(around.cluster()));
+    boolean noMoreAreComing =
+        around.liveness().ticksSinceStorageArrived() > lull && around.ticks().now() >= hushEndsAt;
     if (!anyUp) {
       ticksWithANodeUp = 0;
       gathering = true;
-    } else if (gathering
-        && joined
-        && (allUp || around.liveness().ticksSinceStorageArrived() > lull)) {
+    } else if (!anyHeard) {
+      hushEndsAt = around.ticks().now() + JOINING_TICKS;
+      gathering = true;
+    } else if (gathering && joined && (allUp || noMoreAreComing)) {
       gathering = false;
       for (Member node : roster.withRole(Role.STORAGE)) {
         if (!node.up()) {

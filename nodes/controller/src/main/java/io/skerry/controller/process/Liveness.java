@@ -162,6 +162,16 @@ public final class Liveness {
     return pulse != null && pulse.alive;
   }
 
+  /** Whether a node has missed some beats. It may not have been given up yet. */
+  public boolean quiet(String id) {
+    Pulse pulse = pulses.get(id);
+    return pulse == null || quiet(pulse);
+  }
+
+  private boolean quiet(Pulse pulse) {
+    return ticks.since(pulse.heardAt) > timeoutTicks / 2;
+  }
+
   /** Each node counts once, or one that comes and goes would never leave a lull. */
   public long ticksSinceStorageArrived() {
     return ticks.since(storageArrivedAt);
@@ -208,7 +218,7 @@ public final class Liveness {
     for (Pulse pulse : pulses.values()) {
       if (pulse.alive) {
         alive++;
-        quiet += ticks.since(pulse.heardAt) > timeoutTicks / 2 ? 1 : 0;
+        quiet += quiet(pulse) ? 1 : 0;
         starved += pulse.starved ? 1 : 0;
       }
     }
