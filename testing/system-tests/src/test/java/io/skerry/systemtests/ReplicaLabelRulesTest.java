@@ -11,6 +11,7 @@ import io.skerry.systemtests.harness.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,31 @@ class ReplicaLabelRulesTest {
       var answer = cluster.write("m,replica=a v=1 " + dayAgo + "000000000");
       assertThat(answer.statusCode()).as(answer.body()).isEqualTo(400);
       assertThat(answer.body()).contains("retention");
+    }
+  }
+
+  @Test
+  void aLabelNeedsAnIntervalAndARefusalChangesNothing(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(dir, "--small --storage 1 --controllers 1 --regions 1")) {
+      String set = "/admin/replica-label?name=";
+      String before = cluster.client().get("/admin/replica-label").toString();
+      assertThatThrownBy(() -> cluster.client().post(set + "replica"))
+          .hasMessageContainingAll("count twice", "interval=1m");
+      for (String rest :
+          List.of(
+              "replica&interval=",
+              "replica&interval=0",
+              "replica&interval=2y",
+              "job&interval=1d")) {
+        assertThatThrownBy(() -> cluster.client().post(set + rest))
+            .hasMessageMatching("(?s).*(of up to a year|cannot be job).*");
+      }
+      assertThat(cluster.client().get("/admin/replica-label")).hasToString(before);
+      cluster.client().post(set + "replica&interval=1d");
+      cluster.client().post(set + "twin");
+      assertThat(cluster.client().get("/admin/replica-label").toString())
+          .contains("twin", "86400000");
     }
   }
 

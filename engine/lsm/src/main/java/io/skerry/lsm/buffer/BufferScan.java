@@ -6,13 +6,14 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.migration.WriteOrder;
 import io.skerry.lsm.scan.KeyTable;
+import io.skerry.lsm.scan.LabelMemo;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
 import io.skerry.rows.NumberedTexts;
+import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.ValueReader;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Reservation;
-import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -162,9 +164,10 @@ final class BufferScan implements SourceScan {
               & mask);
     }
     keys =
-        Arrays.stream(keys)
-            .filter(key -> members == (hashes.get(texts.hashOf(key) & mask) && isIn(set, key)))
-            .toArray();
+        IntList.filtered(
+            keys.length,
+            number -> keys[number],
+            key -> members == (hashes.get(texts.hashOf(key) & mask) && isIn(set, key)));
   }
 
   private boolean isIn(ByteKeyTable set, int key) {
@@ -172,17 +175,24 @@ final class BufferScan implements SourceScan {
     return set.find(text.array(), text.offset(), text.end()) >= 0;
   }
 
-  /** Only a restore writes rollups. */
   @Override
-  public long coarsestMillis() {
-    long coarsest = 0;
-    SeriesKey key = new SeriesKey();
-    for (int number = 0; contents.texts.mayHaveCopies() && number < keyCount(); number++) {
-      key(number, "", key);
-      coarsest =
-          Math.max(coarsest, RollupMark.resolutionOf(key.bytes(), key.offset(), key.length()));
+  public void forEachMarked(Consumer<Slice> sink) {
+    if (!mayHaveCopies()) {
+      return;
     }
-    return coarsest;
+    // A mark is a label with no name.
+    LabelMemo isMarked = LabelMemo.of(contents.table, List.of(new byte[0]), keys.length, guard);
+    for (int key : keys) {
+      if (isMarked == null || isMarked.get(key) != 0) {
+        Slice text = contents.texts.text(key, name);
+        if (ReplicaMarks.seriesOf(text).length() < text.length()) {
+          sink.accept(text);
+        } else if (isMarked != null) {
+          isMarked.put(key, 0);
+        }
+      }
+    }
+    guard.release(isMarked == null ? 0 : isMarked.heapBytes());
   }
 
   @Override

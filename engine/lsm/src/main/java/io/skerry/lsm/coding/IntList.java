@@ -1,6 +1,8 @@
 package io.skerry.lsm.coding;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /** A growing, reusable list of unboxed ints. Growing leaves the former array as it was. */
 public final class IntList {
@@ -8,6 +10,17 @@ public final class IntList {
 
   private int[] array = NONE;
   private int size;
+
+  /** Those of a function's first values that pass a test. */
+  public static int[] filtered(int count, IntUnaryOperator values, IntPredicate test) {
+    int[] kept = new int[count];
+    int size = 0;
+    for (int at = 0; at < count; at++) {
+      kept[size] = values.applyAsInt(at);
+      size += test.test(kept[size]) ? 1 : 0;
+    }
+    return Arrays.copyOf(kept, size);
+  }
 
   public int size() {
     return size;

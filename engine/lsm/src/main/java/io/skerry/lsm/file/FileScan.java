@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Reservation;
-import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.ScanScope;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
@@ -18,9 +19,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,21 +158,27 @@ public final class FileScan implements SourceScan {
   public void keep(ByteKeyTable set, boolean members) {
     guard.reserve((long) Integer.BYTES * keyCount() + storedKeyCount / Byte.SIZE);
     BitSet isMember = readers().keyIndex.numbersOf(set, guard);
-    keys =
-        IntStream.range(0, keyCount())
-            .map(this::storedNumber)
-            .filter(stored -> isMember.get(stored) == members)
-            .toArray();
+    if (members) {
+      keys =
+          isMember.stream()
+              .filter(stored -> keys == null || Arrays.binarySearch(keys, stored) >= 0)
+              .toArray();
+    } else if (!isMember.isEmpty()) {
+      keys = IntList.filtered(keyCount(), this::storedNumber, stored -> !isMember.get(stored));
+    }
   }
 
   @Override
-  public long coarsestMillis() {
-    long coarsest = 0;
-    for (int number = 0; mayHaveCopies && number < keyCount(); number++) {
-      StringCursor key = readers().keyIndex.key(storedNumber(number));
-      coarsest = Math.max(coarsest, RollupMark.resolutionOf(key.bytes(), 0, key.length()));
+  public void forEachMarked(Consumer<Slice> sink) {
+    if (!mayHaveCopies) {
+      return;
     }
-    return coarsest;
+    try (ScanScope scope = new ScanScope(guard)) {
+      for (int stored : readers().keyIndex.marked(keys, scope)) {
+        StringCursor key = readers().keyIndex.key(stored);
+        sink.accept(new Slice(key.bytes(), 0, key.length()));
+      }
+    }
   }
 
   @Override

@@ -48,6 +48,9 @@ final class KeyIndex {
     boolean visit(int number, byte[] bytes, long value, boolean valueIsNew);
   }
 
+  /** A mark is a label with no name. */
+  private static final Matcher MARKED = new Matcher(Matcher.Type.NOT_EQUAL, "", "");
+
   /** So few candidates are not worth narrowing by metric. */
   private static final int FEW_KEYS = 64;
 
@@ -181,6 +184,15 @@ final class KeyIndex {
       }
     }
     return hits;
+  }
+
+  /** Those of some ascending keys, or else of all, that have a mark. */
+  int[] marked(int @Nullable [] among, ScanGuard guard) {
+    if (among == null) {
+      return list(test(MARKED, guard), guard);
+    }
+    guard.reserve((long) Integer.BYTES * among.length);
+    return filter(among.clone(), null, Selection.of(MARKED), guard);
   }
 
   /** The numbers of those of some keys that the file has. */

@@ -100,8 +100,8 @@ final class ErasingScan implements SourceScan {
   }
 
   @Override
-  public long coarsestMillis() {
-    return scan.coarsestMillis();
+  public void forEachMarked(Consumer<Slice> sink) {
+    scan.forEachMarked(sink);
   }
 
   @Override

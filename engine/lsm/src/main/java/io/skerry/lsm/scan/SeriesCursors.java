@@ -2,15 +2,12 @@ package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.ReplicaMarks;
-import io.skerry.series.Matcher;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;
-import io.skerry.series.ScanScope;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -40,12 +37,6 @@ public final class SeriesCursors {
           throw new IllegalStateException("no current series");
         }
       };
-
-  /** A mark is a label with no name. */
-  private static final List<Matcher> MARKED = List.of(new Matcher(Matcher.Type.NOT_EQUAL, "", ""));
-
-  /** The list of the marked series may take as much heap as this many batches of keys. */
-  private static final int LISTED_BATCHES_MAX = 4;
 
   private SeriesCursors() {}
 
@@ -79,55 +70,45 @@ public final class SeriesCursors {
     if (!asked.namesReplica() && !plain.anyMatch(SourceScan::mayHaveCopies)) {
       return merging(plain, asked, guard);
     }
-    var listed = new MarkedSeries(LISTED_BATCHES_MAX * (long) guard.batchBytes(), guard);
-    long marginNanos;
-    boolean areFew;
-    try (ScanScope scope = new ScanScope(guard)) {
-      OpenScans marked = OpenScans.of(near, allCopies.and(MARKED), scope);
-      if (marked.isEmpty()) {
-        return merging(plain, asked, guard);
-      }
-      marginNanos = reachNanos + longestBucketNanos(marked);
-      areFew = 2 * marked.keyCount() < plain.keyCount() && listed.addAll(marked);
+    var marked = new MarkedSeries(guard);
+    marked.addAll(asked.namesReplica() ? OpenScans.of(near, allCopies, guard) : plain);
+    if (marked.isEmpty()) {
+      return merging(plain, asked, guard);
     }
+    long marginNanos = reachNanos + marked.coarsestNanos();
     Selection wider =
         new Selection(
             allCopies.matchers(),
             Math.max(earliestNanos, Timelines.before(asked.minNanos(), marginNanos)),
             Timelines.after(asked.maxNanos(), marginNanos),
             Selection.Need.ALL_POINTS);
-    List<Source> around = sources.apply(wider);
-    try (ScanScope scope = new ScanScope(guard)) {
-      areFew = areFew && listed.addAll(OpenScans.of(around, wider.and(MARKED), scope));
+    OpenScans wide = OpenScans.of(sources.apply(wider), wider, guard);
+    if (marked.areFew()) {
+      marked.addAll(wide);
     }
-    OpenScans wide = OpenScans.of(around, wider, guard);
-    return areFew
+    return marked.areFew()
         ? new CursorSequence(
-            merging(plain.keeping(listed.keys(), false), asked, guard),
-            new JoiningCursor(wide.keeping(listed.keys(), true), asked, reachNanos, guard))
+            merging(plain.keeping(marked.keys(), false), asked, guard),
+            new JoiningCursor(wide.keeping(marked.keys(), true), asked, reachNanos, guard))
         : new JoiningCursor(wide, asked, reachNanos, guard);
   }
 
   /** Whether the mark of any of a source's keys passes a test. Blocks. */
   public static boolean hasMark(Source source, Predicate<Slice> test) {
-    SourceScan scan = source.scan(Selection.of().and(MARKED), ScanGuard.NONE).orElse(null);
-    SeriesKey key = new SeriesKey();
-    for (int number = 0; scan != null && number < scan.keyCount(); number++) {
-      scan.key(number, "", key);
-      int series = ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length());
-      if (test.test(new Slice(key.bytes(), key.offset() + series, key.length() - series))) {
-        return true;
-      }
-    }
-    return false;
+    boolean[] found = {false};
+    source
+        .scan(Selection.of(), ScanGuard.NONE)
+        .ifPresent(
+            scan ->
+                scan.forEachMarked(
+                    key -> {
+                      int series = ReplicaMarks.seriesOf(key).length();
+                      found[0] |= test.test(key.slice(series, key.length() - series));
+                    }));
+    return found[0];
   }
 
   private static SeriesCursor merging(OpenScans scans, Selection asked, ScanGuard guard) {
     return scans.isEmpty() ? EMPTY : new MergingCursor(scans.list(), asked, guard);
-  }
-
-  private static long longestBucketNanos(OpenScans scans) {
-    return TimeUnit.MILLISECONDS.toNanos(
-        scans.list().stream().mapToLong(SourceScan::coarsestMillis).max().orElse(0));
   }
 }

@@ -8,6 +8,7 @@ import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.SeriesKey;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,9 +64,9 @@ public interface SourceScan {
     return false;
   }
 
-  /** The resolution of the coarsest rollup among the selected keys, or zero. */
-  default long coarsestMillis() {
-    return 0;
+  /** Gives each selected key that has one, and mostly reads no other. */
+  default void forEachMarked(Consumer<Slice> sink) {
+    throw new UnsupportedOperationException();
   }
 
   /** Narrows the selected keys to the members of a set, or to the others, before any is read. */

@@ -1,0 +1,109 @@
+package io.skerry.storage.rollup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.skerry.rows.ReplicaMarks;
+import io.skerry.series.LabelKeys;
+import io.skerry.series.Matcher;
+import io.skerry.series.Points;
+import io.skerry.series.RollupMark;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
+import io.skerry.series.retention.Policy;
+import io.skerry.series.retention.RollupPeriods;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What readers of counters, exports and restores get of a pair whose second replica is offset. */
+final class PairCountersTest {
+  private static final long SECOND = 1_000;
+  private static final long HOUR = 3_600 * SECOND;
+  private static final long START = Instant.parse("2026-03-10T00:00:00Z").toEpochMilli();
+
+  private final RolledUpRegion region = new RolledUpRegion(16 << 20);
+
+  /** b's clock is 5 s ahead, and its sample fills the one scrape that a missed. */
+  @ParameterizedTest
+  @CsvSource({"rate, 1", "increase, 50", "irate, 1", "resets, 0"})
+  void aSubqueryOfASelectorSeesNoResetAtAChangeOfReplica(String function, double right)
+      throws IOException {
+    for (int scrape = 0; scrape < 60; scrape++) {
+      if (scrape != 30) {
+        region.write("kwh", "m", "a", START + scrape * SECOND, 1e6 + scrape);
+      }
+      region.write("kwh", "m", "b", START + (scrape + 5) * SECOND, 1e6 + scrape);
+    }
+    region.flush();
+    assertThat(at(function + "(kwh[50s:1s])", 55)).isCloseTo(right, within(1e-9));
+    // Any other reader may have a gauge, and gets the sample.
+    assertThat(at("min_over_time(kwh[2s:1s])", 30)).isEqualTo(1e6 + 25);
+  }
+
+  /** A reader of counters alone would end the series at a's marker, though b's next is not due. */
+  @Test
+  void suchASubqueryStillWaitsForTheOtherReplicaAfterAStaleMarker() throws IOException {
+    for (int scrape = 0; scrape < 10; scrape++) {
+      region.write("kwh", "m", "a", START + 15 * scrape * SECOND, 1.0 * scrape);
+      region.write("kwh", "m", "b", START + (15 * scrape + 5) * SECOND, 1.0 * scrape);
+    }
+    region.write("kwh", "m", "a", START + 150 * SECOND, Double.longBitsToDouble(Points.STALE_BITS));
+    region.flush();
+    assertThat(at("resets(kwh[5s:1s])", 158)).isZero();
+  }
+
+  @Test
+  void aRestoreGetsTheNotesOfBucketsAndAnExportAVoidInPlaceOfWhatTheyHide() throws IOException {
+    for (long millis = START + 15 * SECOND; millis < START + 2 * HOUR; millis += 15 * SECOND) {
+      region.write("kwh", "m", "a", millis - SECOND, 1.0);
+      region.write("kwh", "m", "b", millis + 2 * SECOND, 1.0);
+    }
+    region.flush();
+    var hourly = List.of(new RollupPeriods.Kept(HOUR, Policy.FOREVER));
+    region.rollUp(
+        Policy.KEEP_ALL.withPeriod(HOUR, RollupPeriods.after(HOUR, hourly)),
+        START + 2 * HOUR + SECOND);
+    long twinNanos = (START + HOUR + 2 * SECOND) * RolledUpRegion.MILLI;
+
+    Map<String, Points> restored = copies(Selection.Use.RESTORE);
+    Points notes = restored.get("HIDES");
+    assertThat(notes.timestamps()[0] + notes.values()[0]).isEqualTo(twinNanos);
+    assertThat(restored.get("b").timestamps()[0]).isEqualTo(twinNanos);
+    assertThat(restored.get("b").number(0)).isEqualTo(1);
+
+    Map<String, Points> flattened = copies(Selection.Use.POINTS);
+    assertThat(flattened).containsOnlyKeys("", "a", "b");
+    assertThat(flattened.get("b").values()[0]).isEqualTo(ReplicaMarks.VOID_BITS);
+    assertThat(flattened.get("b").number(1)).isEqualTo(1);
+  }
+
+  /** By replica, or by the name of a column of notes. */
+  private Map<String, Points> copies(Selection.Use use) {
+    Map<String, Points> all = new HashMap<>();
+    Selection stored = Selection.of(Matcher.COPIES_FOR_IMPORT).withUse(use);
+    for (SeriesCursor series = region.view().open(stored, ScanGuard.NONE); series.next(); ) {
+      SeriesKey key = series.key();
+      RollupMark notes = RollupMark.of(key.bytes(), key.offset(), key.length());
+      String name =
+          notes != null
+              ? notes.column().name()
+              : LabelKeys.text(
+                  key.bytes(), LabelKeys.findReplica(key.bytes(), key.offset(), key.length()));
+      all.computeIfAbsent(name, _ -> new Points()).addAll(series.points());
+    }
+    return all;
+  }
+
+  private double at(String query, int second) {
+    long millis = START + second * SECOND;
+    return region.query(query, millis, millis, SECOND).get("m").get(millis);
+  }
+}
