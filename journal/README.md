@@ -194,6 +194,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 
 - [Rolling upgrades: a format level in the object store](format-level.md) (superseded in part)
 - [Old releases: their data opens, and their nodes do not run](old-releases.md)
+- [Level 4 goes, and what it stored](level-4-goes.md)
 - [Security: what is proved, and what it costs](security.md)
 - [Starting and stopping a local cluster](local-cluster.md)
 - [Alerts through other people's evaluators](evaluators.md)

@@ -117,3 +117,5 @@ All new keys lie in folders that [bucket policies](../docs/formats.md#bucket-pol
 One object was not planned: `cluster/stopped/NODE` says that a storage node [stopped with no upload in doubt](uploads-in-doubt.md). It needs no level, since losing it only costs a wait.
 
 **Reads.** Nothing stored changes. A range function's message says that it may [anchor at any age](bills.md), and how far a smoothed window looks ahead, from level 6. A read's `Open` has the settings' version, and a frame's deadline two [readings of the node's clock](woken-storage-nodes.md). Those need no level, since 0.8.0 skips them and zero means unknown.
+
+**The audit's old pages** are [linked in place](level-4-goes.md#ending-the-old-data), and no page lists them. That needs no new format.

@@ -11,3 +11,5 @@ Each of these was [found on 0.7.0](README.md) and is fixed at level 5. Until the
 | `index_takes_room_before_finalize` | [The journal records commits](restart_index_takes_last_room.md) | 0.7.0 cannot read that record |
 
 [Manifests' proofs](lost_manifest_unnoticed.md) wait too, since 0.7.0 would never delete them.
+
+**Since 0.9.0** no cluster runs at level 4, so this is [gone](../level-4-goes.md).

@@ -7,3 +7,5 @@ Found by an independent test of upgrades. `restore --match` brought back `grid_p
 **What failed.** 3c2ebdab stated them at every level, and caused that bug. Level 4 also has no place for one series' spelling.
 
 **Test.** The script `match_restore_before_finalize_loses_spelling`.
+
+**Since 0.9.0** no cluster runs at level 4, so this is [gone](../level-4-goes.md).

@@ -1,6 +1,6 @@
 """Points past their grace never return under a longer period (D15).
 
-Points expire, the period is lengthened, and 110 deletes follow. Before the finalize the settings then forget the expiry. The store loses the region's
+Points expire, the period is lengthened, and 110 deletes follow. At level 4 the settings then forgot the expiry. The store loses the region's
 newest manifest, and the operator restores with --accept-data-loss.
 --control finalizes first.
 """

@@ -1,7 +1,7 @@
 """A point without the label ranks before both replicas (H11), also if one of them is late.
 
 On this build before the finalize, a pair has equal timestamps. a's sample is flushed. Its correction and b's backlog then share a flush,
-which drops the correction. --control finalizes first.
+which at level 4 dropped the correction. --control finalizes first.
 """
 import time
 from lib import BIN, CONTROL, Cluster, ms, release, until, verdict

@@ -1,7 +1,7 @@
-"""A series that `restore --match` brought back before the finalize is overwritten by a second spelling after it.
+"""A series that `restore --match` brought back before the finalize is not overwritten by a second spelling after it.
 
 Promised (docs/writing.md): two spellings of one name never overwrite each other.
-The series is deleted and restored on the new release, at 0.7.0's format level. The control finalizes before the restore.
+The series is deleted and restored on the new release, at the previous release's format level. The control finalizes before the restore.
 """
 from lib import BIN, CONTROL, DATA, Cluster, ms, release, verdict
 

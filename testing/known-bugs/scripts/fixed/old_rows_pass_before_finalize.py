@@ -1,7 +1,7 @@
 """A token stores no more new series than its limit (docs/limits.md).
 
 Under a limit of 250, a sender leaks 100 new series a write, with timestamps three days old, while reads of data files fail.
-Before an upgrade is finalized, the leader leaves such rows unchecked. --control finalizes first.
+At level 4 the leader left such rows unchecked. --control finalizes first.
 """
 import time
 from lib import Cluster, ms, release, req, until, upgrade, verdict

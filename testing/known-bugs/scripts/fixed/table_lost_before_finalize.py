@@ -1,6 +1,6 @@
 """An acknowledged write is durable in the log (B1).
 
-Before the finalize a table is stored once. The store loses it, and after a failover the region stops, though all log disks are sound.
+Before the finalize the store loses an object of a table. At level 4 that was its only copy, and after a failover the region stopped.
 --control finalizes first.
 """
 import os

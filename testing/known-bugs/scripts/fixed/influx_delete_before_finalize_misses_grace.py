@@ -1,7 +1,7 @@
 """A delete that succeeds covers every write that was acknowledged before it (D6), and an ambiguous one gets 400 (D9).
 
-On this build before the finalize, an InfluxDB delete by measurement does not see an ambiguous field whose points are in their grace.
-It gets 204, and a longer period shows them again. --control finalizes first.
+At level 4, an InfluxDB delete by measurement did not see an ambiguous field whose points are in their grace.
+It got 204, and a longer period showed them again. --control finalizes first.
 """
 import json
 import time

@@ -1,6 +1,6 @@
 """A forced recovery from a damaged disk loses only the damaged entry.
 
-Before the finalize a batch has one checksum, and a file one header. On the last log disk, a bit is flipped in one region's entry, and one in the index's header.
+At level 4 a batch had one checksum, and a file one header. On the last log disk, a bit is flipped in one region's entry, and one in the index's header.
 --control finalizes first.
 """
 import glob, shutil

@@ -1,6 +1,6 @@
 """A forced recovery from a damaged disk loses only the damaged entry.
 
-Before the finalize, only a leader's first entry names the table. Without it, later rows of a series that was flushed long before are lost too.
+At level 4, only a leader's first entry named the table. Without it, later rows of a series that was flushed long before were lost too.
 --control finalizes first.
 """
 import glob, shutil

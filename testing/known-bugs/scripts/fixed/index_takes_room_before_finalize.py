@@ -1,6 +1,6 @@
 """What is left of a log disk is spent last on checkpoints, which free the log (L6).
 
-Other files fill both followers' disks to 1 MiB while their nodes restart. Before the finalize a start copies the last entries, of 500 KB each, though they
+Other files fill both followers' disks to 1 MiB while their nodes restart. At level 4 a start copied the last entries, of 500 KB each, though they
 were committed. A flush would free 20 MB.
 --control finalizes first.
 """
