@@ -1,6 +1,7 @@
 package io.skerry.lsm;
 
 import io.skerry.base.format.Since;
+import io.skerry.lsm.cache.LocalFiles;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.volume.Presence;
 import java.util.Arrays;
@@ -132,6 +133,27 @@ public record FileInfo(
         purgedThrough,
         window,
         id);
+  }
+
+  /** The same content, under the key that its upload has given it. */
+  FileInfo renamed(String key) {
+    return new FileInfo(
+            key,
+            bytes,
+            indexBytes,
+            indexChecksum,
+            points,
+            series,
+            part,
+            provisional,
+            medianNanos,
+            spans)
+        .withTable(table);
+  }
+
+  /** Whether only this node has it. No manifest lists such a file. */
+  public boolean isLocal() {
+    return LocalFiles.isLocal(name);
   }
 
   /** Whether it belongs to a window. If not it is recent, and newer than every settled file. */

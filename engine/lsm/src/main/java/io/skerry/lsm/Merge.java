@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ public final class Merge {
   private final Compaction compaction;
 
   private final long heapBytes;
-  private final UploadPace pace;
+  private final LongSupplier fileBytes;
   private final Sink sink;
 
   /** Those that are left, once the first step has found them. */
@@ -56,12 +57,17 @@ public final class Merge {
   /** That of the first pass, once it has begun. */
   private @Nullable FileMerge merge;
 
-  Merge(Compaction compaction, CachedObjects objects, long heapBytes, UploadPace pace, Sink sink) {
+  Merge(
+      Compaction compaction,
+      CachedObjects objects,
+      long heapBytes,
+      LongSupplier fileBytes,
+      Sink sink) {
 
     files = uncachedFiles(objects, heapBytes);
     this.compaction = compaction;
     this.heapBytes = heapBytes - heapBytes / CACHE_DIVISOR;
-    this.pace = pace;
+    this.fileBytes = fileBytes;
     this.sink = sink;
   }
 
@@ -178,7 +184,8 @@ public final class Merge {
     Optional<FileImage> image =
         from.next(
             Math.min(
-                pace.fileBytes(), window.isPresent() ? SETTLED_FILE_BYTES_MAX : Long.MAX_VALUE));
+                fileBytes.getAsLong(),
+                window.isPresent() ? SETTLED_FILE_BYTES_MAX : Long.MAX_VALUE));
     if (image.isEmpty()) {
       return Optional.empty();
     }

@@ -7,6 +7,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Disk;
 import io.skerry.lsm.cache.CachedObjects;
 import io.skerry.lsm.cache.DiskCache;
+import io.skerry.lsm.cache.LocalFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -36,7 +37,9 @@ final class HungCacheDiskTest implements Disk.Impatient {
   @Test
   void itIsOnlyAMissAndAPurgeStillLeavesNothing() throws IOException {
     var cache = new DiskCache(disk(), 1 << 20, fixtures.metrics.gauge("bytes", "Cached"));
-    var objects = new CachedObjects(fixtures.objects, cache, fixtures.metrics);
+    var objects =
+        new CachedObjects(
+            fixtures.objects, cache, new LocalFiles(cache, () -> 0), fixtures.metrics);
     objects.put("kept", Slice.of(new byte[7]));
     objects.put("old", Slice.of(new byte[100]));
 

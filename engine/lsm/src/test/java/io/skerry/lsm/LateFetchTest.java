@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.cache.CachedObjects;
 import io.skerry.lsm.cache.DiskCache;
+import io.skerry.lsm.cache.LocalFiles;
 import io.skerry.testkit.WatchedStore;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -27,7 +28,8 @@ final class LateFetchTest {
               }
             });
     var disk = new DiskCache(fixtures.disk(), 1 << 20, fixtures.metrics.gauge("bytes", "Cached"));
-    CachedObjects objects = new CachedObjects(store, disk, fixtures.metrics);
+    CachedObjects objects =
+        new CachedObjects(store, disk, new LocalFiles(disk, () -> 0), fixtures.metrics);
 
     duringAFetch.add(() -> objects.sweep(Set.of()));
     duringAFetch.add(() -> objects.sweep(Set.of()));

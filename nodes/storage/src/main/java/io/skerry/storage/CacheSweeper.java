@@ -3,6 +3,7 @@ package io.skerry.storage;
 import io.skerry.base.env.Loop;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
 import io.skerry.storage.services.Services;
@@ -44,7 +45,8 @@ final class CacheSweeper {
   long wipe(long throughId) {
     if (!wiping
         && throughId > wipedThrough
-        && regions.all().stream().allMatch(region -> isPurged(region, throughId))) {
+        && regions.all().stream().allMatch(region -> isPurged(region, throughId))
+        && wipeLocalFiles(throughId)) {
       wiping = true;
       Set<String> wanted = listedFiles();
       List<Manifest> unproven = manifestsBefore(throughId);
@@ -71,6 +73,25 @@ final class CacheSweeper {
               _ -> wiping = false);
     }
     return wipedThrough;
+  }
+
+  /**
+   * A local file has deleted points only if its region lacks the delete, or has dropped the file. A
+   * leader that lacks one is about to store it or to be deposed. Says whether none is left.
+   */
+  private boolean wipeLocalFiles(long throughId) {
+    boolean clean = true;
+    for (Region region : regions.all()) {
+      if (!region.data().buffers().files().isEmpty()
+          && region.data().manifest().tombstones().appliedThrough() < throughId
+          && (!region.hasAllDeletes() || services.removals().deletes().lastId() < throughId)) {
+        clean = false;
+        if (!(region.role() instanceof Leader)) {
+          region.dropLocalFiles();
+        }
+      }
+    }
+    return services.spiller().wipe(throughId) && clean;
   }
 
   private static boolean isPurged(Region region, long throughId) {

@@ -275,7 +275,7 @@ final class Reads implements RegionSource {
   private boolean mayShowAsFollower(Region region) {
     return services.removals().followersMayAnswer()
         && region.servesAsFollower()
-        && region.owedDeletes().areAllIn(region.data().manifest().tombstones());
+        && region.hasAllDeletes();
   }
 
   private NotHere notHere(int region) {

@@ -16,8 +16,10 @@ import io.skerry.rows.Digests;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.files.Compactor;
 import io.skerry.storage.files.FileWorkers;
+import io.skerry.storage.files.FlushOutlook;
 import io.skerry.storage.files.Flusher;
 import io.skerry.storage.files.Janitor;
+import io.skerry.storage.files.Uploader;
 import io.skerry.storage.memory.Governor;
 import io.skerry.storage.region.CacheWarmer;
 import io.skerry.storage.region.Failovers;
@@ -34,6 +36,7 @@ import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.NamesKeptApart;
 import io.skerry.storage.services.Removals;
 import io.skerry.storage.services.Services;
+import io.skerry.storage.services.Spiller;
 import io.skerry.storage.services.StorageMetrics;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.storage.services.Turns;
@@ -83,26 +86,31 @@ public final class StorageNode implements Node {
     NodeContext context = store.monitoredContext();
     loop = context.loop();
     Lineage lineage = new Lineage(context.cluster());
+    var files =
+        new FileStore(
+            context.store(),
+            context.disk(),
+            context.metrics(),
+            settings.lsm(),
+            loop::nowNanos,
+            loop::wallMillis);
+    var memory = new MemoryBudget(settings, this::reviewSoon);
+    var metrics = new StorageMetrics(context.metrics());
     services =
         new Services(
             context,
             settings,
             new LogClient(context, this::review),
-            new FileStore(
-                context.store(),
-                context.disk(),
-                context.metrics(),
-                settings.lsm(),
-                loop::nowNanos,
-                loop::wallMillis),
-            new MemoryBudget(settings, this::reviewSoon),
-            new StorageMetrics(context.metrics()),
+            files,
+            memory,
+            metrics,
             new PartEntry(),
             new Digests(loop.random().nextLong()),
             new Removals(),
             lineage,
             new Turns(loop),
-            new NamesKeptApart(loop));
+            new NamesKeptApart(loop),
+            new Spiller(loop, files, memory, metrics, settings.spillBytes()));
     regions = new Regions(lineage, context.self().address(), services.log());
     snapshots = new Snapshots(services);
     link = new StorageLink(context, store, new Orders());
@@ -112,12 +120,20 @@ public final class StorageNode implements Node {
     Janitor janitor = new Janitor(services, snapshots);
     Peers peers = new Peers(context.network(), regions, janitor);
     snapshots.onTaken(new Reminders(services, regions, snapshots, peers)::onReader);
+    services.spiller().onLoss(() -> List.copyOf(regions.all()).forEach(Region::replayIfFileLost));
+    var flusher = new Flusher(services);
+    var uploader = new Uploader(services);
     workers =
         new Workers(
             writes,
             peers,
             link::report,
-            new FileWorkers(new Flusher(services), new Compactor(services, link::adopt), janitor),
+            new FileWorkers(
+                flusher,
+                uploader,
+                new FlushOutlook(flusher, services.spiller(), uploader),
+                new Compactor(services, uploader, link::adopt),
+                janitor),
             new Failovers(context, writes.gateways()),
             new CacheWarmer(services, store::troubled),
             new PageLoads(services));
@@ -337,7 +353,7 @@ public final class StorageNode implements Node {
     @Override
     public boolean waitsForStore() {
       opening.removeIf(region -> !region.awaitsManifest());
-      return workers.files().flusher().busy() || opening.stream().anyMatch(Region::described);
+      return workers.files().uploader().busy() || opening.stream().anyMatch(Region::described);
     }
   }
 }

@@ -18,7 +18,10 @@ import org.junit.jupiter.api.Test;
 class FloodNeighboursTest {
   private static final long BUDGET = 1 << 20;
   private static final StorageSettings SETTINGS =
-      StorageSettings.tiny().withWriteBufferBytes(BUDGET).withFlushAge(Duration.ofHours(1));
+      StorageSettings.tiny()
+          .withWriteBufferBytes(BUDGET)
+          .withSpillBytes(0)
+          .withFlushAge(Duration.ofHours(1));
 
   @Test
   void calmRegionsAreReadAtOnceAfterAFailoverToANodeWithAFlood() {

@@ -16,10 +16,14 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
+/** With no disk to spill to, as once that is full. {@link SpillTest} has the time before. */
 class MemoryTest {
   private static final long BUDGET = 1 << 20;
   private static final StorageSettings SETTINGS =
-      StorageSettings.tiny().withWriteBufferBytes(BUDGET).withFlushAge(Duration.ofHours(1));
+      StorageSettings.tiny()
+          .withWriteBufferBytes(BUDGET)
+          .withSpillBytes(0)
+          .withFlushAge(Duration.ofHours(1));
 
   @Test
   void fairSharesLeaveSmallRegionsAlone() {
@@ -283,6 +287,9 @@ class MemoryTest {
     }
     for (int i = 0; rig.memory("s1").used() < BUDGET * 3 / 4; i++) {
       rig.write(1 + i % 39, 1, 1_000);
+      // A later flush would make room, since a file is smaller than its buffer.
+      rig.askToFlush(1 + i % 39);
+      rig.runMillis(10);
     }
     var hot = rig.node("s1").regions().get(0).data();
     long before = hot.bytes() - hot.buffers().spareBytes();

@@ -7,6 +7,7 @@ import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.Sighting;
 import io.skerry.storage.region.PeerMessage;
+import io.skerry.storage.services.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -207,7 +208,7 @@ class MoveTest {
 
   @Test
   void aTargetWithNoRoomDoesNotClaim() {
-    Rig rig = new Rig(9, 2);
+    Rig rig = new Rig(9, 2, StorageSettings.tiny().withSpillBytes(0));
     rig.move(1, "s2");
     rig.world.store().failPuts(_ -> true);
     rig.write(0, 10, 10_000);
@@ -220,7 +221,7 @@ class MoveTest {
 
   @Test
   void aFullTargetDoesNotClaimEvenARegionWithNothingToReplay() {
-    Rig rig = new Rig(10, 2);
+    Rig rig = new Rig(10, 2, StorageSettings.tiny().withSpillBytes(0));
     rig.move(1, "s2");
     rig.world.store().failPuts(_ -> true);
     rig.write(1, 30, 10_000);

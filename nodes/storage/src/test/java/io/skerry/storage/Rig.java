@@ -15,6 +15,7 @@ import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Region;
+import io.skerry.storage.services.LocalFile;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.FakeLog;
@@ -245,7 +246,8 @@ final class Rig {
 
   /**
    * The leader shows every part written. Last-write-wins would hide a part applied twice, so this
-   * also checks that the buffers hold exactly the parts that the files do not.
+   * also checks that the buffers and local files hold exactly the parts that the stored files do
+   * not.
    */
   void assertWhole(int region) {
     String id = owner(region);
@@ -255,8 +257,9 @@ final class Rig {
     RegionData data = node(id).regions().get(region).data();
     var files = node(id).services().files();
     var buffers = data.buffers().all().stream().map(Buffer::snapshot).toList();
+    var local = data.buffers().files().stream().map(LocalFile::info).toList();
     try (var flushed = files.view(data.manifest().files(), List.of(), Long.MIN_VALUE, () -> {});
-        var buffered = files.view(List.of(), buffers, Long.MIN_VALUE, () -> {})) {
+        var buffered = files.view(local, buffers, Long.MIN_VALUE, () -> {})) {
       assertThat(Content.values(buffered, "left", sender))
           .isEqualTo(LongStream.rangeClosed(Content.parts(flushed, sender) + 1, written).toArray());
     }

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /**
@@ -71,10 +72,17 @@ final class Sender {
     Map<String, String> labels = Map.of("by", name());
     BatchBuilder batch = new BatchBuilder().point("left", labels, part, part);
     if (padding > 0) {
-      batch.point("padding", labels, part, "x".repeat(padding));
+      batch.point("padding", labels, part, noise(part, padding));
     }
     batch.point("right", labels, part, part).point("last", labels, 0, part);
     write(region, batch.build());
+  }
+
+  /** Text that takes as much room in a file as in a buffer. */
+  private static String noise(long seed, int length) {
+    var text = new StringBuilder(length);
+    new SplittableRandom(seed).ints(length, '0', 'z').forEach(text::appendCodePoint);
+    return text.toString();
   }
 
   /** Writes any rows as the next part. */

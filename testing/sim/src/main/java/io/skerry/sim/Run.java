@@ -25,6 +25,7 @@ import io.skerry.sim.faults.LatentDamage;
 import io.skerry.sim.faults.LogLosses;
 import io.skerry.sim.faults.SealTrigger;
 import io.skerry.sim.faults.Slowdowns;
+import io.skerry.sim.faults.SpillFaults;
 import io.skerry.sim.faults.VoterChurn;
 import io.skerry.sim.history.History;
 import io.skerry.sim.history.Write;
@@ -63,6 +64,7 @@ public final class Run {
 
   private final long seed;
   private final Scenario scenario;
+  private final boolean spills;
   private final SimCluster cluster;
   private final SimWorld world;
   private final Clients clients;
@@ -72,14 +74,17 @@ public final class Run {
   private final OnlySlowNodesAreSetAside verdicts;
   private final Optional<Remover> remover;
   private final Optional<Pair> pair;
+  private Optional<SpillFaults> spillFaults = Optional.empty();
   private OneLeaderAtATime oneLeader = new OneLeaderAtATime();
   private final List<Promise> promises = new ArrayList<>(List.of(new WritesEndInTime()));
 
-  private Run(long seed, Scenario scenario) {
+  private Run(long seed, Scenario scenario, boolean spills) {
     this.seed = seed;
+    this.spills = spills;
     this.scenario = scenario;
     Shape shape = Shape.draw(new SplittableRandom(~seed));
-    if (scenario != Scenario.CHAOS
+    if (!spills
+        && scenario != Scenario.CHAOS
         && scenario != Scenario.REMOVALS
         && scenario != Scenario.STORE_OUTAGE
         && scenario != Scenario.SICK_NODE) {
@@ -118,7 +123,7 @@ public final class Run {
     operator = new Operator(cluster);
     verdicts = new OnlySlowNodesAreSetAside(world);
     promises.add(new NoReadFails(scenario::mayFail));
-    if (!scenario.chaotic()) {
+    if (!scenario.chaotic() && !spills) {
       verdicts.watch();
     }
     remover =
@@ -132,7 +137,8 @@ public final class Run {
   }
 
   public static Tally of(long seed, Scenario scenario) {
-    return new Run(seed, scenario).perform();
+    boolean spills = scenario == Scenario.SPILLS;
+    return new Run(seed, spills ? Scenario.besideSpills(seed) : scenario, spills).perform();
   }
 
   private Tally perform() {
@@ -140,11 +146,15 @@ public final class Run {
       finalizeMidway();
     }
     world.hosts().forEach(cluster::start);
+    if (spills) {
+      spillFaults = Optional.of(new SpillFaults(cluster));
+    }
     try {
       switch (scenario) {
         case CHAOS -> chaos();
         case REMOVALS -> removals();
         case ROLLUPS -> rollups();
+        case SPILLS -> throw new IllegalStateException("it runs beside another scenario");
         case MOVES -> moves();
         case FROZEN_LEADER -> frozenLeader();
         case DEATH_MID_MOVE -> deathMidMove();
@@ -205,7 +215,10 @@ public final class Run {
         operator.finishedSplits(),
         cluster.count("skerry_log_fenced_total"),
         cluster.count("skerry_storage_tables_restarted_total"),
-        cluster.count("skerry_storage_settlings_total"));
+        cluster.count("skerry_storage_settlings_total"),
+        cluster.count("skerry_storage_spills_total"),
+        cluster.count("skerry_storage_spill_merges_total"),
+        cluster.count("skerry_storage_spills_lost_total"));
   }
 
   /**
@@ -514,6 +527,7 @@ public final class Run {
 
   private void converge() {
     LOG.info("CONVERGE");
+    spillFaults.ifPresent(SpillFaults::heal);
     operator.stop();
     world.runFor(Duration.ofMillis(500));
     clients.stop();

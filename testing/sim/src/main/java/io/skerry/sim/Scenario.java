@@ -7,6 +7,7 @@ import io.skerry.sim.faults.CrossedChores;
 import io.skerry.sim.faults.DeepLog;
 import io.skerry.sim.faults.Slowdowns;
 import io.skerry.sim.history.FailedRead;
+import java.util.List;
 
 /** What a run subjects the cluster to. */
 public enum Scenario {
@@ -77,7 +78,10 @@ public enum Scenario {
   /** One link between any two roles is cut, one way or both: clients go on within 10 s. */
   CUT_LINK,
   /** Chaos or a restore, while old points are rolled up: whole buckets answer as they did. */
-  ROLLUPS;
+  ROLLUPS,
+
+  /** Beside another scenario, flushed files wait on the nodes' disks, and are harmed there. */
+  SPILLS;
 
   /** Whether regions are split too, as in a third of the seeds of each scenario with many moves. */
   boolean splits(long seed) {
@@ -160,6 +164,14 @@ public enum Scenario {
       return values()[Math.floorMod(seed / 2, values().length)];
     }
     return Math.floorMod(seed, 8) == 7 ? CROSSED_CHORES : CHAOS;
+  }
+
+  /** The seeds of {@link #SPILLS} take the scenarios that it runs beside in turn. */
+  static Scenario besideSpills(long seed) {
+    List<Scenario> others = List.of(CHAOS, REMOVALS, CROSSED_CHORES, ROLLUPS, DELETE_MID_SPLIT);
+    return others.get(
+        Math.floorMod(
+            seed / (2L * values().length) + seed % (2L * values().length), others.size()));
   }
 
   /** The seeds that cut a link take the kinds in turn. */

@@ -13,8 +13,11 @@ public record Tally(
     long splits,
     long fenced,
     long newTables,
-    long settlings) {
-  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    long settlings,
+    long spills,
+    long spillMerges,
+    long spillsLost) {
+  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   public Tally plus(Tally other) {
     return new Tally(
@@ -29,6 +32,9 @@ public record Tally(
         splits + other.splits,
         fenced + other.fenced,
         newTables + other.newTables,
-        settlings + other.settlings);
+        settlings + other.settlings,
+        spills + other.spills,
+        spillMerges + other.spillMerges,
+        spillsLost + other.spillsLost);
   }
 }

@@ -29,6 +29,15 @@ final class RunTest {
   }
 
   @Test
+  void everyPromiseHoldsWhileSpilledFilesAreHarmed() {
+    Tally tally = run(Scenario.SPILLS, 40);
+    assertThat(tally.spills()).isGreaterThan(500);
+    assertThat(tally.spillMerges()).isPositive();
+    assertThat(tally.spillsLost()).isGreaterThan(20);
+    assertThat(tally.splits()).isPositive();
+  }
+
+  @Test
   void movesAloneCauseNoError() {
     Tally tally = run(Scenario.MOVES, 10);
     assertThat(tally.moves()).isGreaterThan(100);

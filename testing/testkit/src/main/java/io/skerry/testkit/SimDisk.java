@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -135,6 +136,27 @@ public final class SimDisk {
 
   public void wipe() {
     restore(new Image(Map.of()));
+  }
+
+  /** Deletes a file behind its process's back. */
+  public void lose(String name) {
+    files.remove(name);
+    noteDirectory();
+  }
+
+  /** Puts a file back to how it was when only so many of its bytes had been written. */
+  public void cutShort(String name, int size) {
+    SimFile file = files.get(name);
+    if (file != null && size < file.size()) {
+      file.truncate(size);
+    }
+  }
+
+  /** Gives a file the content of another, as an earlier file of its name would have had. */
+  public void replace(String name, String by) {
+    SimFile other = Objects.requireNonNull(files.get(by));
+    files.put(name, new SimFile(Arrays.copyOf(other.content(), other.size())));
+    noteDirectory();
   }
 
   /** Flips one bit of a random file. */

@@ -92,8 +92,11 @@ public interface Loop {
     JOURNAL,
     /** Short blocking calls to the disk or the object store. */
     IO,
-    /** Writing buffers to files. */
+    /** Writing buffers to files, and those to the local disk. */
     FLUSH,
+
+    /** Storing flushed files and their manifests. They mostly wait, so there are many. */
+    UPLOAD,
     /**
      * Compaction and clean-up. They give way to other threads. A log node makes no call to the
      * object store here, since it must trim its disk while the store hangs.

@@ -34,6 +34,15 @@ public final class StorageOptions implements RoleOptions {
   ByteSize cache = new ByteSize(DEFAULTS.lsm().diskCacheBytes());
 
   @Option(
+      names = "--spill",
+      converter = ByteSize.OrZero.class,
+      paramLabel = "SIZE",
+      description =
+          "A storage node's disk for flushed files that wait for the object store (default:"
+              + " ${DEFAULT-VALUE}).")
+  ByteSize spill = new ByteSize(DEFAULTS.spillBytes());
+
+  @Option(
       names = "--flush-age",
       paramLabel = "TIME",
       description = "The longest that a write stays only in the log (default: ${DEFAULT-VALUE}).")
@@ -147,6 +156,7 @@ public final class StorageOptions implements RoleOptions {
     long scanBytes = scanMemory != null ? scanMemory.bytes() : spareBytes / 4;
     return DEFAULTS
         .withWriteBufferBytes(writeBuffer.bytes())
+        .withSpillBytes(spill.bytes())
         .withLsm(
             DEFAULTS
                 .lsm()

@@ -14,7 +14,10 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 
-/** Immutable objects in the store, read through the disk cache. Calls block. */
+/**
+ * Immutable objects in the store, read through the disk cache, and the {@link LocalFiles} that are
+ * on their way there. Calls block.
+ */
 public final class CachedObjects {
   /** A request to S3 takes about as long for any size up to this. */
   public static final int SEGMENT_BYTES = 1 << 20;
@@ -51,6 +54,7 @@ public final class CachedObjects {
 
   private final ObjectStore store;
   private final DiskCache disk;
+  private final LocalFiles local;
   private final KeyedLocks fetches = new KeyedLocks();
   private final Semaphore pieceBytes = new Semaphore(PIECE_BYTES_AT_ONCE);
   private final Metrics.Counter requests;
@@ -61,7 +65,8 @@ public final class CachedObjects {
 
   private final AtomicLong sweeps = new AtomicLong();
 
-  public CachedObjects(ObjectStore store, DiskCache disk, Metrics metrics) {
+  public CachedObjects(ObjectStore store, DiskCache disk, LocalFiles local, Metrics metrics) {
+    this.local = local;
     this.store = store;
     this.disk = disk;
     requests =
@@ -152,6 +157,9 @@ public final class CachedObjects {
   /** Like {@link #read}, but empty where that would ask the store. */
   public <T> Optional<T> readLocally(
       String object, int offset, int length, Function<Slice, T> check) {
+    if (LocalFiles.isLocal(object)) {
+      return Optional.of(local.read(object, offset, length, check));
+    }
     try {
       return disk.read(object, offset, length).map(Slice::of).map(check);
     } catch (MalformedException _) {
@@ -189,7 +197,7 @@ public final class CachedObjects {
   }
 
   public boolean isLocal(String object, long start, long end) {
-    return disk.has(object, start, end);
+    return LocalFiles.isLocal(object) || disk.has(object, start, end);
   }
 
   public long capacityBytes() {
@@ -207,7 +215,9 @@ public final class CachedObjects {
     disk.sweep(wanted);
   }
 
+  /** Drops the copy on the disk. A local file has no other, so it is lost if it is still held. */
   public void forget(String object) {
+    local.onDamaged(object);
     disk.forget(object);
   }
 

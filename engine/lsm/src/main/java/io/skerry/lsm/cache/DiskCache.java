@@ -6,6 +6,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import io.skerry.base.env.Metrics;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ public final class DiskCache {
 
   /** Each range is charged at least this much, which bounds their number and so the heap. */
   private static final int CHARGE_MIN = 32 * 1024;
+
+  /** A longer call could be taken for a disk that hangs. */
+  private static final int CALL_BYTES_MAX = 1 << 20;
 
   /** No cached range of an object lies within another, so their ends ascend with their offsets. */
   private record Range(String object, long offset, int length) {
@@ -69,6 +74,10 @@ public final class DiskCache {
   private final Metrics.Gauge gauge;
   private final SequencedSet<Range> byUse = new LinkedHashSet<>();
   private final Map<String, NavigableMap<Long, Range>> byObject = new HashMap<>();
+
+  /** The files of {@link LocalFiles}, which are neither charged nor evicted. */
+  private final Set<String> apart = ConcurrentHashMap.newKeySet();
+
   private long usedBytes;
   private boolean loaded;
   private volatile boolean writable = true;
@@ -100,7 +109,7 @@ public final class DiskCache {
           new Slice(bytes, done, (int) Math.min(length - done, range.end() - offset - done));
       long position = offset + done - range.offset;
       try {
-        done += calls.call(() -> readFile(range, position, part));
+        done += calls.call(() -> readFile(range.fileName(), position, part));
       } catch (IOException e) {
         LOG.debug("cannot read {} from the disk cache", range, e);
         withdraw(range);
@@ -119,7 +128,7 @@ public final class DiskCache {
     }
     reserve(range).forEach(this::delete);
     try {
-      calls.call(() -> writeFile(range, content));
+      calls.call(() -> writeFile(range.fileName(), 0, content));
     } catch (IOException e) {
       LOG.debug("cannot write {} to the disk cache", range, e);
       writable = false;
@@ -179,21 +188,72 @@ public final class DiskCache {
   }
 
   private synchronized boolean isListed(String fileName) {
-    return Range.named(fileName).filter(byUse::contains).isPresent();
+    return apart.contains(fileName) || Range.named(fileName).filter(byUse::contains).isPresent();
   }
 
-  private int readFile(Range range, long position, Slice into) throws IOException {
-    try (DiskFile file = disk.open(range.fileName())) {
+  /**
+   * Writes a file that is no part of the cache. It is named like one that is out of order, so that
+   * the next process deletes it, whatever its release.
+   */
+  void writeApart(String name, Slice content, long spareBytes) throws IOException {
+    loadOnce();
+    if (calls.call(disk::freeBytes) < spareBytes + content.length()) {
+      throw new IOException("the disk is nearly full");
+    }
+    apart.add(PREFIX + name);
+    try {
+      for (int done = 0; done < content.length(); done += CALL_BYTES_MAX) {
+        int position = done;
+        Slice part = content.slice(done, Math.min(CALL_BYTES_MAX, content.length() - done));
+        calls.call(() -> writeFile(PREFIX + name, position, part));
+      }
+    } catch (IOException e) {
+      deleteApart(name);
+      throw e;
+    }
+  }
+
+  /** Throws {@link EOFException} if the disk has answered and cannot give the bytes. */
+  byte[] readApart(String name, int offset, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    for (int done = 0; done < length; done += CALL_BYTES_MAX) {
+      int position = offset + done;
+      Slice part = new Slice(bytes, done, Math.min(CALL_BYTES_MAX, length - done));
+      if (!calls.call(() -> readIfThere(PREFIX + name, position, part))) {
+        if (!apart.contains(PREFIX + name)) {
+          delete(PREFIX + name); // Opening made it again.
+        }
+        throw new EOFException("it is gone, cut short or unreadable");
+      }
+    }
+    return bytes;
+  }
+
+  void deleteApart(String name) {
+    apart.remove(PREFIX + name);
+    delete(PREFIX + name);
+  }
+
+  private boolean readIfThere(String fileName, long position, Slice into) {
+    try {
+      return readFile(fileName, position, into) >= 0;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private int readFile(String fileName, long position, Slice into) throws IOException {
+    try (DiskFile file = disk.open(fileName)) {
       file.read(position, into.array(), into.offset(), into.length());
     }
     return into.length();
   }
 
-  private Range writeFile(Range range, Slice content) throws IOException {
-    try (DiskFile file = disk.open(range.fileName())) {
-      file.write(0, content.array(), content.offset(), content.length());
+  private int writeFile(String fileName, long position, Slice content) throws IOException {
+    try (DiskFile file = disk.open(fileName)) {
+      file.write(position, content.array(), content.offset(), content.length());
     }
-    return range;
+    return content.length();
   }
 
   private String deleteFile(String name) throws IOException {

@@ -55,7 +55,7 @@ public final class Buffer {
     }
   }
 
-  long bytes() {
+  public long bytes() {
     return bytes;
   }
 

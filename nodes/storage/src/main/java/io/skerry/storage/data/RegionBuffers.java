@@ -2,29 +2,45 @@ package io.skerry.storage.data;
 
 import io.skerry.base.Invariant;
 import io.skerry.lsm.BufferSnapshot;
+import io.skerry.lsm.SeriesTable;
 import io.skerry.rows.Spellings;
 import io.skerry.storage.manifest.Mark;
+import io.skerry.storage.services.LocalFile;
 import io.skerry.storage.services.Services;
 import io.skerry.write.PartEntry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a region that are applied, and that its checkpoint does not cover.
  *
- * <p>They lie end to end: first the frozen ones, oldest first, and then the live ones. With a
- * checkpoint at 10, entries frozen at 14 and 19, and 23 applied, the live buffer has 20 to 23.
+ * <p>They lie end to end: first those in local files, then those in frozen buffers, and then the
+ * live ones. With a checkpoint at 10, a file may have 11 to 14, a frozen buffer 15 to 19, and the
+ * live buffer 20 to 23. Buffers are flushed in order, so a read sees every file before any buffer.
  */
 public final class RegionBuffers {
   private final Services services;
   private final RegionTable table;
+  private final LongSupplier deletedThrough;
   private final List<FrozenEntries> frozen = new ArrayList<>();
   private @Nullable Buffer live;
   private long frozenThrough;
   private long frozenBytes;
+
+  /** The parts of those that its files in the heap take, and its flushed entries' endings. */
+  private long fileBytes;
+
+  private long endingBytes;
+
+  /** Frozen buffers are flushed up to this entry. */
+  private long flushWantedThrough;
+
   private long applied;
   private long liveSinceNanos;
 
@@ -33,7 +49,9 @@ public final class RegionBuffers {
    */
   private boolean ranked;
 
-  RegionBuffers(Services services, RegionTable table) {
+  /** {@code deletedThrough} gives the id of the manifest's last delete. */
+  RegionBuffers(Services services, RegionTable table, LongSupplier deletedThrough) {
+    this.deletedThrough = deletedThrough;
     this.services = services;
     this.table = table;
   }
@@ -144,32 +162,144 @@ public final class RegionBuffers {
     }
     // Only now have the spellings heard of all of its rows.
     KnownNumbers numbers = table.numbers();
-    frozen.add(
-        new FrozenEntries(
-            live,
-            applied,
-            ranked,
-            marks,
-            numbers.save(),
-            numbers.tableState(),
-            table.stored(),
-            spellings.save()));
+    var ending = new FrozenEntries.Ending(marks, numbers.save(), table.stored(), spellings.save());
+    frozen.add(new FrozenEntries(live, null, applied, ranked, numbers.tableState(), ending));
     table.markPaid();
     frozenThrough = applied;
     live = null;
   }
 
-  /** Drops the frozen entries that a checkpoint covers, and returns the last of them. */
-  Optional<FrozenEntries> dropThrough(long sequence) {
-    FrozenEntries last = null;
-    while (!frozen.isEmpty() && frozen.getFirst().lastSequence() <= sequence) {
-      last = frozen.removeFirst();
-      frozenBytes -= last.bytes();
-      if (last.buffer() != null) {
-        last.buffer().drop(table.current());
+  /** Oldest first. */
+  public List<LocalFile> files() {
+    List<LocalFile> files = new ArrayList<>(0);
+    for (FrozenEntries entries : frozen) {
+      if (entries.file() != null) {
+        files.add(entries.file());
       }
     }
-    return Optional.ofNullable(last);
+    return files;
+  }
+
+  /** What the frozen entries after a sequence take or took as buffers. */
+  public long frozenBufferBytesAfter(long sequence) {
+    return frozen.stream()
+        .filter(entries -> entries.lastSequence() > sequence)
+        .mapToLong(FrozenEntries::bufferBytes)
+        .sum();
+  }
+
+  /** Wants all that is frozen now flushed. */
+  public void wantFlushed() {
+    flushWantedThrough = frozenThrough;
+  }
+
+  /** The oldest frozen buffer, if its flush is wanted. */
+  public Optional<FrozenEntries> nextToFlush() {
+    return frozen.stream()
+        .filter(entries -> entries.buffer() != null)
+        .findFirst()
+        .filter(entries -> entries.lastSequence() <= flushWantedThrough);
+  }
+
+  /** Puts a file in place of its buffer. Returns false if that was dropped meanwhile. */
+  boolean onFlushed(Buffer buffer, LocalFile file) {
+    if (buffer.dropped()) {
+      return false;
+    }
+    FrozenEntries flushed = nextToFlush().orElseThrow();
+    Invariant.check(buffer.equals(flushed.buffer()), "buffers are flushed in order");
+    replace(frozen.indexOf(flushed), frozen.indexOf(flushed), file);
+    return true;
+  }
+
+  /** Puts a file in place of some neighbours. Returns false if one was dropped meanwhile. */
+  boolean onMerged(List<LocalFile> inputs, LocalFile merged) {
+    if (inputs.stream().anyMatch(LocalFile::isDropped)) {
+      return false;
+    }
+    Invariant.check(Collections.indexOfSubList(files(), inputs) >= 0, "only neighbours are merged");
+    replace(placeOf(inputs.getFirst()), placeOf(inputs.getLast()), merged);
+    return true;
+  }
+
+  private int placeOf(LocalFile file) {
+    return IntStream.range(0, frozen.size())
+        .filter(at -> file.equals(frozen.get(at).file()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void replace(int first, int last, LocalFile file) {
+    FrozenEntries replacement = frozen.get(last).in(file);
+    drop(frozen.subList(first, last + 1));
+    frozen.add(first, replacement);
+    file.onMoved(this::measure);
+    measure();
+  }
+
+  /** The memory that {@link #shedEndings} could free, or more. */
+  public long endingBytes() {
+    return endingBytes;
+  }
+
+  /**
+   * Gives up the places among its waiting files where a manifest could end, but for the last. Each
+   * holds the marks and spellings of its time, and maybe a whole table that has since ended.
+   */
+  public void shedEndings() {
+    List<LocalFile> files = files();
+    List<LocalFile> waiting =
+        files.reversed().stream().takeWhile(file -> !file.isClaimedForUpload()).toList().reversed();
+    if (waiting.size() > 1) {
+      frozen
+          .subList(placeOf(waiting.getFirst()), placeOf(waiting.getLast()))
+          .replaceAll(FrozenEntries::withoutEnding);
+      measure();
+    }
+  }
+
+  /** Drops the frozen entries that a checkpoint covers, and returns the last of them. */
+  Optional<FrozenEntries> dropThrough(long sequence) {
+    List<FrozenEntries> covered =
+        frozen.stream().takeWhile(entries -> entries.lastSequence() <= sequence).toList();
+    drop(frozen.subList(0, covered.size()));
+    measure();
+    return covered.isEmpty() ? Optional.empty() : Optional.of(covered.getLast());
+  }
+
+  private void drop(List<FrozenEntries> some) {
+    for (FrozenEntries entries : some) {
+      if (entries.buffer() != null) {
+        entries.buffer().drop(table.current());
+      } else if (entries.file() != null) {
+        entries.file().drop(deletedThrough.getAsLong());
+      }
+    }
+    some.clear();
+  }
+
+  /** Buffers tell the budget of themselves. This tells it of what is left after their flushes. */
+  private void measure() {
+    long before = fileBytes + endingBytes;
+    long bufferBytes = 0;
+    fileBytes = 0;
+    endingBytes = 0;
+    SeriesTable counted = table.stored();
+    for (FrozenEntries entries : frozen.reversed()) {
+      if (entries.buffer() != null) {
+        bufferBytes += entries.bytes();
+        continue;
+      }
+      fileBytes += entries.bytes();
+      FrozenEntries.Ending ending = entries.ending();
+      endingBytes += ending == null ? 0 : ending.heapBytes();
+      if (ending != null && ending.table() != null && !ending.table().equals(counted)) {
+        counted = ending.table();
+        endingBytes += counted.heapBytes();
+      }
+    }
+    frozenBytes = bufferBytes + fileBytes + endingBytes;
+    services.memory().addBuffered(fileBytes + endingBytes - before);
   }
 
   /** Drops everything, and goes on from a manifest. */
@@ -182,6 +312,7 @@ public final class RegionBuffers {
     }
     applied = sequence;
     frozenThrough = sequence;
+    flushWantedThrough = sequence;
     ranked = rankedThere;
   }
 }

@@ -11,6 +11,7 @@ import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Rollup;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.RollupProgress;
+import io.skerry.storage.services.LocalFile;
 import io.skerry.storage.services.Removals;
 import java.util.HashSet;
 import java.util.List;
@@ -83,8 +84,15 @@ public final class RegionChanges {
         });
   }
 
-  /** The buffers go, and no file is known to have just their rows. */
-  void onDropped(List<Buffer> buffers) {
+  /** These go, and no file is known to have just their rows. */
+  void onDropped(List<Buffer> buffers, List<LocalFile> files) {
+    if (!files.isEmpty()) {
+      log.record(
+          times ->
+              files.stream()
+                  .flatMap(file -> file.info().spans().stream())
+                  .forEach(span -> times.add(span.minNanos(), span.maxNanos())));
+    }
     log.record(times -> buffers.forEach(buffer -> buffer.snapshot().addTimesTo(times)));
   }
 

@@ -57,7 +57,7 @@ public final class RegionSummary {
     if (sought.labels().mayBeIn(labelsOfTable())) {
       return true;
     }
-    for (FileInfo file : data.manifest().files()) {
+    for (FileInfo file : data.shown().files()) {
       if (file.overlaps(sought.minNanos(), sought.maxNanos())
           && !data.table().describes(file)
           && files.mayHold(file, data.volumes(), sought.labels())) {
@@ -73,7 +73,7 @@ public final class RegionSummary {
       epoch = leaderEpoch;
       labels = labelsOfTable();
       describedAfterNanos = Sought.ALL_DESCRIBED;
-      for (FileInfo file : data.manifest().files()) {
+      for (FileInfo file : data.shown().files()) {
         if (!data.table().describes(file)) {
           long lastNanos = Math.max(file.maxNanos(), Sought.ALL_DESCRIBED + 1);
           describedAfterNanos = Math.max(describedAfterNanos, lastNanos);

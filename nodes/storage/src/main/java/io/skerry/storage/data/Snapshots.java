@@ -3,6 +3,7 @@ package io.skerry.storage.data;
 import io.skerry.lsm.Erasures;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.services.LocalFile;
 import io.skerry.storage.services.Services;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,7 +18,13 @@ import java.util.TreeMap;
  * writers; once those pass an allowance of their own, the oldest readers are ended.
  */
 public final class Snapshots {
-  private record Reader(RevocableSnapshot snapshot, List<Buffer> buffers, Manifest manifest) {}
+  private record Reader(
+      RevocableSnapshot snapshot, List<Buffer> buffers, List<LocalFile> files, Manifest manifest) {
+    boolean holdsDroppedMemory() {
+      return buffers.stream().anyMatch(Buffer::dropped)
+          || files.stream().anyMatch(file -> file.isDropped() && file.heapBytes() > 0);
+    }
+  }
 
   private final Services services;
   private final Map<Long, Reader> readers = new LinkedHashMap<>();
@@ -36,14 +43,14 @@ public final class Snapshots {
         services
             .files()
             .view(
-                data.manifest().files(),
+                data.shown().files(),
                 data.volumes(),
                 data.buffers().rows(),
                 services.removals().visible().earliestNanos(),
                 services.removals().pairInterval(),
                 new Erasures(
                     services.removals().visible(),
-                    data.tombstones(),
+                    data.shown().tombstones(),
                     services.lineage().ownership(data.manifest().region()),
                     services.removals().lapses()),
                 () -> {});
@@ -51,7 +58,9 @@ public final class Snapshots {
     RevocableSnapshot snapshot =
         new RevocableSnapshot(view, data.changes().now(), data.spellings(), () -> release(id));
     buffers.forEach(Buffer::pin);
-    readers.put(id, new Reader(snapshot, buffers, data.manifest()));
+    List<LocalFile> files = data.buffers().files();
+    files.forEach(LocalFile::pin);
+    readers.put(id, new Reader(snapshot, buffers, files, data.manifest()));
     onTaken.run();
     return snapshot;
   }
@@ -82,8 +91,7 @@ public final class Snapshots {
       return;
     }
     for (Reader oldest : List.copyOf(readers.values())) {
-      if (services.memory().readersHoldTooMuch()
-          && oldest.buffers.stream().anyMatch(Buffer::dropped)) {
+      if (services.memory().readersHoldTooMuch() && oldest.holdsDroppedMemory()) {
         services.metrics().readsRevoked.increment();
         oldest.snapshot.close();
       }
@@ -94,6 +102,7 @@ public final class Snapshots {
     Reader released = readers.remove(id);
     if (released != null) {
       released.buffers.forEach(Buffer::unpin);
+      released.files.forEach(LocalFile::unpin);
     }
   }
 }

@@ -13,6 +13,7 @@ import io.skerry.lsm.Volume;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.data.FrozenEntries;
 import io.skerry.storage.data.Marks;
+import io.skerry.storage.data.RegionBuffers;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.data.Stage;
 import io.skerry.storage.intake.Intake;
@@ -24,6 +25,7 @@ import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.manifest.RulePurge;
 import io.skerry.storage.manifest.StoredTable;
 import io.skerry.storage.services.Backoff;
+import io.skerry.storage.services.LocalFile;
 import io.skerry.storage.services.Services;
 import java.io.IOException;
 import java.util.List;
@@ -39,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * Turns one epoch's finished flushes and compactions into checkpoints, one at a time: it stores a
  * manifest, has the log name it, and only then swaps buffers for files and lets old objects go.
  *
- * <p>Nothing here outlives the epoch. The node's flusher, compactor and janitor know a region by
+ * <p>Nothing here outlives the epoch. The node's uploader, compactor and janitor know a region by
  * it.
  */
 public final class Checkpointer {
@@ -59,7 +61,7 @@ public final class Checkpointer {
   private final RetriedJob baselineLoad;
   private final Backoff backoff = new Backoff();
   private final RulePurge rulePurge = new RulePurge();
-  private final Flusher.Turn turn = new Flusher.Turn();
+  private final Uploader.Turn turn = new Uploader.Turn();
   private final Compactor.Turns rewriteTurns = new Compactor.Turns();
 
   private boolean rewritesAllowed;
@@ -104,7 +106,7 @@ public final class Checkpointer {
     return data;
   }
 
-  Flusher.Turn turn() {
+  Uploader.Turn turn() {
     return turn;
   }
 
@@ -132,7 +134,7 @@ public final class Checkpointer {
   public void start() {
     countFiles();
     makeUpMissedDeletes();
-    workers.flusher().offer(this);
+    proceed();
     workers.compactor().offer(this);
   }
 
@@ -170,6 +172,7 @@ public final class Checkpointer {
   public void close() {
     closed = true;
     baselineLoad.cancel();
+    changes.releaseUploads(_ -> true);
     gauges.set(0, 0);
     if (!publishing && !putInDoubt) {
       objects.deleteUnlisted();
@@ -235,15 +238,28 @@ public final class Checkpointer {
     return publishing;
   }
 
-  boolean isFlushed(FrozenEntries frozen) {
-    return changes.isFlushed(frozen);
+  /** Has the region's frozen entries flushed, uploaded and checkpointed. */
+  public void proceed() {
+    workers.flusher().offer(data);
+    workers.uploader().offer(this);
   }
 
-  void onFlushed(FrozenEntries frozen, FileInfo file) {
-    if (closed) {
-      abandon(file.name());
+  boolean isUploaded(LocalFile file) {
+    return changes.isUploaded(file);
+  }
+
+  /** How many files are in the store and wait for a manifest. */
+  int uploadedCount() {
+    return changes.uploadedCount();
+  }
+
+  /** Takes over the upload's claim on the file. */
+  void onUploaded(LocalFile file, FileInfo stored) {
+    if (closed || file.isDropped()) {
+      file.releaseFromUpload();
+      abandon(stored.name());
     } else {
-      changes.onFlushed(frozen, file);
+      changes.onUploaded(file, stored);
       publish();
     }
   }
@@ -292,7 +308,7 @@ public final class Checkpointer {
       case Stage.Inheriting(Optional<Manifest> first) ->
           first.ifPresent(manifest -> save(manifest, false, false));
       case Stage.Open _ -> publishChanges(Long.MAX_VALUE);
-      case Stage.Sealing(long dueAt) -> publishChanges(dueAt);
+      case Stage.Sealing(long dueAt) -> publishChanges(Math.max(dueAt, earliestSeal()));
       case Stage.Sealed _ -> {
         // The children take over the manifest that holds the last entry, so none may follow it.
         if (!isFlushedThroughLog()) {
@@ -300,6 +316,18 @@ public final class Checkpointer {
         }
       }
     }
+  }
+
+  /** The children cannot be read until what follows the seal is stored, so that must be little. */
+  private long earliestSeal() {
+    RegionBuffers buffers = data.buffers();
+    long sequence = data.checkpoint().sequence();
+    for (FrozenEntries entries : buffers.frozen()) {
+      if (buffers.frozenBufferBytesAfter(sequence) > services.memory().regionLevel()) {
+        sequence = entries.lastSequence();
+      }
+    }
+    return sequence;
   }
 
   /** The manifest is a sealed one if it reaches the entry {@code sealedFrom}. */
@@ -328,12 +356,12 @@ public final class Checkpointer {
             .limit(StoredTable.COPIES)
             .toList();
     upload(
-        Loop.Pool.IO,
+        Loop.Pool.UPLOAD,
         tables.storing(entries, keys),
         segments -> {
           tables.onStored(entries, segments);
           stopPublishing();
-          workers.flusher().fillSlots();
+          workers.uploader().fillSlots();
         },
         failure -> onFailure(keys, failure));
   }
@@ -351,7 +379,7 @@ public final class Checkpointer {
     String name = origin.name(key);
     List<String> flags = objects.flagsOf(manifest);
     upload(
-        Loop.Pool.IO,
+        Loop.Pool.UPLOAD,
         () -> {
           manifest.save(services.context().store(), key, origin);
           return lower(flags);
@@ -407,7 +435,7 @@ public final class Checkpointer {
     }
     String key = ManifestProofs.keyOf(manifest);
     upload(
-        Loop.Pool.IO,
+        Loop.Pool.UPLOAD,
         () -> {
           services.context().store().put(key, Slice.EMPTY);
           return key;
@@ -464,6 +492,10 @@ public final class Checkpointer {
     changes.onCommitted(manifest, withRewrite);
     boolean inherited = data.awaitsParent();
     data.install(checkpoint, manifest);
+    changes.releaseUploads(LocalFile::isDropped).stream()
+        .map(FileInfo::name)
+        .filter(objects::isUnlisted)
+        .forEach(this::abandon);
     countFiles();
     if (mayForgetMarks(checkpoint.sequence(), checkpoint.sealed())) {
       data.marks().forgetBefore(manifest.marks());
@@ -475,7 +507,7 @@ public final class Checkpointer {
       makeUpMissedDeletes();
     }
     workers.compactor().offer(this);
-    workers.flusher().fillSlots();
+    workers.uploader().fillSlots();
     publish();
   }
 

@@ -78,6 +78,7 @@ public final class Compactor {
 
   private final Services services;
   private final Consumer<ClusterSettings> onSettings;
+  private final Uploader uploader;
   private final RollupSchedule rollups;
   private final SequencedMap<Integer, Checkpointer> queue = new LinkedHashMap<>();
   private final SequencedMap<Integer, Checkpointer> historyQueue = new LinkedHashMap<>();
@@ -87,7 +88,8 @@ public final class Compactor {
   private @Nullable Checkpointer atHistory;
 
   /** It passes the settings that it reads from the store to {@code onSettings}. */
-  public Compactor(Services services, Consumer<ClusterSettings> onSettings) {
+  public Compactor(Services services, Uploader uploader, Consumer<ClusterSettings> onSettings) {
+    this.uploader = uploader;
     this.onSettings = onSettings;
     this.services = services;
     rollups = new RollupSchedule(services, this::offer);
@@ -96,7 +98,8 @@ public final class Compactor {
   /** Has the region's files looked at, since they have changed or time has passed. */
   public void offer(Checkpointer region) {
     boolean mayRollUpBuffers =
-        region.data().bytes() > 0 && services.removals().rollups().latestNanos() != Cutoffs.NEVER;
+        region.data().applied() > region.data().checkpoint().sequence()
+            && services.removals().rollups().latestNanos() != Cutoffs.NEVER;
     if (!region.closed() && (mayRollUpBuffers || !region.data().manifest().objects().isEmpty())) {
       queue.put(region.region(), region);
       fillSlots();
@@ -126,7 +129,8 @@ public final class Compactor {
    * has so many files that its reads suffer, or a purge waits for it.
    */
   public void fillSlots() {
-    boolean flushesLag = services.memory().used() > services.memory().slowLevel();
+    boolean flushesLag =
+        uploader.lags() || services.memory().used() > services.memory().slowLevel();
     int manyFiles = MERGES_PUT_OFF * services.settings().lsm().mergeFiles();
     while (!flushesLag && atHistory == null && running.size() < SLOTS && !historyQueue.isEmpty()) {
       Checkpointer region = historyQueue.pollFirstEntry().getValue();

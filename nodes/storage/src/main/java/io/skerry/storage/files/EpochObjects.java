@@ -79,6 +79,10 @@ final class EpochObjects {
             key -> listed.contains(key) || (unlisted.contains(key) && !janitor.willDelete(key)));
   }
 
+  boolean isUnlisted(String key) {
+    return unlisted.contains(key);
+  }
+
   /** The object will never be listed. */
   void release(String key) {
     flagged.remove(key);

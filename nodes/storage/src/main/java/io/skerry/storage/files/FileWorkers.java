@@ -1,4 +1,9 @@
 package io.skerry.storage.files;
 
-/** The node-wide queues that write, merge and delete files. */
-public record FileWorkers(Flusher flusher, Compactor compactor, Janitor janitor) {}
+/** The node-wide queues that write, upload, merge and delete files. */
+public record FileWorkers(
+    Flusher flusher,
+    Uploader uploader,
+    FlushOutlook outlook,
+    Compactor compactor,
+    Janitor janitor) {}

@@ -10,11 +10,13 @@ import io.skerry.storage.data.RegionData;
 import io.skerry.storage.manifest.FileList;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.Manifest;
-import io.skerry.storage.manifest.Mark;
+import io.skerry.storage.services.LocalFile;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -43,8 +45,8 @@ final class PendingChanges {
   private final TableStorer tables;
   private final RegionDeletes deletes = new RegionDeletes();
 
-  /** By the last sequence of the frozen entries; they may finish in any order. */
-  private final Map<Long, FileInfo> flushed = new TreeMap<>();
+  /** The stored copies of local files. Uploads may finish in any order. */
+  private final Map<LocalFile, FileInfo> uploaded = new LinkedHashMap<>();
 
   private Rewrite rewrite = new Rewrite.None();
 
@@ -60,16 +62,27 @@ final class PendingChanges {
     return deletes;
   }
 
-  boolean isFlushed(FrozenEntries frozen) {
-    return frozen.buffer() == null || flushed.containsKey(frozen.lastSequence());
+  boolean isUploaded(LocalFile file) {
+    return uploaded.containsKey(file);
+  }
+
+  int uploadedCount() {
+    return uploaded.size();
   }
 
   void onNumberingEnded(long sequence) {
     numberingEndedAt = sequence;
   }
 
-  void onFlushed(FrozenEntries frozen, FileInfo file) {
-    flushed.put(frozen.lastSequence(), file);
+  void onUploaded(LocalFile file, FileInfo stored) {
+    uploaded.put(file, stored);
+  }
+
+  /** Gives up its claims on some of the uploaded files, and returns their copies. */
+  List<FileInfo> releaseUploads(Predicate<LocalFile> which) {
+    List<LocalFile> files = uploaded.keySet().stream().filter(which).toList();
+    files.forEach(LocalFile::releaseFromUpload);
+    return files.stream().map(file -> Objects.requireNonNull(uploaded.remove(file))).toList();
   }
 
   /**
@@ -96,11 +109,20 @@ final class PendingChanges {
     endRewrite(new Rewrite.Indexed(volumes, list));
   }
 
-  /** The frozen entries that the next manifest takes in. */
+  /** The frozen entries that the next manifest takes in. All their rows are in the store. */
   List<FrozenEntries> ready() {
     return data.buffers().frozen().stream()
-        .takeWhile(frozen -> isFlushed(frozen) && frozen.lastSequence() <= tables.limit())
-        .toList();
+        .takeWhile(frozen -> isStored(frozen) && frozen.lastSequence() <= tables.limit())
+        .toList()
+        .reversed()
+        .stream()
+        .dropWhile(frozen -> frozen.ending() == null)
+        .toList()
+        .reversed();
+  }
+
+  private boolean isStored(FrozenEntries frozen) {
+    return frozen.buffer() == null && (frozen.file() == null || isUploaded(frozen.file()));
   }
 
   Draft draft() {
@@ -116,17 +138,18 @@ final class PendingChanges {
       set = change.apply(set);
     }
     long sequence = current.sequence();
-    List<Mark> marks = current.marks();
-    Slice definitions = current.definitions();
-    Slice spellings = current.spellings();
     List<FrozenEntries> ready = ready();
+    FrozenEntries.Ending ending =
+        ready.isEmpty()
+            ? new FrozenEntries.Ending(
+                current.marks(), current.definitions(), null, current.spellings())
+            : ready.getLast().end();
+    Slice definitions = ending.definitions();
     for (FrozenEntries frozen : ready) {
       sequence = frozen.lastSequence();
-      marks = frozen.marks();
-      definitions = frozen.definitions();
-      spellings = frozen.spellings();
+
       set = frozen.ranked() ? set.rankingLaterFiles() : set;
-      FileInfo file = flushed.get(sequence);
+      FileInfo file = frozen.file() == null ? null : uploaded.get(frozen.file());
       if (file != null) {
         set = set.withFlushed(file).withLastingSerials();
       }
@@ -143,11 +166,11 @@ final class PendingChanges {
             current.region(),
             sequence,
             set.files(),
-            marks,
+            ending.marks(),
             definitions,
             tombstones,
             set.rules(),
-            spellings,
+            ending.spellings(),
             set.nextSerial(),
             index.volumes,
             index.list,
@@ -157,7 +180,7 @@ final class PendingChanges {
   }
 
   void onCommitted(Manifest manifest, boolean withRewrite) {
-    flushed.keySet().removeIf(sequence -> sequence <= manifest.sequence());
+
     deletes.onCommitted(manifest.tombstones());
     if (withRewrite) {
       rewrite = new Rewrite.None();

@@ -46,7 +46,7 @@ final class TableStorer {
     if (entries.tableState().isEmpty()) {
       return false;
     }
-    SeriesTable table = Objects.requireNonNull(entries.table());
+    SeriesTable table = Objects.requireNonNull(entries.end().table());
     long room = services.memory().tableTailBytes();
     int count = entries.tableState().get().count();
     for (int number = endOf(segmentsOf(entries)); number < count && room >= 0; number++) {
@@ -64,7 +64,7 @@ final class TableStorer {
             <= SEGMENT_RATIO * (count - endOf(kept))) {
       kept.removeLast();
     }
-    SeriesTable table = Objects.requireNonNull(entries.table());
+    SeriesTable table = Objects.requireNonNull(entries.end().table());
     return () -> {
       kept.add(StoredTable.store(services.context().store(), keys, table, endOf(kept), count));
       return List.copyOf(kept);
@@ -87,7 +87,8 @@ final class TableStorer {
   private StoredTable recordOf(StoredTable.State state, List<FrozenEntries> flushed) {
     FrozenEntries last = flushed.getLast();
     List<Segment> segments = segmentsOf(last);
-    Slice tail = Objects.requireNonNull(last.table()).texts().pack(endOf(segments), state.count());
+    Slice tail =
+        Objects.requireNonNull(last.end().table()).texts().pack(endOf(segments), state.count());
     long now = services.loop().wallMillis();
     long period = services.settings().quietPeriod().toMillis();
     // A period that was quiet stays on record, until the leader has acted on it.
@@ -95,8 +96,8 @@ final class TableStorer {
         committed(last).filter(table -> now - table.sinceMillis() < period || table.isHalfUnused());
     int busiest = measured.map(StoredTable::busiest).orElse(0);
     for (FrozenEntries entries : flushed) {
-      if (entries.buffer() != null) {
-        busiest = Math.max(busiest, entries.buffer().snapshot().textCount());
+      if (entries.file() != null) {
+        busiest = Math.max(busiest, entries.file().source().textCount());
       }
     }
     var earlier = committed(last).map(table -> table.statesBefore(state)).orElse(List.of());

@@ -273,6 +273,9 @@ public final class Gateways {
   private void reply() {
     Room room =
         new Room(context.incarnation(), ++roomVersion, creditBytes(), limits, liveOnlyBytes());
+    // A flush may make room again before the next update, which must then tell of it.
+    creditOpen &= room.creditBytes() > 0;
+    backFillOpen &= room.creditBytes() > room.liveOnlyBytes();
     long clockNanos = clock.nowNanos();
     for (Session session : unanswered) {
       channel.send(

@@ -2,7 +2,7 @@ package io.skerry.storage.memory;
 
 import io.skerry.storage.data.FrozenEntries;
 import io.skerry.storage.data.RegionData;
-import io.skerry.storage.files.Flusher;
+import io.skerry.storage.files.FlushOutlook;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
@@ -26,7 +26,7 @@ final class FlushPolicy {
   record Replay(Leader leader, long level) {}
 
   private final Services services;
-  private final Flusher flusher;
+  private final FlushOutlook outlook;
   private final MemoryBudget memory;
 
   /** What the live buffers will hold once the flushes begun so far have frozen theirs. */
@@ -37,9 +37,9 @@ final class FlushPolicy {
 
   private long waitingSinceNanos;
 
-  FlushPolicy(Services services, Flusher flusher) {
+  FlushPolicy(Services services, FlushOutlook outlook) {
     this.services = services;
-    this.flusher = flusher;
+    this.outlook = outlook;
     memory = services.memory();
   }
 
@@ -52,12 +52,14 @@ final class FlushPolicy {
     flushForRoom(leaders, followerBytes, waiting);
   }
 
-  /** The size of the frozen buffers, but for those that the store refuses while it takes others. */
+  /**
+   * The memory of the frozen entries, but for those that the store refuses while it takes others.
+   */
   long flushingBytes(List<Leader> leaders) {
     long bytes = 0;
     for (Leader leader : leaders) {
       if (!leader.data().buffers().frozen().isEmpty()
-          && !flusher.failsAlone(leader.checkpointer())) {
+          && !outlook.failsAlone(leader.checkpointer())) {
         bytes += leader.data().buffers().frozen().stream().mapToLong(FrozenEntries::bytes).sum();
       }
     }
@@ -74,7 +76,7 @@ final class FlushPolicy {
                         || !leader.data().buffers().frozen().isEmpty())
             .toList();
     if (flushing.size() < REGIONS_UNTIL_OUTAGE
-        && flushing.stream().allMatch(leader -> flusher.fails(leader.checkpointer()))) {
+        && flushing.stream().allMatch(leader -> outlook.fails(leader.checkpointer()))) {
       leaders.stream()
           .filter(leader -> leader.data().buffers().hasLiveEntries() && !flushing.contains(leader))
           .min(Comparator.comparingLong(Leader::liveBytes))
@@ -92,7 +94,7 @@ final class FlushPolicy {
       if (leader.liveBytes() >= memory.chunkBytes() || (old && data.buffers().frozen().isEmpty())) {
         flush(leader);
       } else if (!data.buffers().frozen().isEmpty()) {
-        flusher.offer(leader.checkpointer());
+        leader.checkpointer().proceed();
       }
     }
   }
@@ -114,7 +116,7 @@ final class FlushPolicy {
   private void flushForRoom(List<Leader> leaders, long followerBytes, List<Replay> waiting) {
     long otherBytes = memory.bufferBytes() - liveBytes;
     long level = memory.creditLevel();
-    if (leaders.stream().anyMatch(leader -> flusher.failsAlone(leader.checkpointer()))
+    if (leaders.stream().anyMatch(leader -> outlook.failsAlone(leader.checkpointer()))
         && triesFor(waiting)) {
       // That region frees nothing, so only the others can make room for a replay.
       level =
@@ -138,7 +140,7 @@ final class FlushPolicy {
     for (Leader leader : largestFirst) {
       if (liveBytes <= allowed) {
         return;
-      } else if (leader.data().buffers().frozen().isEmpty()) {
+      } else if (!outlook.isDraining(leader.data())) {
         flush(leader);
       } else {
         liveBytes -= leader.liveBytes();
@@ -162,11 +164,11 @@ final class FlushPolicy {
    * files. A replay that can flush needs it only for a while, and may have to pass one that cannot.
    */
   private long leastRoomFor(Replay replay) {
-    return memory.chunkBytes() / (flusher.fails(replay.leader().checkpointer()) ? 2 : 4);
+    return memory.chunkBytes() / (outlook.fails(replay.leader().checkpointer()) ? 2 : 4);
   }
 
   private long freeableBytes(Leader leader) {
-    return flusher.failsAlone(leader.checkpointer()) ? 0 : leader.liveBytes();
+    return outlook.failsAlone(leader.checkpointer()) ? 0 : leader.liveBytes();
   }
 
   private void flush(Leader leader) {

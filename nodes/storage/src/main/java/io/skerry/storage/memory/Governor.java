@@ -46,9 +46,9 @@ public final class Governor {
     this.workers = workers;
     this.regions = regions;
     memory = services.memory();
-    flushes = new FlushPolicy(services, workers.files().flusher());
+    flushes = new FlushPolicy(services, workers.files().outlook());
     tables = new TablePolicy(services);
-    hotRegions = new HotRegions(services, workers.files().flusher());
+    hotRegions = new HotRegions(services, workers.files().outlook());
     askedNanos = services.loop().nowNanos();
   }
 
@@ -80,6 +80,7 @@ public final class Governor {
       }
     }
     tables.review(leaders, followed);
+    shedEndings();
     followed.forEach(region -> followerBytes += region.data().bytes());
     memory.setDeferredBytes(deferredBytes);
     lend();
@@ -96,6 +97,8 @@ public final class Governor {
     }
     memory.setFlushingBytes(flushes.flushingBytes(leaders));
     askLeadersToFlush();
+    flushCopies();
+    services.spiller().review();
     List<Room.Limit> limits = limits();
     rationReplay();
     workers.writes().gateways().update(limits);
@@ -133,7 +136,7 @@ public final class Governor {
    * holds, so that is given up before any sender is slowed.
    */
   private void evictFollowersInOutage() {
-    if (leaders.isEmpty() || !workers.files().flusher().failing()) {
+    if (leaders.isEmpty() || !workers.files().outlook().failing()) {
       gaveWay.clear();
       return;
     }
@@ -162,6 +165,29 @@ public final class Governor {
         excess -= region.data().bytes();
         region.askLeaderToFlush();
       }
+    }
+  }
+
+  /**
+   * For when the leaders' checkpoints do not come: followers and moves' targets flush for
+   * themselves.
+   */
+  private void flushCopies() {
+    if (followerBytes <= memory.regionLevel() || !services.spiller().hasRoomForCopies()) {
+      return;
+    }
+    long excess = followerBytes - memory.followerAskLevel();
+    for (Region region : largestFirst(followed)) {
+      if (excess > 0 && region.flushCopy()) {
+        excess -= region.data().bytes();
+      }
+    }
+  }
+
+  private void shedEndings() {
+    if (regions.all().stream().mapToLong(region -> region.data().buffers().endingBytes()).sum()
+        > memory.waitingFileBytes()) {
+      regions.all().forEach(region -> region.data().buffers().shedEndings());
     }
   }
 

@@ -2,7 +2,8 @@ package io.skerry.storage.memory;
 
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Loop;
-import io.skerry.storage.files.Flusher;
+import io.skerry.storage.data.RegionBuffers;
+import io.skerry.storage.files.FlushOutlook;
 import io.skerry.storage.intake.Intake;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.services.Lineage;
@@ -67,7 +68,7 @@ final class HotRegions {
   private final Loop loop;
   private final MemoryBudget memory;
   private final Lineage lineage;
-  private final Flusher flusher;
+  private final FlushOutlook outlook;
   private final Map<Leader, Hot> hot = new LinkedHashMap<>();
   private long slowAboveBytes;
   private long firstSlowAboveBytes;
@@ -75,8 +76,8 @@ final class HotRegions {
   private long closeBorrowerAboveBytes;
   private int gateways;
 
-  HotRegions(Services services, Flusher flusher) {
-    this.flusher = flusher;
+  HotRegions(Services services, FlushOutlook outlook) {
+    this.outlook = outlook;
     loop = services.loop();
     memory = services.memory();
     lineage = services.lineage();
@@ -111,7 +112,7 @@ final class HotRegions {
   /** What a slowed region holds over its share. In an outage no flush could repay that. */
   long excessBytes(Leader leader) {
     Hot region = hot.isEmpty() ? null : hot.get(leader);
-    boolean lent = mayBorrow(leader) || flusher.failsAlone(leader.checkpointer());
+    boolean lent = mayBorrow(leader) || outlook.failsAlone(leader.checkpointer());
     return region != null && region.slowed && lent
         ? Math.max(0, leader.data().bytes() - slowAboveBytes)
         : 0;
@@ -119,12 +120,12 @@ final class HotRegions {
 
   /** Whether a slowed region cannot flush, and it is not known whether others could. */
   boolean awaitsVerdictOnStore(Leader leader) {
-    return flusher.fails(leader.checkpointer()) && flusher.doubtsStore() && hot.containsKey(leader);
+    return outlook.fails(leader.checkpointer()) && outlook.doubtsStore() && hot.containsKey(leader);
   }
 
   /** Whether flushes are on their way to make room. */
   private boolean mayBorrow(Leader leader) {
-    return !flusher.failing() && !flusher.fails(leader.checkpointer());
+    return !outlook.failing() && !outlook.fails(leader.checkpointer());
   }
 
   /** What gateways are to be told of a region, if anything. */
@@ -157,13 +158,20 @@ final class HotRegions {
 
   /**
    * Reads wait until deferred entries are applied. In a split they also wait for the flush of all
-   * that came in during the flush before it.
+   * that came in during the flush before it, unless the split cannot go on anyway.
    */
   private boolean delaysReads(Leader leader) {
-    return leader.intake().deferredBytes() > memory.floodBytes()
-        || (leader.liveBytes() > memory.floodBytes()
-            && !leader.data().buffers().frozen().isEmpty()
-            && lineage.layout().firstChild(leader.region()) != RegionLayout.UNSPLIT);
+    if (leader.intake().deferredBytes() > memory.floodBytes()) {
+      return true;
+    }
+    RegionBuffers buffers = leader.data().buffers();
+    if (buffers.frozen().isEmpty()
+        || lineage.layout().firstChild(leader.region()) == RegionLayout.UNSPLIT
+        || outlook.uploader().fails(leader.checkpointer())) {
+      return false;
+    }
+    long first = buffers.frozen().getFirst().lastSequence();
+    return leader.liveBytes() + buffers.frozenBufferBytesAfter(first) > memory.floodBytes();
   }
 
   /** What all gateways let in at once must not be enough to close the region. */

@@ -210,7 +210,7 @@ public final class Leader implements Role {
     if (intake.behind()) {
       data.applier().freeze();
     }
-    workers.files().flusher().offer(checkpointer);
+    checkpointer.proceed();
   }
 
   private void endNumbering() {
@@ -256,7 +256,7 @@ public final class Leader implements Role {
     } else if (data.manifest().definitions().length() == 0) {
       return true;
     } else if (data.buffers().frozen().isEmpty()
-        || data.buffers().frozen().getLast().definitions().length() > 0) {
+        || data.buffers().frozen().getLast().end().definitions().length() > 0) {
       flush();
     }
     return false;
@@ -272,7 +272,7 @@ public final class Leader implements Role {
         && (data.applied() >= flushWantedThrough || !intake.behind())) {
       flush();
     } else if (!data.buffers().frozen().isEmpty()) {
-      workers.files().flusher().offer(checkpointer);
+      checkpointer.proceed();
     }
   }
 

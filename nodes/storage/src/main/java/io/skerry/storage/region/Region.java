@@ -12,6 +12,7 @@ import io.skerry.storage.data.RegionData;
 import io.skerry.storage.intake.Intake;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.region.Role.Loading.Step;
+import io.skerry.storage.services.LocalFile;
 import io.skerry.storage.services.Services;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
@@ -63,7 +64,7 @@ public final class Region {
     this.services = services;
     this.workers = workers;
     order = new RegionOrder.Drop(id);
-    data = new RegionData(id, services, this::onQueuedEntriesGone);
+    data = new RegionData(id, services, this::onDataProgress);
     reporter = new Reporter(id, workers.controller());
     epochCheck = new EpochCheck(id, services, this::learn);
     owedDeletes = new OwedDeletes(id, services);
@@ -348,7 +349,7 @@ public final class Region {
     if (role instanceof Role.CatchingUp catchingUp) {
       role = catchingUp.outOfRoom();
       askLeaderToFlush();
-    } else if (role instanceof Leader leader && data.buffers().frozen().isEmpty()) {
+    } else if (role instanceof Leader leader && !workers.files().outlook().isDraining(data)) {
       leader.flush();
     }
   }
@@ -361,6 +362,49 @@ public final class Region {
     if (known.owned()) {
       var please = new PeerMessage.PleaseFlush(id, data.checkpoint().sequence() + 1);
       workers.peers().send(known.owner().address(), please);
+    }
+  }
+
+  /**
+   * Flushes a region that this node does not lead to local files, and says whether it could. A
+   * flush decides names for good, so it must know of every delete that came before its entries.
+   */
+  public boolean flushCopy() {
+    if (!loaded() || !hasAllDeletes()) {
+      return false;
+    }
+    if (!workers.files().outlook().isDraining(data)) {
+      data.applier().freeze();
+    }
+    workers.files().flusher().offer(data);
+    return true;
+  }
+
+  /** Whether its manifest has every delete that this node knows to reach it. */
+  public boolean hasAllDeletes() {
+    return owedDeletes.areAllIn(data.manifest().tombstones());
+  }
+
+  /**
+   * Goes back to the checkpoint and replays. A leader does so in a new epoch, like a node that
+   * takes the region over, so none of its uploads or numbers has to be undone.
+   */
+  public void dropLocalFiles() {
+    if (role instanceof Leader leader) {
+      claim(leader.epoch() + 1, Optional.empty());
+    }
+    data.dropBuffers();
+    replayer.restart();
+  }
+
+  /** Called when a local file of the node is found lost or damaged. */
+  public void replayIfFileLost() {
+    if (data.buffers().files().stream().anyMatch(LocalFile::isLost)) {
+      LOG.warn(
+          "region {}: a spilled file is lost or damaged; replaying from entry {}",
+          id,
+          data.checkpoint().sequence() + 1);
+      dropLocalFiles();
     }
   }
 
@@ -529,7 +573,7 @@ public final class Region {
     reporter.leading(leader, held());
   }
 
-  private void onQueuedEntriesGone() {
+  private void onDataProgress() {
     onReplayed();
     replayer.proceed();
   }

@@ -293,6 +293,11 @@ public final class MemoryBudget {
     return limit / 8;
   }
 
+  /** Files that wait for the store stay in the heap up to this much, and so do their endings. */
+  public long waitingFileBytes() {
+    return limit / 16;
+  }
+
   /** A region starts its provisional numbers again once it has given them to this much text. */
   public long definitionsPerRegionBytes() {
     return Math.min(limit / 16, 64 << 20);

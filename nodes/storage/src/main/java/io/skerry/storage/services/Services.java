@@ -29,7 +29,8 @@ public record Services(
     Removals removals,
     Lineage lineage,
     Turns turns,
-    NamesKeptApart namesKeptApart) {
+    NamesKeptApart namesKeptApart,
+    Spiller spiller) {
   public Loop loop() {
     return context.loop();
   }

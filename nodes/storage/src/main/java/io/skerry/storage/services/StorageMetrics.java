@@ -17,6 +17,9 @@ public final class StorageMetrics {
   public final Counter tablesRestarted;
   public final Counter flushes;
   public final Counter flushedBytes;
+  public final Counter spills;
+  public final Counter spillsLost;
+  public final Counter spillMerges;
   public final Counter compactions;
   public final Counter settlings;
   public final Counter compactedBytes;
@@ -39,6 +42,9 @@ public final class StorageMetrics {
   public final Gauge inFlightBytes;
   public final Gauge pinnedBytes;
   public final Gauge tableBytes;
+  public final Gauge spilledBytes;
+  public final Gauge spillLimitBytes;
+  public final Gauge uploadSlots;
   public final Durations takeOver;
   public final Durations splitPause;
   public final Durations flushTime;
@@ -72,7 +78,23 @@ public final class StorageMetrics {
     tablesRestarted =
         metrics.counter(
             "skerry_storage_tables_restarted_total", "Tables of series that started again");
-    flushes = metrics.counter("skerry_storage_flushes_total", "Buffers written to files");
+    flushes = metrics.counter("skerry_storage_flushes_total", "Flushed files that were stored");
+    spills =
+        metrics.counter(
+            "skerry_storage_spills_total", "Flushed files moved to the disk to wait for the store");
+    spillsLost =
+        metrics.counter(
+            "skerry_storage_spills_lost_total",
+            "Spilled files found lost or damaged, and replayed");
+    spillMerges = metrics.counter("skerry_storage_spill_merges_total", "Merges of spilled files");
+    spilledBytes =
+        metrics.gauge(
+            "skerry_storage_spilled_bytes", "Flushed files on the disk that wait for the store");
+    spillLimitBytes =
+        metrics.gauge("skerry_storage_spill_limit_bytes", "The budget for spilled files");
+    uploadSlots =
+        metrics.gauge(
+            "skerry_storage_upload_slots", "How many flushed files may be uploaded at once");
     flushedBytes =
         metrics.counter("skerry_storage_flushed_bytes_total", "Bytes of files written by flushes");
     compactions = metrics.counter("skerry_storage_compactions_total", "Compactions finished");

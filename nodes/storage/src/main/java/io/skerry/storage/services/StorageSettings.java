@@ -8,6 +8,7 @@ import java.time.Duration;
  * What an operator may set on a storage node.
  *
  * @param writeBufferBytes the budget for live and frozen buffers, replay and parts in flight
+ * @param spillBytes the disk for flushed files that wait for the object store
  * @param lsm caches, file layout and compaction
  * @param reads the limits of queries
  * @param flushAge the longest that an entry stays only in the log
@@ -16,6 +17,7 @@ import java.time.Duration;
  */
 public record StorageSettings(
     long writeBufferBytes,
+    long spillBytes,
     LsmSettings lsm,
     ReadSettings reads,
     Duration flushAge,
@@ -24,6 +26,7 @@ public record StorageSettings(
   public static StorageSettings defaults() {
     return new StorageSettings(
         256L << 20,
+        4L << 30,
         LsmSettings.defaults(),
         ReadSettings.defaults(),
         Duration.ofMinutes(30),
@@ -35,6 +38,7 @@ public record StorageSettings(
   public static StorageSettings tiny() {
     return new StorageSettings(
         256 << 10,
+        1 << 20,
         LsmSettings.tiny(),
         ReadSettings.tiny(),
         Duration.ofSeconds(4),
@@ -44,27 +48,35 @@ public record StorageSettings(
 
   public StorageSettings withLsm(LsmSettings newLsm) {
     return new StorageSettings(
-        writeBufferBytes, newLsm, reads, flushAge, deletionDelay, quietPeriod);
+        writeBufferBytes, spillBytes, newLsm, reads, flushAge, deletionDelay, quietPeriod);
   }
 
   public StorageSettings withWriteBufferBytes(long bytes) {
-    return new StorageSettings(bytes, lsm, reads, flushAge, deletionDelay, quietPeriod);
+    return new StorageSettings(bytes, spillBytes, lsm, reads, flushAge, deletionDelay, quietPeriod);
+  }
+
+  public StorageSettings withSpillBytes(long bytes) {
+    return new StorageSettings(
+        writeBufferBytes, bytes, lsm, reads, flushAge, deletionDelay, quietPeriod);
   }
 
   public StorageSettings withReads(ReadSettings newReads) {
     return new StorageSettings(
-        writeBufferBytes, lsm, newReads, flushAge, deletionDelay, quietPeriod);
+        writeBufferBytes, spillBytes, lsm, newReads, flushAge, deletionDelay, quietPeriod);
   }
 
   public StorageSettings withFlushAge(Duration age) {
-    return new StorageSettings(writeBufferBytes, lsm, reads, age, deletionDelay, quietPeriod);
+    return new StorageSettings(
+        writeBufferBytes, spillBytes, lsm, reads, age, deletionDelay, quietPeriod);
   }
 
   public StorageSettings withDeletionDelay(Duration delay) {
-    return new StorageSettings(writeBufferBytes, lsm, reads, flushAge, delay, quietPeriod);
+    return new StorageSettings(
+        writeBufferBytes, spillBytes, lsm, reads, flushAge, delay, quietPeriod);
   }
 
   public StorageSettings withQuietPeriod(Duration period) {
-    return new StorageSettings(writeBufferBytes, lsm, reads, flushAge, deletionDelay, period);
+    return new StorageSettings(
+        writeBufferBytes, spillBytes, lsm, reads, flushAge, deletionDelay, period);
   }
 }

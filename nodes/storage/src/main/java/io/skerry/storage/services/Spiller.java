@@ -1,0 +1,272 @@
+package io.skerry.storage.services;
+
+import io.skerry.base.Invariant;
+import io.skerry.base.env.Loop;
+import io.skerry.lsm.FileInfo;
+import io.skerry.lsm.FileStore;
+import io.skerry.lsm.cache.LocalFiles;
+import io.skerry.storage.services.LocalFile.Place;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the files that wait for the object store from filling the write buffer.
+ *
+ * <p>A flush leaves its file in the heap, where it counts as its region's memory. Usually it is
+ * stored a moment later and never touches the disk. When such files pile up, or memory is short,
+ * the oldest <i>spill</i> to the node's disk, up to a budget. For example, with a buffer of 256 MiB
+ * and the store down, the newest 16 MiB of files stay in the heap. Once the disk has no room they
+ * all do, and writers are slowed and refused as the memory fills.
+ */
+public final class Spiller {
+  private static final Logger LOG = LoggerFactory.getLogger(Spiller.class);
+  private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
+
+  /** For a disk that has damaged a file twice running, or each replay could end in another. */
+  private static final Duration DISTRUST = Duration.ofMinutes(1);
+
+  /** This share of the budget is left free on the disk, which the cache or a log may also use. */
+  private static final int SPARE_DIVISOR = 8;
+
+  private final Loop loop;
+  private final FileStore store;
+  private final MemoryBudget memory;
+  private final StorageMetrics metrics;
+  private final long limitBytes;
+
+  /** Every file that has bytes anywhere, by name. */
+  private final Map<String, LocalFile> files = new LinkedHashMap<>();
+
+  /** Those in the heap that a region still needs, oldest first. */
+  private final SequencedSet<LocalFile> inHeap = new LinkedHashSet<>();
+
+  private final SequencedSet<LocalFile> toDelete = new LinkedHashSet<>();
+
+  /** Those that were there when a file was last found lost. They may share its cause. */
+  private List<String> presentAtLoss = List.of();
+
+  private Runnable onLoss = () -> {};
+  private long heapBytes;
+  private long diskBytes;
+  private long count;
+  private long lossNanos;
+  private int rests;
+  private boolean failing;
+  private boolean working;
+
+  public Spiller(
+      Loop loop, FileStore store, MemoryBudget memory, StorageMetrics metrics, long limitBytes) {
+    this.loop = loop;
+    this.store = store;
+    this.memory = memory;
+    this.metrics = metrics;
+    this.limitBytes = limitBytes;
+    metrics.spillLimitBytes.set((double) limitBytes);
+    store.local().onLost(name -> loop.post(() -> onLost(name)));
+  }
+
+  /** The listener must have each region that needs a lost file go back to its checkpoint. */
+  public void onLoss(Runnable listener) {
+    onLoss = listener;
+  }
+
+  /** Names a file with this {@link FileInfo#lapsesBefore}. */
+  public String nextName(int lapsesBefore) {
+    return LocalFiles.FOLDER + ++count + FileInfo.stampFor(lapsesBefore) + ".data";
+  }
+
+  /** Takes charge of a file that a job has left in the heap, or has {@linkplain #spill spilled}. */
+  public LocalFile add(FileInfo info, LocalFile.Source source) {
+    long size = store.local().heapBytes(info.name());
+    var file = new LocalFile(this, info, source, size, size > 0 ? Place.HEAP : Place.DISK);
+    files.put(info.name(), file);
+    if (size > 0) {
+      inHeap.add(file);
+      heapBytes += size;
+    } else {
+      addToDisk(info.bytes());
+    }
+    return file;
+  }
+
+  /** Blocks. For any thread. */
+  public FileInfo spill(FileInfo file) throws IOException {
+    store.local().moveToDisk(file.name(), limitBytes / SPARE_DIVISOR);
+    return file;
+  }
+
+  /** Whether the disk takes no more, so that only the store can free the files in the heap. */
+  public boolean isFull() {
+    return !inHeap.isEmpty() && (failing || !hasRoomFor(inHeap.getFirst().info().bytes()));
+  }
+
+  public boolean hasRoomFor(long bytes) {
+    return rests == 0 && diskBytes + bytes <= limitBytes;
+  }
+
+  /** A region that this node does not lead leaves half of the budget to those that it does. */
+  public boolean hasRoomForCopies() {
+    return !isFull() && hasRoomFor(limitBytes / 2 + 1);
+  }
+
+  /**
+   * For a purge: deletes the dropped files that may hold what it removes, even if a slow read still
+   * needs them. Says whether none is left on the disk.
+   */
+  public boolean wipe(long throughId) {
+    List<LocalFile> left =
+        files.values().stream()
+            .filter(file -> file.place() != Place.HEAP && file.mayHoldDeleted(throughId))
+            .toList();
+    left.stream()
+        .filter(file -> file.place() == Place.DISK && !file.isMerging())
+        .forEach(toDelete::add);
+    review();
+    return left.isEmpty();
+  }
+
+  /** Begins the next job on the disk, if one is due. They run one at a time. */
+  public void review() {
+    Invariant.check(
+        heapBytes >= 0 && diskBytes >= 0 && (!files.isEmpty() || heapBytes + diskBytes == 0),
+        "local files give back what they took");
+    if (working) {
+      return;
+    }
+    if (!toDelete.isEmpty()) {
+      delete(new ArrayList<>(toDelete));
+    } else if (!inHeap.isEmpty()
+        && (heapBytes > memory.waitingFileBytes() || memory.used() > memory.slowLevel())
+        && hasRoomFor(inHeap.getFirst().info().bytes())) {
+      move(inHeap.getFirst());
+    }
+  }
+
+  private void move(LocalFile file) {
+    working = true;
+    file.moveTo(Place.MOVING);
+    addToDisk(file.info().bytes());
+    loop.offload(
+        Loop.Pool.FLUSH,
+        () -> spill(file.info()),
+        _ -> {
+          failing = false;
+          metrics.spills.increment();
+          leaveHeap(file);
+          endMove(file, Place.DISK);
+        },
+        failure -> {
+          if (!failing) {
+            LOG.warn("cannot spill a flushed file to the disk: {}", failure.toString());
+          }
+          failing = true;
+          addToDisk(-file.info().bytes());
+          rest(REST_AFTER_FAILURE);
+          endMove(file, Place.HEAP);
+        });
+  }
+
+  private void endMove(LocalFile file, Place place) {
+    working = false;
+    file.moveTo(place);
+    removeIfUnused(file);
+    review();
+  }
+
+  private void delete(List<LocalFile> doomed) {
+    working = true;
+    List<String> names = doomed.stream().map(file -> file.info().name()).toList();
+    loop.offload(
+        Loop.Pool.FLUSH,
+        () -> {
+          names.forEach(store::removeLocal);
+          return names;
+        },
+        _ -> {
+          for (LocalFile file : doomed) {
+            toDelete.remove(file);
+            addToDisk(-file.info().bytes());
+            forget(file);
+          }
+          working = false;
+          review();
+        },
+        failure -> {
+          // The cache's sweep finds what the disk has refused to delete, so this is a bug.
+          throw new IllegalStateException("cannot remove local files", failure);
+        });
+  }
+
+  void onDropped(LocalFile file) {
+    if (inHeap.remove(file)) {
+      heapBytes -= file.heapBytes();
+      memory.addPinned(file.heapBytes());
+    }
+    removeIfUnused(file);
+  }
+
+  void removeIfUnused(LocalFile file) {
+    if (file.isUnused() && file.place() == Place.HEAP) {
+      store.removeLocal(file.info().name());
+      leaveHeap(file);
+      forget(file);
+    } else if (file.isUnused() && file.place() == Place.DISK) {
+      toDelete.add(file);
+      review();
+    }
+  }
+
+  private void leaveHeap(LocalFile file) {
+    if (inHeap.remove(file)) {
+      heapBytes -= file.heapBytes();
+    } else {
+      memory.addPinned(-file.heapBytes());
+    }
+  }
+
+  private void forget(LocalFile file) {
+    files.remove(file.info().name());
+    file.moveTo(Place.GONE);
+  }
+
+  private void addToDisk(long bytes) {
+    diskBytes += bytes;
+    metrics.spilledBytes.set((double) diskBytes);
+  }
+
+  private void rest(Duration period) {
+    rests++;
+    loop.after(
+        period,
+        () -> {
+          rests--;
+          review();
+        });
+  }
+
+  private void onLost(String name) {
+    LocalFile file = files.get(name);
+    if (file == null || file.isDropped() || file.isLost()) {
+      return;
+    }
+    metrics.spillsLost.increment();
+    if (!presentAtLoss.isEmpty()
+        && !presentAtLoss.contains(name)
+        && loop.nowNanos() - lossNanos < DISTRUST.toNanos()) {
+      LOG.warn("the disk keeps losing spilled files, and gets none for {} s", DISTRUST.toSeconds());
+      rest(DISTRUST);
+    }
+    presentAtLoss = List.copyOf(files.keySet());
+    lossNanos = loop.nowNanos();
+    file.markLost();
+    onLoss.run();
+  }
+}
