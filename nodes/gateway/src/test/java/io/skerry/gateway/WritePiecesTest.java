@@ -75,13 +75,25 @@ class WritePiecesTest {
     assertThat(rig.regions.getFirst().timestamps).hasSizeBetween(1, TOO_MANY - 1);
   }
 
+  @Test
+  void slowPiecesKeepTheirRowsWhenMostOfTheWriteIsStored() {
+    rig.regions.getFirst().opening = true;
+    RoutedRows rows = write(TOO_MANY, JUST_FEWER, 0, JUST_FEWER);
+    rig.world.runFor(Duration.ofSeconds(2));
+    assertThat(rig.regions.get(3).timestamps).hasSize(JUST_FEWER);
+    rig.regions.getFirst().opening = false;
+
+    assertThat(awaitResult()).isInstanceOf(WriteResult.Stored.class);
+    assertThat(rig.regions.getFirst().timestamps).isEqualTo(timesOf(rows, 0));
+  }
+
   private WriteResult awaitResult() {
     rig.world.await("an answer", Duration.ofSeconds(30), () -> !results.isEmpty());
     assertThat(results).hasSize(1);
     return results.getFirst();
   }
 
-  /** So many rows for region 0, and so many for region 1. */
+  /** So many rows for each region, from the first. */
   private RoutedRows write(int... counts) {
     BatchBuilder batch = new BatchBuilder();
     String text = "x".repeat(ROW_BYTES);
