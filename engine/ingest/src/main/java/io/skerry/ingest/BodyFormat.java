@@ -1,14 +1,17 @@
 package io.skerry.ingest;
 
-import static io.skerry.ingest.Protobuf.FIXED_64;
-import static io.skerry.ingest.Protobuf.SIZED;
-import static io.skerry.ingest.Protobuf.VARINT;
+import static io.skerry.ingest.body.Protobuf.FIXED_64;
+import static io.skerry.ingest.body.Protobuf.SIZED;
+import static io.skerry.ingest.body.Protobuf.VARINT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.airlift.compress.v3.MalformedInputException;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.body.Gzip;
+import io.skerry.ingest.body.SnappyStart;
+import io.skerry.ingest.request.Precision;
 import io.skerry.rows.Freshness;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

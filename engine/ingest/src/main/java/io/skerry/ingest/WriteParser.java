@@ -1,6 +1,23 @@
 package io.skerry.ingest;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.body.Input;
+import io.skerry.ingest.json.BucketRows;
+import io.skerry.ingest.json.JsonLinesParser;
+import io.skerry.ingest.lines.LineClock;
+import io.skerry.ingest.lines.LineParser;
+import io.skerry.ingest.otlp.OtlpEncoding;
+import io.skerry.ingest.otlp.OtlpParser;
+import io.skerry.ingest.otlp.OtlpSettings;
+import io.skerry.ingest.output.Output;
+import io.skerry.ingest.remote.KnownLabels;
+import io.skerry.ingest.remote.RemoteWriteParser;
+import io.skerry.ingest.request.BodyException;
+import io.skerry.ingest.request.Expiry;
+import io.skerry.ingest.request.Limits;
+import io.skerry.ingest.request.Parsed;
+import io.skerry.ingest.request.Precision;
+import io.skerry.ingest.request.RequestLabels;
 import io.skerry.rows.Partitioner;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteParser {
 
-  /** A body or its rows past this size make a request large. */
-  public static final int LARGE_BYTES = 4 << 20;
-
   private final Input input;
   private final Output output;
-  private final OtlpRows otlpRows = new OtlpRows();
   private final LineParser lines;
   private final RemoteWriteParser remoteWrite;
+  private final OtlpParser otlp;
   private @Nullable KnownLabels knownLabels;
 
   private int repeatingRowsBytes = Limits.ROWS_BYTES;
@@ -38,6 +52,7 @@ public final class WriteParser {
     output = new Output(partitioner, onLarge);
     lines = new LineParser(input, output);
     remoteWrite = new RemoteWriteParser(input, output, partitioner.digests());
+    otlp = new OtlpParser(input, output);
   }
 
   /** From now on, points that are past retention are left out as bad data. */
@@ -84,8 +99,7 @@ public final class WriteParser {
     input.unsnappy(body);
     input.finish(labels);
     output.allowRows(repeatingRowsBytes);
-    remoteWrite.parse(version2, knownLabels);
-    return output.build(sent -> LabelReader.keyOf(sent, labels));
+    return remoteWrite.parse(version2, knownLabels);
   }
 
   /** Parses the JSON lines of an export. */
@@ -102,21 +116,7 @@ public final class WriteParser {
       @Nullable BucketRows buckets) {
     load(body, gzip, labels);
     output.allowRows(repeatingRowsBytes);
-    output.allowCauses(Limits.NAMED_JSON_LINES);
-    String replicaLabel = output.replicaLabel();
-    output.setReplicaLabel("");
-    try {
-      new JsonLinesParser(
-              new PointWriter(output, labels),
-              new JsonSchemas(output.effort()),
-              precision,
-              replicaLabel,
-              buckets)
-          .parse(input);
-    } finally {
-      output.setReplicaLabel(replicaLabel);
-    }
-    return output.build();
+    return JsonLinesParser.parse(input, output, precision, buckets);
   }
 
   /** Parses OpenTelemetry's metrics. What the result counts as rejected are data points. */
@@ -127,16 +127,8 @@ public final class WriteParser {
       RequestLabels labels,
       OtlpSettings settings) {
     load(body, gzip, labels);
-    if (input.end() > Limits.OTLP_BODY_BYTES) {
-      throw BodyException.overLimit("the decompressed body", Limits.OTLP_BODY_BYTES, "bytes");
-    } else if (encoding == OtlpEncoding.JSON) {
-      load(OtlpJson.toProtobuf(input), false, labels);
-    }
     output.allowRows(repeatingRowsBytes);
-    output.allowDividing();
-    var parser = new OtlpParser(input, new PointWriter(output, labels), otlpRows, settings);
-    String warning = parser.parse();
-    return output.build().with(otlpRows.takeDataPoints(), warning);
+    return otlp.parse(encoding, settings);
   }
 
   private void load(Slice body, boolean gzip, RequestLabels labels) {

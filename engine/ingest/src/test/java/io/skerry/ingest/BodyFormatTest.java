@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.opentelemetry.proto.metrics.v1.MetricsData;
 import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.body.SnappyStart;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Random;

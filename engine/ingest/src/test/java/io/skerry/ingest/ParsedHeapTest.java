@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.ingest.request.Limits;
+import io.skerry.ingest.request.Precision;
+import io.skerry.ingest.request.RequestLabels;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.testkit.Heap;
@@ -24,7 +27,7 @@ class ParsedHeapTest {
         IntStream.range(0, 100_000)
             .mapToObj(line -> "m" + line + " a=1\n")
             .collect(Collectors.joining());
-    assertThat(lines.length()).isLessThan(WriteParser.LARGE_BYTES / 3);
+    assertThat(lines.length()).isLessThan(Limits.LARGE_BYTES / 3);
     boolean[] large = {false};
     long before = Heap.inUse();
     RoutedRows rows =

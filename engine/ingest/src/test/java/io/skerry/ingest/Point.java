@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.otlp.OtlpNaming;
+import io.skerry.ingest.otlp.OtlpSettings;
+import io.skerry.ingest.request.Parsed;
 import io.skerry.rows.Keys;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
@@ -16,15 +19,15 @@ import java.util.List;
 import java.util.Map;
 
 /** A parsed point, whose value is a Double, a Long, a String or (unsigned) a BigInteger. */
-record Point(String metric, Map<String, String> labels, long nanos, Object value) {
-  static final Partitioner PARTITIONER = new Partitioner(1, List.of());
+public record Point(String metric, Map<String, String> labels, long nanos, Object value) {
+  public static final Partitioner PARTITIONER = new Partitioner(1, List.of());
 
-  static OtlpSettings otlp(OtlpNaming naming) {
+  public static OtlpSettings otlp(OtlpNaming naming) {
     return new OtlpSettings(naming, Duration.ofMinutes(5), "secret");
   }
 
   /** Decodes rows, checking all that the row format promises on the way. */
-  static List<Point> all(Parsed parsed) {
+  public static List<Point> all(Parsed parsed) {
     RoutedRows rows = parsed.rows();
     byte[] bodies = rows.bodies();
     List<Point> points = new ArrayList<>();

@@ -10,16 +10,17 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Encodes remote write requests with Google's protobuf writer. */
-final class RemoteWrites {
-  record Sample(double value, long millis) {}
+public final class RemoteWrites {
+  public record Sample(double value, long millis) {}
 
   /** Labels alternate name and value. */
-  record Series(List<String> labels, List<Sample> samples, boolean histogram, boolean exemplar) {
-    Series(List<String> labels, List<Sample> samples, boolean histogram) {
+  public record Series(
+      List<String> labels, List<Sample> samples, boolean histogram, boolean exemplar) {
+    public Series(List<String> labels, List<Sample> samples, boolean histogram) {
       this(labels, samples, histogram, false);
     }
 
-    static Series of(double value, long millis, String... labels) {
+    public static Series of(double value, long millis, String... labels) {
       return new Series(List.of(labels), List.of(new Sample(value, millis)), false);
     }
   }
@@ -30,7 +31,7 @@ final class RemoteWrites {
 
   private RemoteWrites() {}
 
-  static byte[] encode(boolean version2, List<Series> all) {
+  public static byte[] encode(boolean version2, List<Series> all) {
     List<String> symbols = new ArrayList<>(List.of(""));
     return message(
         out -> {
@@ -43,7 +44,7 @@ final class RemoteWrites {
         });
   }
 
-  static Slice snappy(byte[] plain) {
+  public static Slice snappy(byte[] plain) {
     SnappyJavaCompressor snappy = new SnappyJavaCompressor();
     byte[] packed = new byte[snappy.maxCompressedLength(plain.length)];
     return new Slice(packed, 0, snappy.compress(plain, 0, plain.length, packed, 0, packed.length));

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.bench.store.StoreClient;
-import io.skerry.ingest.Limits;
+import io.skerry.ingest.request.Limits;
 import io.skerry.systemtests.harness.LocalCluster;
 import java.io.IOException;
 import java.net.URI;

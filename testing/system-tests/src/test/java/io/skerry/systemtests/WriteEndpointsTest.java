@@ -8,7 +8,7 @@ import io.airlift.compress.v3.snappy.SnappyJavaCompressor;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.bench.store.StoreClient;
-import io.skerry.ingest.Limits;
+import io.skerry.ingest.request.Limits;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
 import java.io.ByteArrayInputStream;

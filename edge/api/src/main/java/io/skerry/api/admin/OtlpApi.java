@@ -8,7 +8,7 @@ import io.skerry.control.SettingsLease;
 import io.skerry.control.admin.AdminReply;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.replicas.Replicas;
-import io.skerry.ingest.OtlpNaming;
+import io.skerry.ingest.otlp.OtlpNaming;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.Route;

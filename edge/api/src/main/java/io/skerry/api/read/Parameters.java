@@ -1,7 +1,7 @@
 package io.skerry.api.read;
 
 import io.skerry.api.params.ExtraLabel;
-import io.skerry.ingest.Limits;
+import io.skerry.ingest.request.Limits;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.syntax.Durations;
 import io.skerry.promql.syntax.Parser;

@@ -3,7 +3,7 @@ package io.skerry.api.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.ingest.BucketRows;
+import io.skerry.ingest.json.BucketRows;
 import io.skerry.rows.Values;
 import io.skerry.series.Bucket;
 import io.skerry.series.Points;

@@ -6,7 +6,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.control.ControlLink;
 import io.skerry.gateway.limits.Limit;
-import io.skerry.ingest.Expiry;
+import io.skerry.ingest.request.Expiry;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Cutoffs;

@@ -4,6 +4,7 @@ import io.skerry.api.write.ParseQueue.Entry;
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.SettingsLease;
 import io.skerry.ingest.WriteParser;
+import io.skerry.ingest.request.Limits;
 import io.skerry.rows.Partitioner;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -219,7 +220,7 @@ final class Parsers {
       parse(self, entry);
       self.spentNanos += System.nanoTime() - startNanos;
     } else {
-      (expectedBytes > WriteParser.LARGE_BYTES ? large : ordinary).add(entry);
+      (expectedBytes > Limits.LARGE_BYTES ? large : ordinary).add(entry);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.skerry.api.write;
 
 import io.skerry.base.env.Loop;
-import io.skerry.ingest.OtlpEncoding;
+import io.skerry.ingest.otlp.OtlpEncoding;
 import io.skerry.runtime.http.HttpExchange;
 import java.time.Duration;
 import tools.jackson.databind.json.JsonMapper;

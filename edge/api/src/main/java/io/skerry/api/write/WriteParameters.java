@@ -2,9 +2,9 @@ package io.skerry.api.write;
 
 import io.skerry.api.params.Database;
 import io.skerry.api.params.ExtraLabel;
-import io.skerry.ingest.OtlpEncoding;
-import io.skerry.ingest.Precision;
-import io.skerry.ingest.RequestLabels;
+import io.skerry.ingest.otlp.OtlpEncoding;
+import io.skerry.ingest.request.Precision;
+import io.skerry.ingest.request.RequestLabels;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import java.util.HashMap;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.ingest.Parsed;
-import io.skerry.ingest.Precision;
-import io.skerry.ingest.RequestLabels;
 import io.skerry.ingest.WriteParser;
+import io.skerry.ingest.request.Parsed;
+import io.skerry.ingest.request.Precision;
+import io.skerry.ingest.request.RequestLabels;
 import io.skerry.rows.Partitioner;
 import java.util.List;
 import org.junit.jupiter.api.Test;

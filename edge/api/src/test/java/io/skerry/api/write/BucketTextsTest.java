@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
-import io.skerry.ingest.BucketRows;
+import io.skerry.ingest.json.BucketRows;
 import io.skerry.series.retention.RolledUpTimes;
 import java.util.List;
 import org.junit.jupiter.api.Test;

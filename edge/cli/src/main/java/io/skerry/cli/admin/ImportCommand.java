@@ -1,6 +1,6 @@
 package io.skerry.cli.admin;
 
-import io.skerry.ingest.Gzip;
+import io.skerry.ingest.body.Gzip;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
-import io.skerry.ingest.Limits;
+import io.skerry.ingest.request.Limits;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;

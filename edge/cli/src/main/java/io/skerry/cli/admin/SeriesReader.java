@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
-import io.skerry.ingest.BareInfinities;
+import io.skerry.ingest.json.BareInfinities;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

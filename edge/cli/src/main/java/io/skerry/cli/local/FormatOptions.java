@@ -12,7 +12,7 @@ import io.skerry.base.format.Levels;
 import io.skerry.cli.options.RetentionFlag;
 import io.skerry.cli.options.TimeSpan;
 import io.skerry.gateway.replicas.Replicas;
-import io.skerry.ingest.OtlpNaming;
+import io.skerry.ingest.otlp.OtlpNaming;
 import io.skerry.runtime.StartupException;
 import io.skerry.runtime.store.StoreCheck;
 import io.skerry.storage.backup.Claims;

@@ -1,0 +1,151 @@
+package io.skerry.ingest.body;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.airlift.compress.v3.MalformedInputException;
+import io.airlift.compress.v3.snappy.SnappyDecompressor;
+import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.request.BodyException;
+import io.skerry.ingest.request.Limits;
+import io.skerry.ingest.request.RequestLabels;
+import java.util.Arrays;
+import java.util.Map;
+
+/**
+ * A private, decompressed copy of a body. Line feeds follow it, so a scan needs no check for the
+ * end and may read whole words. After those come the {@link RequestLabels}, so that parsers can
+ * treat them like labels of the body.
+ */
+public final class Input {
+  /** Where one of the request's labels is: its name ends where its value starts. */
+  public record Label(String name, int nameOffset, int valueOffset, int valueLength) {
+    int nameLength() {
+      return valueOffset - nameOffset;
+    }
+  }
+
+  private static final int SLACK_BYTES = 32;
+
+  /** What follows a body, unless its request has unusually long labels. */
+  static final int TAIL_BYTES = 3 * SLACK_BYTES + Limits.NAME_BYTES;
+
+  /** No snappy element yields more than 64 bytes from 3. */
+  private static final int SNAPPY_MAX_RATIO = 22;
+
+  private final SnappyDecompressor snappy = SnappyDecompressor.create();
+  private final Gzip gzip = new Gzip(this::expect);
+  private final ByteWriter bytes = new ByteWriter();
+  private final Runnable onLarge;
+  private int end;
+  private RequestLabels requestLabels = RequestLabels.NONE;
+  private Label[] labels = new Label[0];
+  private String labelNames = "";
+
+  public Input(Runnable onLarge) {
+    this.onLarge = onLarge;
+  }
+
+  public void copy(Slice body) {
+    begin(body.length()).write(body);
+  }
+
+  public void gunzip(Slice body) {
+    bytes.reset();
+    gzip.decompress(body, bytes);
+  }
+
+  public void unsnappy(Slice body) {
+    try {
+      long length = new ByteReader(body).readVarLong();
+      if (length < 0 || length > (long) SNAPPY_MAX_RATIO * body.length()) {
+        throw BodyException.undecodable("the snappy body is cut short, or is not snappy");
+      }
+      byte[] array = begin(length).array();
+      bytes.setSize(
+          snappy.decompress(body.array(), body.offset(), body.length(), array, 0, (int) length));
+    } catch (MalformedException | MalformedInputException | IllegalArgumentException broken) {
+      throw BodyException.undecodable("the body is not a valid snappy block");
+    }
+  }
+
+  /** Ends the body. */
+  public void finish(RequestLabels given) {
+    end = bytes.size();
+    Arrays.fill(bytes.reserve(SLACK_BYTES), end, end + SLACK_BYTES, (byte) '\n');
+    bytes.setSize(end + SLACK_BYTES);
+    requestLabels = given;
+    labelNames = String.join("=", given.byName().keySet());
+    labels = new Label[given.byName().size()];
+    int index = 0;
+    for (Map.Entry<String, String> label : given.byName().entrySet()) {
+      int name = append(label.getKey());
+      int value = append(label.getValue());
+      labels[index++] = new Label(label.getKey(), name, value, bytes.size() - value);
+    }
+    bytes.reserve(SLACK_BYTES);
+  }
+
+  /** Names the two usual ways in which a text body is something else. */
+  public void checkIsText() {
+    switch (Bytes.getInt(array(), 0) & 0xFFFF) {
+      case 0x8B1F -> throw BodyException.undecodable("a gzip body needs Content-Encoding: gzip");
+      case 0xFEFF, 0xFFFE -> throw BodyException.undecodable("the body is UTF-16; send UTF-8");
+      default -> {}
+    }
+  }
+
+  public byte[] array() {
+    return bytes.array();
+  }
+
+  /** The body's length; it starts at offset 0. */
+  public int end() {
+    return end;
+  }
+
+  public Label[] labels() {
+    return labels;
+  }
+
+  /** Equal for two requests whose labels have the same names. */
+  public String labelNames() {
+    return labelNames;
+  }
+
+  public RequestLabels requestLabels() {
+    return requestLabels;
+  }
+
+  public boolean isSameText(int offset, int length, int otherOffset, int otherLength) {
+    return Arrays.equals(
+        array(), offset, offset + length, array(), otherOffset, otherOffset + otherLength);
+  }
+
+  /** Returns where the text starts. */
+  private int append(String text) {
+    int offset = bytes.size();
+    bytes.write(Slice.of(text.getBytes(UTF_8)));
+    return offset;
+  }
+
+  private ByteWriter begin(long length) {
+    expect(length);
+    bytes.reset();
+    bytes.reserve((int) length + TAIL_BYTES);
+    return bytes;
+  }
+
+  /** Comes before the body grows to a length. */
+  private void expect(long length) {
+    if (length > Limits.BODY_BYTES) {
+      throw BodyException.overLimit("the decompressed body", Limits.BODY_BYTES, "bytes");
+    }
+    if (length > Limits.LARGE_BYTES) {
+      onLarge.run();
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package io.skerry.ingest.remote;
+
+import static io.skerry.ingest.body.Protobuf.FIXED_64;
+import static io.skerry.ingest.body.Protobuf.SIZED;
+import static io.skerry.ingest.body.Protobuf.VARINT;
+
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.Digests;
+import io.skerry.rows.KeyDigest;
+
+/**
+ * A run of remote write 1.0's series that look as nearly all are sent: the metric name, other
+ * labels, and one sample. Their labels are hashed unread, and looked up among {@link KnownLabels}
+ * together, so that the cache misses overlap.
+ *
+ * <p>The sample is found from the series' end, which is a guess. It is right for every series that
+ * is known, since only bytes that have been parsed as whole labels are remembered.
+ */
+final class PlainSeries {
+  static final int SERIES = 1 << 3 | SIZED;
+  static final int SAMPLE = 2 << 3 | SIZED;
+  static final int SAMPLE_VALUE = 1 << 3 | FIXED_64;
+  static final int SAMPLE_TIME = 2 << 3 | VARINT;
+
+  private static final int RUN_MAX = 32;
+
+  /**
+   * The table pays if it knows a third of the series. After a trial in which it was too full for
+   * that, it rests.
+   */
+  static final int TRIAL_SERIES = 1 << 16;
+
+  static final int REST_SERIES = 7 * TRIAL_SERIES;
+
+  /** A tag, and milliseconds from 1971 to 2109. Of these bytes, the tag and the varint's marks. */
+  private static final int TIME_BYTES = 7;
+
+  private static final long TIME_MASK = 0x80_80_80_80_80_80_FFL;
+  private static final long TIME_HEAD = 0x00_80_80_80_80_80_00L | SAMPLE_TIME;
+  private static final long TIME_BITS = 0x7F_7F_7F_7F_7F_7F_00L;
+
+  private static final int VALUE_BYTES = 1 + Long.BYTES;
+  private static final int SAMPLE_HEAD =
+      SAMPLE_VALUE << 16 | (VALUE_BYTES + TIME_BYTES) << 8 | SAMPLE;
+
+  /** Senders leave out a value of zero. */
+  private static final int ZERO_SAMPLE_HEAD = TIME_BYTES << 8 | SAMPLE;
+
+  /** The bytes of the first label before its value. */
+  private static final int METRIC_AT = 6 + Long.BYTES;
+
+  private static final int METRIC_HEAD_MASK = PlainLabel.HEAD_MASK | 0xFF << 24;
+  private static final int METRIC_HEAD = PlainLabel.HEAD | Long.BYTES << 24;
+
+  private final Digests digests;
+  private KnownLabels known = new KnownLabels(0);
+  private byte[] text = Slice.EMPTY.array();
+
+  // For each series, where its fields, its other labels and its sample start, and where it ends.
+  private final int[] starts = new int[RUN_MAX];
+  private final int[] labels = new int[RUN_MAX];
+  private final int[] samples = new int[RUN_MAX];
+  private final int[] ends = new int[RUN_MAX];
+
+  private final long[] hashes = new long[2 * RUN_MAX];
+  private final long[] contextHash = new long[2];
+  private int offers;
+
+  /** The series of this trial so far, and how many of them the table had no room for. */
+  private int tried;
+
+  private int crowdedOut;
+  private int restsLeft;
+
+  /** Keeps the reads that warm the cache from being dropped. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmed;
+
+  PlainSeries(Digests digests) {
+    this.digests = digests;
+  }
+
+  /** The context is all besides a series' own labels that decides its key. */
+  void beginRequest(byte[] body, KnownLabels table, Slice context) {
+    text = body;
+    known = table;
+    digests.putText(context.array(), context.offset(), context.length(), contextHash, 0);
+  }
+
+  /** Takes in the run of series that starts with a field of the request, and returns its length. */
+  int scan(int position, int limit) {
+    if (tried >= TRIAL_SERIES) {
+      restsLeft = 3 * crowdedOut > 2 * tried ? REST_SERIES : 0;
+      tried = 0;
+      crowdedOut = 0;
+    }
+    if (restsLeft > 0) {
+      restsLeft--;
+      return 0;
+    }
+    int count = 0;
+    while (count < RUN_MAX && position < limit && frame(count, position, limit)) {
+      position = ends[count++];
+    }
+    for (int series = 0; series < count; series++) {
+      digests.putText(text, labels[series], samples[series] - labels[series], hashes, 2 * series);
+    }
+    long sum = 0;
+    for (int series = 0; series < count; series++) {
+      sum += known.warm(low(series));
+    }
+    warmed = sum;
+    tried += count;
+    return count;
+  }
+
+  /** Notes the parts of a series of under 16 KiB, and says whether it looks plain. */
+  private boolean frame(int series, int position, int limit) {
+    byte[] text = this.text;
+    int head = Bytes.getInt(text, position);
+    int isLong = head >>> 15 & 1;
+    int start = position + 2 + isLong;
+    int length = (head >>> 8 & 0x7F) | ((head >>> 9) & (0xFF << 7) & -isLong);
+    if ((head & 0xFF) != SERIES || length >>> 14 != 0 || length > limit - start) {
+      return false;
+    }
+    int end = start + length;
+    int first = Bytes.getInt(text, start);
+    int second = start + 2 + (first >>> 8 & 0xFF);
+    int metricLength = second - start - METRIC_AT;
+    int time = end - TIME_BYTES;
+    if ((first & METRIC_HEAD_MASK) != METRIC_HEAD
+        || metricLength <= 0
+        || time < second
+        || Bytes.getLong(text, start + 4) != LabelReader.METRIC_LABEL
+        || (Bytes.getInt(text, start + METRIC_AT - 2) & 0xFFFF)
+            != PlainLabel.valueHead(metricLength)
+        || (Bytes.getLong(text, time) & TIME_MASK) != TIME_HEAD) {
+      return false;
+    }
+    int sample = time - VALUE_BYTES - 2;
+    if ((Bytes.getInt(text, sample) & 0xFFFFFF) != SAMPLE_HEAD) {
+      sample = time - 2;
+      if ((Bytes.getInt(text, sample) & 0xFFFF) != ZERO_SAMPLE_HEAD) {
+        return false;
+      }
+    }
+    starts[series] = start;
+    labels[series] = second;
+    samples[series] = sample;
+    ends[series] = end;
+    return sample > second;
+  }
+
+  /** Says whether a series' labels are known, and if so fills in their key's digest. */
+  boolean find(int series, KeyDigest key) {
+    return known.find(low(series), high(series), key);
+  }
+
+  /** Call it only if parsing found nothing but sound labels before the {@link #sample}. */
+  void remember(int series, KeyDigest key) {
+    // A key that gets the first partition may get another later.
+    if (key.partition != 0 && !known.offer(low(series), high(series), key, offers++)) {
+      crowdedOut++;
+    }
+  }
+
+  int start(int series) {
+    return starts[series];
+  }
+
+  /** The metric's name ends where the {@link #labels} start. */
+  int metric(int series) {
+    return starts[series] + METRIC_AT;
+  }
+
+  int labels(int series) {
+    return labels[series];
+  }
+
+  int sample(int series) {
+    return samples[series];
+  }
+
+  int end(int series) {
+    return ends[series];
+  }
+
+  long valueBits(int series) {
+    long hasValue = (samples[series] + 2L + TIME_BYTES - ends[series]) >> 63;
+    return Bytes.getLong(text, samples[series] + 3) & hasValue;
+  }
+
+  long millis(int series) {
+    return Long.compress(Bytes.getLong(text, ends[series] - TIME_BYTES), TIME_BITS);
+  }
+
+  private long low(int series) {
+    return hashes[2 * series] ^ contextHash[0];
+  }
+
+  private long high(int series) {
+    return hashes[2 * series + 1] - contextHash[1];
+  }
+}

@@ -1,0 +1,89 @@
+package io.skerry.ingest.request;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The unit of line protocol timestamps. */
+public enum Precision {
+  NANOSECONDS(1),
+  MICROSECONDS(1_000),
+  MILLISECONDS(1_000_000),
+  SECONDS(1_000_000_000),
+  MINUTES(60_000_000_000L),
+  HOURS(3_600_000_000_000L),
+
+  /** The default for lines. It refuses what looks like a coarser unit, which would be in 1970. */
+  PRESUMED_NANOSECONDS(1),
+
+  /** An import's default. It refuses what looks like seconds, rather than store it in 1970. */
+  PRESUMED_MILLISECONDS(1_000_000),
+
+  /** InfluxDB 3's default: each timestamp's unit is told by its size. */
+  AUTO(0);
+
+  /** In seconds this is the year 2128. A larger number is taken to be in a finer unit. */
+  private static final long AUTO_BOUND = 5_000_000_000L;
+
+  /** In seconds this is the year 1973. A smaller number is no clock's reading in any unit. */
+  private static final long EARLIEST_SECONDS = 100_000_000;
+
+  private static final List<String> COARSER_UNITS =
+      Stream.of("s", "ms", "us")
+          .map(
+              unit ->
+                  "with no precision the timestamp is in nanoseconds, and so in 1970; add precision=%s to the URL, or precision=ns if 1970 is meant"
+                      .formatted(unit))
+          .toList();
+
+  private final long nanos;
+
+  Precision(long nanos) {
+    this.nanos = nanos;
+  }
+
+  /** By the names of InfluxDB 1, 2 and 3. The empty name is the default. */
+  public static Optional<Precision> named(String name) {
+    return Optional.ofNullable(
+        switch (name) {
+          case "", "n", "ns", "nanosecond" -> NANOSECONDS;
+          case "u", "us", "µ", "µs", "microsecond" -> MICROSECONDS;
+          case "ms", "millisecond" -> MILLISECONDS;
+          case "s", "second" -> SECONDS;
+          case "m" -> MINUTES;
+          case "h" -> HOURS;
+          case "auto" -> AUTO;
+          default -> null;
+        });
+  }
+
+  /** The unit's length, or 0 for {@link #AUTO}. */
+  public long nanos() {
+    return nanos;
+  }
+
+  /** Whether a timestamp would be from 2001 to 2128 in seconds. */
+  public static boolean looksLikeSeconds(long time) {
+    return time >= 1_000_000_000 && time < AUTO_BOUND;
+  }
+
+  /** Why a timestamp is not taken as nanoseconds: in a coarser unit it is from 1973 to 2128. */
+  public static @Nullable String objectionToNanos(long time) {
+    for (int unit = 0; unit < COARSER_UNITS.size(); unit++, time /= 1000) {
+      if (time >= EARLIEST_SECONDS && time < AUTO_BOUND) {
+        return COARSER_UNITS.get(unit);
+      }
+    }
+    return null;
+  }
+
+  /** The length of the unit that {@link #AUTO} takes a timestamp of this size to be in. */
+  public static long guessNanos(long size) {
+    long unit = SECONDS.nanos;
+    for (; unit > 1 && size >= AUTO_BOUND; size /= 1000) {
+      unit /= 1000;
+    }
+    return unit;
+  }
+}

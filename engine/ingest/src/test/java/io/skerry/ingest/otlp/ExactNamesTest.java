@@ -1,0 +1,162 @@
+package io.skerry.ingest.otlp;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.Point;
+import io.skerry.ingest.WriteParser;
+import io.skerry.ingest.request.Parsed;
+import io.skerry.ingest.request.RequestLabels;
+import io.skerry.rows.Partitioner;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** OTLP in a cluster that keeps names as they are sent. */
+class ExactNamesTest {
+  private static final String POINT = "'dataPoints':[{'timeUnixNano':1,'asInt':1}]";
+  private static final String GAUGE = "'gauge':{" + POINT + "}";
+  private static final String COUNTER =
+      "'sum':{'aggregationTemporality':2,'isMonotonic':true," + POINT + "}";
+  private static final String DELTA = "'sum':{'aggregationTemporality':1," + POINT + "}";
+  private static final String HISTOGRAM =
+      "'histogram':{'aggregationTemporality':2,'dataPoints':[{'timeUnixNano':1,'sum':1}]}";
+  private static final String DELTA_HISTOGRAM = HISTOGRAM.replace(":2", ":1");
+
+  private static final Map<String, String> PROCESS =
+      Map.of(
+          "service.name", "shop",
+          "service.instance.id", "i1",
+          "host.name", "h1",
+          "process.pid", "41",
+          "process.command_args", "shop --password=hunter2",
+          "telemetry.sdk.language", "java");
+
+  private WriteParser parser = new WriteParser(Point.PARTITIONER);
+  private OtlpSettings settings = Point.otlp(OtlpNaming.EXACT);
+
+  /** The hash is part of stored series, so no release may change it. */
+  @Test
+  void whatOnlyDescribesAResourceIsOnTargetInfoAlone() {
+    Map<String, String> series =
+        Map.of(
+            "job",
+            "shop",
+            "instance",
+            "i1",
+            "host.name",
+            "h1",
+            "otel_resource",
+            "62ae1e9e9f748d01");
+    Map<String, String> info = new HashMap<>(series);
+    info.putAll(Map.of("process.pid", "41", "telemetry.sdk.language", "java"));
+    assertThat(Point.all(parse(PROCESS, "{'name':'http.sent','unit':'By'," + COUNTER + "}")))
+        .containsExactly(
+            new Point("http.sent", series, 1, 1L), new Point("target_info", info, 1, 1.0));
+  }
+
+  @Test
+  void aPartitionLabelStaysOnEverySeries() {
+    parser = new WriteParser(new Partitioner(4, List.of("process.pid")));
+    assertThat(Point.all(parse(PROCESS, metric("g", GAUGE))))
+        .allMatch(point -> point.labels().containsKey("process.pid"));
+  }
+
+  @Test
+  void aCommandLineOfAnyLengthIsStoredNowhereAndCannotBeGuessed() {
+    Map<String, String> line = Map.of("process.command_line", "x".repeat(100_000) + " hunter2");
+    String copied = GAUGE.replace("'asInt'", "'attributes':[" + attributes(line) + "],'asInt'");
+    Parsed parsed = parse(line, metric("g", copied));
+    assertThat(parsed.causes()).isEmpty();
+    assertThat(parsed.rows().bodies()).asString(ISO_8859_1).doesNotContain("hunter2", "xxx");
+
+    settings = new OtlpSettings(OtlpNaming.EXACT, Duration.ofMinutes(5), "another secret");
+    assertThat(Point.all(parse(line, metric("g", copied))).getFirst().labels().values())
+        .doesNotContainAnyElementsOf(Point.all(parsed).getFirst().labels().values());
+  }
+
+  @Test
+  void aDescriptionThatFitsNoTargetInfoIsRefused() {
+    var resource = Map.of("os.description", "x".repeat(9000), "site", "y".repeat(9000));
+    assertThat(parse(resource, metric("g", GAUGE)).causes())
+        .singleElement()
+        .asString()
+        .contains("its resource is refused");
+  }
+
+  @Test
+  void aSecondMetricOfOneNameIsRefusedIfItsUnitOrKindDiffers() {
+    String seconds = "{'name':'t','unit':'s'," + GAUGE + "}";
+    for (String other : List.of(seconds.replace("'s'", "'ms'"), seconds.replace(GAUGE, COUNTER))) {
+      Parsed parsed = parse(Map.of(), seconds + "," + other.replace("Nano':1", "Nano':2"));
+      assertThat(parsed.causes()).singleElement().asString().contains("another unit or kind");
+      assertThat(Point.all(parsed)).containsExactly(new Point("t", Map.of(), 1, 1L));
+    }
+    assertThat(parse(Map.of(), seconds + "," + seconds).causes()).isEmpty();
+  }
+
+  /** Each request is parsed by itself, as by different gateways. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void onlyOneMetricOfOneResourceGivesEachSeries(int seed) {
+    var random = new Random(seed);
+    Map<String, String> owners = new HashMap<>();
+    for (int request = 0; request < 4000; request++) {
+      Map<String, String> resource = new TreeMap<>(Map.of("service.instance.id", "i"));
+      String name = "jobs";
+      for (int more = random.nextInt(3); more > 0; more--) {
+        if (request % 2 == 0) {
+          name += pick(random, ".total", "_total", "_count", "_sum", "_bucket", "_delta", "_");
+        } else {
+          resource.put(
+              pick(
+                  random, "a.b", "a_b", "process.pid", "process.title", "os.type", "otel_resource"),
+              pick(random, "1", "2"));
+        }
+      }
+      String data = pick(random, GAUGE, DELTA, HISTOGRAM, DELTA_HISTOGRAM);
+      String sent = resource + name + data;
+      for (Point point : Point.all(parse(resource, metric(name, data)))) {
+        if (!point.metric().equals("target_info")) {
+          String series = point.metric() + new TreeMap<>(point.labels());
+          assertThat(owners.computeIfAbsent(series, _ -> sent)).as(series).isEqualTo(sent);
+        }
+      }
+    }
+    assertThat(owners).hasSizeGreaterThan(500);
+  }
+
+  private static String pick(Random random, String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  private static String metric(String name, String data) {
+    return "{'name':'%s',%s}".formatted(name, data);
+  }
+
+  private static String attributes(Map<String, String> all) {
+    return all.entrySet().stream()
+        .map(
+            each ->
+                "{'key':'%s','value':{'stringValue':'%s'}}"
+                    .formatted(each.getKey(), each.getValue()))
+        .collect(joining(","));
+  }
+
+  private Parsed parse(Map<String, String> resource, String metrics) {
+    String body =
+        "{'resourceMetrics':[{'resource':{'attributes':[%s]},'scopeMetrics':[{'metrics':[%s]}]}]}"
+            .formatted(attributes(resource), metrics);
+    Slice bytes = Slice.of(body.replace('\'', '"').getBytes(UTF_8));
+    return parser.otlp(bytes, false, OtlpEncoding.JSON, RequestLabels.NONE, settings);
+  }
+}

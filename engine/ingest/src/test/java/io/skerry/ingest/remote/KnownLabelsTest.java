@@ -1,0 +1,164 @@
+package io.skerry.ingest.remote;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.Point;
+import io.skerry.ingest.RemoteWrites;
+import io.skerry.ingest.RemoteWrites.Sample;
+import io.skerry.ingest.RemoteWrites.Series;
+import io.skerry.ingest.WriteParser;
+import io.skerry.ingest.request.BodyException;
+import io.skerry.ingest.request.Parsed;
+import io.skerry.ingest.request.RequestLabels;
+import io.skerry.rows.KeyDigest;
+import io.skerry.rows.Partitioner;
+import io.skerry.rows.RoutedRows;
+import io.skerry.rows.ValueReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** A parser that knows labels gives what one that knows none gives. */
+class KnownLabelsTest {
+  private static final long NOW = 1_800_000_000_000L;
+  private static final Partitioner BY_SITE = new Partitioner(9, List.of("site"));
+  private static final List<Map<String, String>> GIVEN =
+      List.of(Map.of(), Map.of("db", "a"), Map.of("db", "b"), Map.of("site", "0", "r", "x"));
+
+  @Test
+  void aKnownKeyIsNotParsedUntilItIsRead() {
+    WriteParser parser = new WriteParser(BY_SITE);
+    parser.setKnownLabels(new KnownLabels(1 << 10));
+    List<Boolean> parsedAtOnce = new ArrayList<>();
+    for (double value : new double[] {1, 2, 0}) {
+      var series = Series.of(value, NOW, "__name__", "m" + (int) value, "site", "s");
+      Slice body = RemoteWrites.snappy(RemoteWrites.encode(false, List.of(series)));
+      Parsed parsed = parser.remoteWrite(body, false, RequestLabels.NONE);
+      assertThat(Point.all(parsed))
+          .containsExactly(
+              new Point("m" + (int) value, Map.of("site", "s"), NOW * 1_000_000, value));
+      parsedAtOnce.add(isParsed(parsed.rows(), 0));
+    }
+    assertThat(parsedAtOnce).containsExactly(true, false, false);
+  }
+
+  @Test
+  void aTableThatIsFarTooSmallRestsAndIsTriedAgain() {
+    WriteParser parser = new WriteParser(BY_SITE);
+    parser.setKnownLabels(new KnownLabels(1 << 10));
+    Slice manySites = sites(4096, 4096);
+    for (int series = 0; series < PlainSeries.TRIAL_SERIES; series += 4096) {
+      parser.remoteWrite(manySites, false, RequestLabels.NONE);
+    }
+    Slice twoSites = sites(4096, 2);
+    for (int series = 0; series <= PlainSeries.REST_SERIES; series += 4096) {
+      RoutedRows rows = parser.remoteWrite(twoSites, false, RequestLabels.NONE).rows();
+      assertThat(isParsed(rows, 4095)).isEqualTo(series < PlainSeries.REST_SERIES);
+    }
+  }
+
+  private static Slice sites(int samples, int sites) {
+    List<Series> series =
+        IntStream.range(0, samples)
+            .mapToObj(n -> Series.of(1, NOW, "__name__", "m", "site", "s" + n % sites))
+            .toList();
+    return RemoteWrites.snappy(RemoteWrites.encode(false, series));
+  }
+
+  /** A key that is parsed only when it is read gets an array of its own. */
+  private static boolean isParsed(RoutedRows rows, int row) {
+    return rows.key(row).array().length == rows.bodies().length;
+  }
+
+  @Property(tries = 60, seed = "1")
+  void neitherSettingsNorDamageNorAFullTableMakeADifference(@ForAll long seed) {
+    Random random = new Random(seed);
+    WriteParser knowing = new WriteParser(BY_SITE);
+    knowing.setKnownLabels(new KnownLabels(64 << random.nextInt(12)));
+    WriteParser plain = new WriteParser(BY_SITE);
+    for (int request = 0; request < 60; request++) {
+      byte[] message =
+          RemoteWrites.encode(false, IntStream.range(0, 40).mapToObj(_ -> series(random)).toList());
+      if (random.nextBoolean()) {
+        message[random.nextInt(message.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      }
+      var given = RequestLabels.of(GIVEN.get(random.nextInt(GIVEN.size())));
+      String replicaLabel = List.of("", "r", "z").get(random.nextInt(3));
+      assertThat(outcome(knowing, message, given, replicaLabel))
+          .isEqualTo(outcome(plain, message, given, replicaLabel));
+    }
+  }
+
+  @Test
+  void threadsThatFightOverABucketNeverGetAnothersKey() {
+    KnownLabels table = new KnownLabels(0);
+    long[][] entries = new long[5][];
+    SplittableRandom random = new SplittableRandom(1);
+    Arrays.setAll(entries, _ -> random.longs(5).toArray());
+    long found =
+        IntStream.range(0, 2_000_000)
+            .parallel()
+            .filter(turn -> findOrOffer(table, entries[turn % entries.length], turn))
+            .count();
+    assertThat(found).isPositive();
+  }
+
+  private static boolean findOrOffer(KnownLabels table, long[] entry, int turn) {
+    KeyDigest own = new KeyDigest();
+    own.low = entry[2];
+    own.high = entry[3];
+    own.partition = (int) entry[4];
+    KeyDigest found = new KeyDigest();
+    if (!table.find(entry[0], entry[1], found)) {
+      table.offer(entry[0], entry[1], own, turn);
+      return false;
+    }
+    assertThat(found.isSameKey(own) && found.partition == own.partition).isTrue();
+    return true;
+  }
+
+  private static Series series(Random random) {
+    List<String> labels = new ArrayList<>(List.of("__name__", "m_" + random.nextInt(4)));
+    for (String name : random.nextInt(4) == 0 ? List.of("z", "r", "z") : List.of("r", "site")) {
+      if (random.nextInt(5) > 0) {
+        labels.addAll(List.of(name, List.of("0", "1", "", "é".repeat(70)).get(random.nextInt(4))));
+      }
+    }
+    List<Sample> samples = new ArrayList<>();
+    do {
+      samples.add(new Sample(random.nextInt(3), NOW + random.nextInt(2)));
+    } while (random.nextInt(5) == 0);
+    return new Series(labels, samples, random.nextInt(20) == 0, random.nextInt(20) == 0);
+  }
+
+  /** Point by point, since the two need not gather points into the same rows. */
+  private static Object outcome(
+      WriteParser parser, byte[] message, RequestLabels given, String replicaLabel) {
+    parser.setReplicaLabel(replicaLabel);
+    try {
+      Parsed parsed = parser.remoteWrite(RemoteWrites.snappy(message), false, given);
+      RoutedRows rows = parsed.rows().only(IntStream.range(0, parsed.rows().count()).toArray());
+      List<Object> all = new ArrayList<>(parsed.causes());
+      var values = new ValueReader();
+      for (int row = 0; row < rows.count(); row++) {
+        var key =
+            List.of(rows.key(row), rows.keyLength(row), rows.keyHashLow(row), rows.partition(row));
+        values.reset(rows.bodies(), rows.valuesOffset(row));
+        for (String name : rows.schema(row).names()) {
+          all.add(List.of(name, key, rows.nanos(row), values.next(), values.number()));
+        }
+      }
+      return all;
+    } catch (BodyException refused) {
+      return refused.getMessage();
+    }
+  }
+}
