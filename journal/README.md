@@ -70,6 +70,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Not parsing the labels of a known series](known-labels.md)
 - [Import, OTLP, CSV and Parquet](import-and-export.md)
 - [Which series an OTLP point is in, and an export that copies exactly](otlp-identity-and-exact-copies.md)
+- [OTLP's names as they are sent](otlp-names-as-sent.md)
+- [Lines without a timestamp, and timestamps without a unit](untimed-lines.md)
 - [OTLP and Parquet without an object for each point](otlp-and-parquet-speed.md)
 - [One replica of an HA pair at a time](ha-pairs.md) (superseded)
 - [HA pairs: one rule that goes by timestamps](ha-pairs-by-timestamps.md)

@@ -119,3 +119,5 @@ One object was not planned: `cluster/stopped/NODE` says that a storage node [sto
 **Reads.** Nothing stored changes. A range function's message says that it may [anchor at any age](bills.md), and how far a smoothed window looks ahead, from level 6. A read's `Open` has the settings' version, and a frame's deadline two [readings of the node's clock](woken-storage-nodes.md). Those need no level, since 0.8.0 skips them and zero means unknown.
 
 **The audit's old pages** are [linked in place](level-4-goes.md#ending-the-old-data), and no page lists them. That needs no new format.
+
+**OTLP.** The setting `otlp-names` is a text, as planned. With [exact names](otlp-names-as-sent.md), series have the label `otel_resource`, so its hash and the list of attributes in it can never change. A join's message says that it stops at `__type__`, which 0.8.0 skips.

@@ -1,5 +1,7 @@
 # OTLP resources that differ in spelling or type share a series
 
+This describes 0.8.0. See [what 0.9.0 does](../otlp-names-as-sent.md).
+
 **Still open.** A second fix (39ae50c4) renamed the series that differ in an attribute's key or type, and lost no point within the bound of a region's memory.
 It also [renamed a sender that had only changed its spelling](otlp_sender_upgrade_renames_series.md), and was taken out before its release.
 

@@ -1,5 +1,7 @@
 # Deltas of several workers replaced each other
 
+This describes 0.8.0. See [what 0.9.0 does](../otlp-names-as-sent.md).
+
 Found by an independent test of the manual's caveats. Four workers without `service.instance.id` each sent a delta of 10, with one end and different starts. The sum was 10.
 
 **Cause.** A delta was stored at its end, and the last write wins.

@@ -1,5 +1,7 @@
 # The OTLP counters `jobs` and `jobs.total` were one series
 
+This describes 0.8.0. See [what 0.9.0 does](../otlp-names-as-sent.md).
+
 Found by an independent test of the manual's caveats. In two requests 1000 overwrote 5. In one request, a millisecond apart, `increase` gave 10,055 for 20. All got a plain 200.
 
 **Cause.** OpenTelemetry's rules for Prometheus give both one name, and nothing kept the original.

@@ -216,8 +216,9 @@ class JsonLinesTest {
         "1,2,3 | 7,6,5 | 3"
       })
   void aLineWithTwoValuesForOneTimestampIsRefused(String values, String times, int stored) {
-    String line = "{'metric':{'__name__':'m'},'values':[%s],'timestamps':[%s]}";
-    Parsed parsed = parse(line.formatted(values, times), RequestLabels.NONE);
+    String line =
+        "{'metric':{'__name__':'m'},'values':[%s],'timestamps':[%s]}".formatted(values, times);
+    Parsed parsed = parse(line, RequestLabels.NONE);
     assertThat(parsed.rows().points()).isEqualTo(stored);
     assertThat(parsed.causes())
         .hasSize(stored == 0 ? 1 : 0)
