@@ -372,7 +372,7 @@ class GatewayNodeTest {
   void isSaturatedWhileEveryNodeLagsThoughItHasMemoryLeft() {
     rig.hosts.forEach(SimHost::pause);
     for (int write = 0; write < 30; write++) {
-      rig.writeMany(write % 2, largeRows);
+      rig.writeMany(write % 2, largeRows / 4);
       rig.world.runFor(ofMillis(50));
     }
     assertThat(rig.gateway.saturation().unwanted()).isEqualTo(Saturation.Unwanted.ALL);
