@@ -142,6 +142,28 @@ final class SlowNodesTest {
     assertThat(slow()).extracting(AdminReply.NodeView::id).containsExactly("s1");
   }
 
+  /** Beside an idle witness, a busy node's probe is slow for want of a core. */
+  @Test
+  void norDoesASlowProbeOfTheStoreWhileAllLackCpu() {
+    start(6);
+    starving = true;
+    cluster.world.hosts(Role.STORAGE).forEach(this::starve);
+    cluster.world.hosts(Role.GATEWAY).forEach(this::starve);
+    cluster.run(3_000);
+    long epochs = cluster.epochs();
+
+    cluster.world.store().limitUploads("s1", 200_000);
+    cluster.storage.get("s1").backlogged = true;
+    cluster.run(30_000);
+    assertThat(cluster.epochs()).isEqualTo(epochs);
+
+    cluster.world.store().cutOff("s2", true);
+    cluster.storage.get("s2").backlogged = true;
+    cluster.await("a node that fails to be empty", 15_000, () -> cluster.ledBy("s2").isEmpty());
+    starving = false;
+    cluster.await("the slow node to be empty", 25_000, () -> cluster.ledBy("s1").isEmpty());
+  }
+
   @Test
   void aNodeThatFreezesJustAfterALackOfCpuIsReplacedAsSoonAsEver() {
     start(6);

@@ -149,7 +149,7 @@ public final class StoreChecks {
 
   /**
    * A probe queues behind the node's flushes, so on a good link that a hot region fills it is slow
-   * too. The pace of those flushes tells the two apart.
+   * too. The pace of those flushes tells the two apart, unless they are slow for want of a core.
    */
   private String faultOf(Member node, long usualMicros) {
     StoreProbed answer = answers.get(node);
@@ -159,6 +159,7 @@ public final class StoreChecks {
     long limit = SLOW_FACTOR * usualMicros;
     long pace = node.storage.uploadMicros();
     if (!node.storage.storeTroubled()
+        || around.liveness().shortOfCpu()
         || micros(node) <= Math.max(SLOW_MICROS, limit)
         || (pace > 0 && pace <= limit)) {
       return "";
