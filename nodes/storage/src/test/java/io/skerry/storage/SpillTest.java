@@ -8,7 +8,9 @@ import io.skerry.series.SeriesSnapshot;
 import io.skerry.storage.manifest.ObjectKeys;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimDisk;
+import io.skerry.testkit.SimNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -224,6 +226,39 @@ class SpillTest {
     rig.runMillis(3_000);
 
     assertThat(rig.metric("s1", "flushes_total")).as("four at a time would make 60").isEqualTo(200);
+  }
+
+  @Test
+  void aBacklogThatCrowdsTheLogHoldsBackOnlyItsHeavySenders() {
+    Rig rig = new Rig(13, 2, SETTINGS);
+    rig.world.store().failPuts(_ -> true);
+    offer(rig, 1, 2);
+    List<Boolean> heavy = new ArrayList<>();
+    List<Boolean> others = new ArrayList<>();
+    rig.keepWriting(
+        100,
+        () -> {
+          rig.host("l1").post(() -> rig.log.reportCrowding(0));
+          heavy.add(rig.sender.offer(0, 9_000));
+          others.add(rig.sender.offer(0, 0) && rig.sender.offer(1, 9_000));
+        });
+    rig.runMillis(5_000);
+
+    assertThat(heavy).endsWith(false, false, false);
+    assertThat(others).containsOnly(true);
+  }
+
+  @Test
+  void aMoveIsDeclinedIfReadsWouldWaitLongForItsBacklog() {
+    Rig rig = new Rig(14, 1, SETTINGS);
+    rig.world.store().failPuts(_ -> true);
+    offer(rig, 1, 20);
+    rig.world.network().slow("s2", new SimNetwork.Drag(Duration.ofMillis(20), 0, false));
+    rig.order("s2", rig.takeOver(0));
+    rig.runMillis(10_000);
+
+    assertThat(rig.metric("s2", "spills_total")).isPositive();
+    assertThat(rig.owner(0)).isEqualTo("s1");
   }
 
   /** Offers some regions in turn about so many write buffers' worth. */

@@ -29,7 +29,7 @@ public sealed interface Stage {
   /**
    * A parent flushes for its split, and still takes writes.
    *
-   * @param dueAt the first manifest that reaches this entry is the one to be sealed
+   * @param dueAt the first manifest that reaches this entry is sealed, if little follows it
    */
   record Sealing(long dueAt) implements Stage {}
 
@@ -72,7 +72,8 @@ public sealed interface Stage {
               ? next instanceof Open
               : next instanceof Inheriting(Optional<Manifest> loaded) && loaded.isPresent();
       case Open _ -> next instanceof Sealing;
-      case Sealing _ -> next instanceof Stopping;
+      case Sealing(long dueAt) ->
+          next instanceof Sealing(long later) ? later > dueAt : next instanceof Stopping;
       case Stopping _ -> next instanceof Sealed;
       case Sealed _ -> false;
     };

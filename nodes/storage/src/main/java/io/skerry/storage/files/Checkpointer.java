@@ -13,7 +13,6 @@ import io.skerry.lsm.Volume;
 import io.skerry.series.retention.Deletes.Delete;
 import io.skerry.storage.data.FrozenEntries;
 import io.skerry.storage.data.Marks;
-import io.skerry.storage.data.RegionBuffers;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.data.Stage;
 import io.skerry.storage.intake.Intake;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -307,31 +307,20 @@ public final class Checkpointer {
       case Stage.Opening _, Stage.Stopping _ -> {}
       case Stage.Inheriting(Optional<Manifest> first) ->
           first.ifPresent(manifest -> save(manifest, false, false));
-      case Stage.Open _ -> publishChanges(Long.MAX_VALUE);
-      case Stage.Sealing(long dueAt) -> publishChanges(Math.max(dueAt, earliestSeal()));
+      case Stage.Open _ -> publishChanges(_ -> false);
+      case Stage.Sealing(long dueAt) ->
+          publishChanges(sequence -> sequence >= dueAt && lifecycle.leavesLittleAfter(sequence));
       case Stage.Sealed _ -> {
         // The children take over the manifest that holds the last entry, so none may follow it.
         if (!isFlushedThroughLog()) {
-          publishChanges(0);
+          publishChanges(_ -> true);
         }
       }
     }
   }
 
-  /** The children cannot be read until what follows the seal is stored, so that must be little. */
-  private long earliestSeal() {
-    RegionBuffers buffers = data.buffers();
-    long sequence = data.checkpoint().sequence();
-    for (FrozenEntries entries : buffers.frozen()) {
-      if (buffers.frozenBufferBytesAfter(sequence) > services.memory().regionLevel()) {
-        sequence = entries.lastSequence();
-      }
-    }
-    return sequence;
-  }
-
-  /** The manifest is a sealed one if it reaches the entry {@code sealedFrom}. */
-  private void publishChanges(long sealedFrom) {
+  /** {@code seals} tells by its last entry whether the manifest is a sealed one. */
+  private void publishChanges(LongPredicate seals) {
     List<FrozenEntries> ready = changes.ready();
     if (!ready.isEmpty() && tables.needsSegment(ready.getLast())) {
       storeTable(ready.getLast());
@@ -339,7 +328,7 @@ public final class Checkpointer {
     }
     PendingChanges.Draft draft = changes.draft();
     Manifest next = draft.manifest();
-    boolean sealed = next.sequence() >= sealedFrom;
+    boolean sealed = seals.test(next.sequence());
     if (draft.changed() || objects.awaitManifest() || sealed != data.checkpoint().sealed()) {
       boolean forgets = mayForgetMarks(next.sequence(), sealed);
       save(

@@ -11,6 +11,9 @@ public interface Milestones {
    */
   void onStored(boolean sealed, Runnable commit);
 
+  /** Whether a seal at this entry would keep the children waiting for their data only briefly. */
+  boolean leavesLittleAfter(long sequence);
+
   /** The checkpoint is committed, and the region's data has it. */
   void onCommitted();
 

@@ -2,6 +2,7 @@ package io.skerry.storage.memory;
 
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.base.env.Loop;
+import io.skerry.logclient.Log;
 import io.skerry.storage.data.RegionBuffers;
 import io.skerry.storage.files.FlushOutlook;
 import io.skerry.storage.intake.Intake;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * outrun its flushes.
  *
  * <p>Heavy senders also wait while they would pile up entries that the region's reads must wait
- * for, as after a failover or in a split.
+ * for, as after a failover, and while its backlog crowds the log's disks.
  */
 final class HotRegions {
   /** A region that opens again is paced, or all that waited for it would hold up its neighbours. */
@@ -68,6 +69,7 @@ final class HotRegions {
   private final Loop loop;
   private final MemoryBudget memory;
   private final Lineage lineage;
+  private final Log log;
   private final FlushOutlook outlook;
   private final Map<Leader, Hot> hot = new LinkedHashMap<>();
   private long slowAboveBytes;
@@ -81,6 +83,7 @@ final class HotRegions {
     loop = services.loop();
     memory = services.memory();
     lineage = services.lineage();
+    log = services.log();
   }
 
   /** Works out each region's share, ahead of the calls of {@link #limit}. */
@@ -134,7 +137,10 @@ final class HotRegions {
     Hot region = hot.isEmpty() ? null : hot.get(leader);
     // A region that has proved hot is held to its share, even when its neighbours are as large.
     long shareBytes = region == null ? firstSlowAboveBytes : slowAboveBytes;
-    boolean slowed = bytes > Math.min(shareBytes, memory.regionLevel()) || delaysReads(leader);
+    boolean slowed =
+        bytes > Math.min(shareBytes, memory.regionLevel())
+            || delaysReads(leader)
+            || crowdsLog(leader);
     if (region == null && slowed) {
       region = new Hot();
       hot.put(leader, region);
@@ -157,21 +163,23 @@ final class HotRegions {
   }
 
   /**
-   * Reads wait until deferred entries are applied. In a split they also wait for the flush of all
-   * that came in during the flush before it, unless the split cannot go on anyway.
+   * Reads wait until deferred entries are applied. A split waits for a flush during which little
+   * comes in, which is worth holding senders back for only once the disk is full.
    */
   private boolean delaysReads(Leader leader) {
-    if (leader.intake().deferredBytes() > memory.floodBytes()) {
-      return true;
-    }
+    return leader.intake().deferredBytes() > memory.floodBytes()
+        || (outlook.spiller().isFull()
+            && leader.liveBytes() > memory.floodBytes()
+            && !leader.data().buffers().frozen().isEmpty()
+            && lineage.layout().firstChild(leader.region()) != RegionLayout.UNSPLIT);
+  }
+
+  /** The log keeps all that waits on this node's disk, and every region stops if it fills. */
+  private boolean crowdsLog(Leader leader) {
     RegionBuffers buffers = leader.data().buffers();
-    if (buffers.frozen().isEmpty()
-        || lineage.layout().firstChild(leader.region()) == RegionLayout.UNSPLIT
-        || outlook.uploader().fails(leader.checkpointer())) {
-      return false;
-    }
-    long first = buffers.frozen().getFirst().lastSequence();
-    return leader.liveBytes() + buffers.frozenBufferBytesAfter(first) > memory.floodBytes();
+    return !buffers.frozen().isEmpty()
+        && log.crowdsDisks(leader.region())
+        && buffers.frozenBufferBytesAfter(0) > memory.regionLevel();
   }
 
   /** What all gateways let in at once must not be enough to close the region. */

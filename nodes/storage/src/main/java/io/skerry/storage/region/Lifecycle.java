@@ -3,6 +3,7 @@ package io.skerry.storage.region;
 import io.skerry.base.Invariant;
 import io.skerry.base.cluster.RegionLayout;
 import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.storage.data.RegionBuffers;
 import io.skerry.storage.data.Stage;
 import io.skerry.storage.files.Milestones;
 import io.skerry.storage.intake.Gateways;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * the stage wants them. A split ends a region with a sealed checkpoint:
  *
  * <ol>
- *   <li>Sealing: the region flushes and stores a manifest, while it takes writes.
+ *   <li>Sealing: the region flushes and stores a manifest, while it takes writes. It flushes again
+ *       until little comes in during one flush.
  *   <li>Stopping: it stops taking them, waits until those that it has logged are committed, and has
  *       the log name the manifest as sealed. Writes pause for these two commits.
  *   <li>Sealed: it points the gateways at the children, and flushes the little that came in
@@ -30,10 +32,16 @@ import org.slf4j.LoggerFactory;
 public final class Lifecycle implements Milestones {
   private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
 
+  private static final long QUICK_FLUSH_NANOS = 1_000_000_000L;
+
   private final Leader leader;
   private final Services services;
   private final WriteService writes;
   private Stage stage;
+
+  /** When the latest flush for a split began. */
+  private long flushNanos;
+
   private @Nullable Inheritance inheritance;
   private Runnable onInherited = () -> {};
 
@@ -89,12 +97,35 @@ public final class Lifecycle implements Milestones {
 
   /** The controller repeats this request until the split is finished, so it may be passed over. */
   public void seal() {
-    if (stage instanceof Stage.Open) {
+    if (stage instanceof Stage.Open || isOverdue()) {
+      flushNanos = services.loop().nowNanos();
       long logged = leader.intake().logged();
-      become(new Stage.Sealing(logged));
+      if (!stage.equals(new Stage.Sealing(logged))) {
+        become(new Stage.Sealing(logged));
+      }
       leader.flushThrough(logged);
       leader.checkpointer().publish();
     }
+  }
+
+  /** Whether the flush for a split is committed, and too much came in meanwhile for a seal. */
+  private boolean isOverdue() {
+    long flushed = leader.data().checkpoint().sequence();
+    return stage instanceof Stage.Sealing(long dueAt)
+        && flushed >= dueAt
+        && !leavesLittleAfter(flushed);
+  }
+
+  /**
+   * Until the rest is stored, the children can neither be read nor apply their writes. That takes
+   * about as long as this flush did, and about as much comes in.
+   */
+  @Override
+  public boolean leavesLittleAfter(long sequence) {
+    RegionBuffers buffers = leader.data().buffers();
+    return services.loop().nowNanos() - flushNanos < QUICK_FLUSH_NANOS
+        || buffers.liveBytes() + buffers.frozenBufferBytesAfter(sequence)
+            <= services.memory().floodBytes();
   }
 
   @Override
@@ -131,7 +162,8 @@ public final class Lifecycle implements Milestones {
             pauseNanos / 1_000);
         handOver();
       }
-      case Stage.Open _, Stage.Sealing _, Stage.Sealed _ -> {}
+      case Stage.Sealing _ -> seal();
+      case Stage.Open _, Stage.Sealed _ -> {}
     }
   }
 

@@ -449,7 +449,7 @@ public final class Region {
     Role.CatchingUp catchingUp = (Role.CatchingUp) role;
     long epoch = catchingUp.epoch();
     boolean hasRoom = (mayReplay() && !catchingUp.ranOutOfRoom()) || data.awaitsParent();
-    if (loaded() && hasRoom && !data.table().isLacking() && takesWrites()) {
+    if (loaded() && hasRoom && !isFarBehind() && !data.table().isLacking() && takesWrites()) {
       claim(epoch, Optional.of(catchingUp.from()));
       return;
     }
@@ -460,10 +460,19 @@ public final class Region {
                 ? "it cannot load the region's manifest"
                 : data.table().isLacking() && hasRoom
                     ? "it cannot load the region's table of series"
-                    : "its write buffer has no room";
+                    : hasRoom && isFarBehind()
+                        ? "too much of the region waits for the object store, and would have to be"
+                              + " replayed"
+                        : "its write buffer has no room";
     LOG.warn("region {}: declining epoch {}: {}", id, epoch, cause);
     become(new Role.Following(false));
     reporter.declined(epoch, cause);
+  }
+
+  /** Whether a backlog that has outgrown memory would keep reads waiting for seconds more. */
+  private boolean isFarBehind() {
+    long done = data.applied() - data.checkpoint().sequence();
+    return !data.buffers().files().isEmpty() && wantedSequence() - data.applied() > done / 3;
   }
 
   private void lead(long epoch, Optional<Address> from) {
