@@ -161,6 +161,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} flushes more slowly than it is written to"
 
+      - alert: SkerrySpillFilling
+        expr: skerry_storage_spilled_bytes > skerry_storage_spill_limit_bytes / 4
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Flushed files pile up on {{ $labels.instance }}, since its uploads lag or fail"
+
       - alert: SkerryObjectStoreFailing
         expr: sum by (instance) (rate(skerry_store_failures_total[2m])) > 0
         for: 5m

@@ -144,7 +144,7 @@ class AlertsFireTest {
   @Test
   void forAStoreOutage() throws Exception {
     start(
-        "--storage 1 --regions 8 --topics 1 --write-buffer 32MiB --topic-budget "
+        "--storage 1 --regions 8 --topics 1 --write-buffer 32MiB --spill 8MiB --topic-budget "
             + Monitor.TOPIC_BUDGET_MIB
             + "MiB");
     Path store = cluster.dataDir().resolve("store");
@@ -152,6 +152,7 @@ class AlertsFireTest {
     monitor.await(
         () -> cluster.write(noise(500)),
         "ObjectStoreFailing",
+        "SpillFilling",
         "StorageNodeSick",
         "TopicOverBudget",
         "WriteBufferFull");

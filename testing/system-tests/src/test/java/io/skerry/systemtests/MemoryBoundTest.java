@@ -25,7 +25,9 @@ class MemoryBoundTest {
   private static final String CLUSTER =
       Scale.pick("--small --regions 8", "--regions 80")
           + " --storage 1 --controllers 1 --partition-by grid,zone --topic-budget 3GiB"
-          + " --write-buffer "
+          + " --spill "
+          + BUFFER_MIB / 8
+          + "MiB --write-buffer "
           + BUFFER_MIB
           + "MiB";
   private static final Duration OUTAGE = Duration.ofSeconds(Scale.pick(6, 600));

@@ -85,7 +85,12 @@ final class OutageScenarios {
     }
   }
 
-  /** Takes the object store away, so that nothing can be flushed, and writes until refused. */
+  /** With the default of {@code --spill}, refusals would take hours. */
+  private boolean hasLargeSpill() throws IOException {
+    return cluster.nodes("storage").getFirst().metric("skerry_storage_spilled_bytes") > 16 << 20;
+  }
+
+  /** Takes the object store away, so that nothing can be uploaded, and writes until refused. */
   private void fillMemory() throws Exception {
     Path store = cluster.dataDir().resolve("store").toRealPath();
     Path away = store.resolveSibling("store-away");
@@ -93,7 +98,9 @@ final class OutageScenarios {
     Files.move(store, away);
     Future<Report> flooding = Background.call(flood::write);
     try {
-      Await.until("writes are refused", () -> flood.tally().statuses().containsKey("503"));
+      Await.until(
+          "writes are refused",
+          () -> flood.tally().statuses().containsKey("503") || hasLargeSpill());
       Thread.sleep(A_WHILE);
     } finally {
       flood.stop();

@@ -78,7 +78,7 @@ public final class PromiseCheck implements Callable<Integer> {
   /** The store drains less than one sender can fill, and each recorded writer has one region. */
   private static final String UP_FOR_NEIGHBOURS =
       "--storage 3 --gateways 2 --regions 9 --followers 1 --write-buffer 24MiB"
-          + " --store-upload-limit 256KiB --partition-by grid,zone,writer";
+          + " --spill 8MiB --store-upload-limit 256KiB --partition-by grid,zone,writer";
 
   private static final String RESTORE = "restore-from-store";
 
@@ -184,7 +184,10 @@ public final class PromiseCheck implements Callable<Integer> {
     if (neighbours || deepLog) {
       return Objects.requireNonNullElse(up, deepLog ? UP_FOR_DEEP_LOG : UP_FOR_NEIGHBOURS);
     }
-    return Objects.requireNonNullElse(up, files ? UP_FOR_FILES : spares ? UP_FOR_SPARES : UP);
+    // So that an outage of the store soon fills memory. The previous release has no such option.
+    String spill = earlierRelease == null ? " --spill 8MiB" : "";
+    return Objects.requireNonNullElse(
+        up, files ? UP_FOR_FILES : (spares ? UP_FOR_SPARES : UP) + spill);
   }
 
   private boolean watchOtherCluster(Path dir) throws Exception {
