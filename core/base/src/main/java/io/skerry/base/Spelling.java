@@ -7,10 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  * the count of bytes in their measurement and its underscore.
  */
 public final class Spelling {
-  /** From this format level a spelling belongs to a series. Before, it belonged to a name. */
-  public static final int LEVEL = 5;
 
-  /** That of whatever was flushed below the {@link #LEVEL}. */
+  /** That of whatever was flushed before format level 5. */
   public static final int UNRECORDED = 0;
 
   /** Only other protocols or imports have written the series. */

@@ -122,11 +122,6 @@ public final class Spellings {
     return saved;
   }
 
-  /** Whether no schema has shown that the cluster is at the {@link Spelling#LEVEL}. */
-  public synchronized boolean areOfLevel4() {
-    return parts.areOfLevel4();
-  }
-
   /** Takes in the schema of the next row in the log. Returns the fields that level 4 renames. */
   public synchronized BitSet note(SpelledNames names, int db) {
     BitSet renamed = new BitSet(0);

@@ -318,8 +318,7 @@ final class StoredSpellingsTest {
     freeze();
     for (BufferSnapshot buffer : frozen) {
       store.decideNames(files, new Volumes(volumes), List.of(buffer), erasures(), _ -> true);
-      files.add(
-          store.flush(buffer, "f" + serial + ".data", !spellings.areOfLevel4()).withSerial(serial));
+      files.add(store.flush(buffer, "f" + serial + ".data").withSerial(serial));
       serial++;
     }
     frozen.clear();

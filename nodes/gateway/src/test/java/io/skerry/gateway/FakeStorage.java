@@ -47,8 +47,6 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   boolean keepsDeadlines;
   boolean takesNumbers = true;
 
-  /** False for a node of 0.4.0. */
-
   /** False for a node of 0.7.0. */
   boolean tellsWallClock = true;
 

@@ -221,13 +221,11 @@ public final class Run {
         cluster.count("skerry_storage_spills_lost_total"));
   }
 
-  /**
-   * Storage nodes begin at the format level before, and each hears of the finalize in its own time.
-   */
+  /** All nodes begin at the format level before, and each hears of the finalize in its own time. */
   private void finalizeMidway() {
     int millis = world.random().nextInt(1_000, 10_000);
-    for (SimHost host : world.hosts(Role.STORAGE)) {
-      host.setFormatLevel(Levels.OF_THIS_RELEASE.newest() - 1);
+    for (SimHost host : world.hosts()) {
+      host.setFormatLevel(Levels.OF_THIS_RELEASE.oldest());
       world.after(
           Duration.ofMillis(millis + world.random().nextLong(5_000)), host::finalizeUpgrade);
     }

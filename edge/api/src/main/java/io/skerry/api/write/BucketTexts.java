@@ -23,9 +23,6 @@ public record BucketTexts(RolledUpTimes rolledUp) implements BucketRows {
   /** An import there takes buckets, and points at rolled-up times. */
   public static final String PATH = "/api/v1/import/restore";
 
-  /** 0.7.0 looks for buckets only in files. */
-  public static final int LEVEL = 5;
-
   public static String textOf(Bucket bucket) {
     return Stream.<Object>of(
             bucket.resolutionMillis(),

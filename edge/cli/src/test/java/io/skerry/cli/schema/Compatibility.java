@@ -12,16 +12,8 @@ import java.util.TreeSet;
 final class Compatibility {
   private record Visit(String before, String after, boolean stored) {}
 
-  /**
-   * What the last release can do without. Its gateways ask for no fills. Only its backup command
-   * reads the starts that it noted.
-   */
-  private static final Set<String> RETIRED =
-      Set.of(
-          "stored formats: 'skerry-backup-starts 1'",
-          "control.admin.AdminRequest: 'tag 35'",
-          "control.admin.AdminRequest: 'tag 36'",
-          "stored formats: 'setting fills'");
+  /** What the last release has and can do without, each as "stored formats: 'setting fills'". */
+  private static final Set<String> RETIRED = Set.of();
 
   private final Schema released;
   private final Schema current;

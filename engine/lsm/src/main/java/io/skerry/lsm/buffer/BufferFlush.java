@@ -1,6 +1,5 @@
 package io.skerry.lsm.buffer;
 
-import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
@@ -44,9 +43,9 @@ final class BufferFlush {
   private long[] times = new long[16];
   private int warmedEnd;
 
-  BufferFlush(BufferContents contents, boolean withSpellings) {
+  BufferFlush(BufferContents contents) {
     spellings = new int[contents.schemas.count()];
-    Arrays.setAll(spellings, withSpellings ? contents.schemas::spelling : _ -> Spelling.UNRECORDED);
+    Arrays.setAll(spellings, contents.schemas::spelling);
     pages = contents.rows.pages();
     int[] keyAtRank =
         IntStream.range(0, contents.keyLimit)

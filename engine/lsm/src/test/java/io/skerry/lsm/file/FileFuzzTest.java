@@ -74,7 +74,7 @@ final class FileFuzzTest {
     Inbox inbox = new Inbox(new TableKeys(texts), new Spellings());
     Aliases aliases = new Aliases();
     inbox.add(aliases, aliases.number(batch.build(), texts));
-    return inbox.mark().contents().toFile(true).content().toArray();
+    return inbox.mark().contents().toFile().content().toArray();
   }
 
   @MethodSource("files")
