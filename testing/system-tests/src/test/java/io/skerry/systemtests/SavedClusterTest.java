@@ -2,17 +2,25 @@ package io.skerry.systemtests;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.cluster.LevelStore;
+import io.skerry.base.cluster.RegionLayout;
+import io.skerry.base.cluster.SettingsStore;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.bench.store.StoreClient;
+import io.skerry.logclient.ManifestKey;
 import io.skerry.runtime.store.DirectoryStore;
+import io.skerry.series.retention.AuditLog;
+import io.skerry.storage.manifest.Manifest;
+import io.skerry.storage.manifest.StoredTable;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.Programs;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -20,6 +28,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -49,7 +59,10 @@ class SavedClusterTest {
         "0.6.0-upgraded",
         "0.7.0",
         "0.7.0-unfinalized",
-        "0.7.0-upgraded"
+        "0.7.0-upgraded",
+        "0.8.0",
+        "0.8.0-finalized",
+        "0.8.0-upgraded"
       })
   void aClusterAnswersAsItDid(String name) throws Exception {
     Path answers = unpack(name).resolve("cluster.txt");
@@ -79,7 +92,10 @@ class SavedClusterTest {
     "0.6.0-upgraded, 6",
     "0.7.0, 1",
     "0.7.0, 2",
-    "0.7.0-upgraded, 6"
+    "0.7.0-upgraded, 6",
+    "0.8.0, 1",
+    "0.8.0, 2",
+    "0.8.0-upgraded, 6"
   })
   void aBackupRestoresAsItDid(String name, int backup) throws Exception {
     Path answers = unpack(name).resolve("backup-" + backup + ".txt");
@@ -90,6 +106,7 @@ class SavedClusterTest {
         "--from=" + dir.resolve("backups"),
         "--backup=" + backup,
         "--erasures-from=" + dir.resolve("cluster/store"),
+        "--undo-deletes",
         "--store=" + store);
     try (var cluster = LocalCluster.start(dir.resolve("new"), OPTIONS + " --store " + store)) {
       check(cluster, answers, "as restored");
@@ -100,41 +117,88 @@ class SavedClusterTest {
   }
 
   @Test
-  void beforeTheFinalizeARestoreStatesNoSpellings() throws Exception {
+  void aSeriesWithNoRecordedSpellingIsKeptApartFromAnother() throws Exception {
     unpack("0.7.0");
     try (LocalCluster cluster = LocalCluster.start(dir, OPTIONS)) {
-      String url = "--url=" + cluster.url();
-      String backup = dir.resolve("of-spellings").toString();
-      String line =
-          "{'metric':{'__name__':'x_y_z::x','k':'v'},'values':[1],'timestamps':[%d]}"
-              .formatted(System.currentTimeMillis());
-      Path file = dir.resolve("lines.jsonl");
-      Files.writeString(file, line.replace('\'', '"'));
-      Programs.run(Programs.skerry(), "import", url, file.toString());
-      Programs.run(Programs.skerry(), "backup", url, "--to", backup);
-      Programs.run(Programs.skerry(), "restore", url, "--from", backup, "--match", "{k='v'}");
-      Programs.run(Programs.skerry(), "export", url, "{k='v'}", "-o", file.toString());
-      assertThat(Files.readAllLines(file)).singleElement().asString().contains("x_y_z::x");
+      cluster.client().post("/admin/flush");
+      assertThat(cluster.write("net,day=0,site=s0 rx_bytes=9 1704067200000000000").statusCode())
+          .isEqualTo(204);
+      String query =
+          "/api/v1/query?time=1704067200&query="
+              + StoreClient.escape("{__name__=~'net_.+',site='s0'}");
+      assertThat(ask(cluster, query))
+          .extracting(
+              row -> row.at("/metric/__name__").asString() + "=" + row.at("/value/1").asString())
+          .containsExactlyInAnyOrder("net_rx_bytes=1", "net_rx_bytes::net=9");
     }
   }
 
+  /** 0.7.0 stored all that is in this cluster, but for a few writes since 0.8.0 finalized it. */
   @Test
-  void aDeleteKnowsOfAFinalizeThatDiedHalfway() throws Exception {
-    unpack("0.7.0");
-    try (LocalCluster cluster = LocalCluster.start(dir, OPTIONS);
-        HttpClient http = HttpClient.newHttpClient()) {
-      assertThat(cluster.write("grid,db=d power_max=2 1").statusCode()).isEqualTo(204);
-      String body =
-          "{'start':'1970-01-01T00:00:00Z','stop':'1971-01-01T00:00:00Z','predicate':'_measurement=grid_power"
-              + " AND _field=max'}";
-      HttpRequest delete =
-          HttpRequest.newBuilder(cluster.url().resolve("/api/v2/delete?db=d"))
-              .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
-              .build();
-      new LevelStore(new DirectoryStore(dir.resolve("cluster/store"))).raise(5);
-      assertThat(http.send(delete, HttpResponse.BodyHandlers.ofString()).body())
-          .contains("lines of another measurement");
+  void theFinalizeLeavesNoOldTableEntryOrPageInUse() throws Exception {
+    unpack("0.8.0-finalized");
+    ObjectStore store = new DirectoryStore(dir.resolve("cluster/store"));
+    assertThat(tablesIn(store)).anyMatch(StoredTable::hasSingleCopy);
+    assertThat(chainedPages(store)).hasSizeLessThan(AuditLog.pages(store).size());
+    assertThat(unflushedLines()).isNotEmpty();
+    try (LocalCluster cluster = LocalCluster.start(dir, OPTIONS)) {
+      cluster.client().post("/admin/upgrade/finalize");
     }
+    assertThat(tablesIn(store)).noneMatch(StoredTable::hasSingleCopy);
+    assertThat(chainedPages(store)).hasSameElementsAs(AuditLog.pages(store));
+    assertThat(unflushedLines()).isEmpty();
+  }
+
+  @Test
+  void aRequestKnowsOfAFinalizeThatDiedHalfway() throws Exception {
+    unpack("0.8.0");
+    try (LocalCluster cluster = LocalCluster.start(dir, OPTIONS)) {
+      String change = "/admin/otlp?names=exact";
+      assertThatThrownBy(() -> cluster.client().post(change))
+          .hasMessageContaining("skerry upgrade --finalize");
+      new LevelStore(new DirectoryStore(dir.resolve("cluster/store"))).raise(6);
+      cluster.client().post(change);
+    }
+  }
+
+  /** Those of the live regions' latest manifests. */
+  private static List<StoredTable> tablesIn(ObjectStore store) throws IOException {
+    RegionLayout layout =
+        RegionLayout.of(ClusterSpec.load(store).orElseThrow(), SettingsStore.load(store));
+    Map<Integer, ManifestKey> latest = new TreeMap<>();
+    for (ManifestKey key : ManifestKey.among(store.list("manifests/"))) {
+      if (key.region() < layout.idLimit() && layout.isLive(key.region())) {
+        latest.merge(
+            key.region(),
+            key,
+            BinaryOperator.maxBy(comparingLong(each -> each.checkpoint().version())));
+      }
+    }
+    List<StoredTable> tables = new ArrayList<>();
+    for (ManifestKey key : latest.values()) {
+      Manifest.load(store, key.region(), key.checkpoint()).table().ifPresent(tables::add);
+    }
+    return tables;
+  }
+
+  private static List<String> chainedPages(ObjectStore store) throws IOException {
+    List<String> keys = new ArrayList<>();
+    String key = SettingsStore.load(store).get(AuditLog.RECENT).previous();
+    for (; !key.isEmpty(); key = AuditLog.pageAt(store, key).previous()) {
+      keys.add(key);
+    }
+    return keys;
+  }
+
+  private List<String> unflushedLines() throws IOException, InterruptedException {
+    Path lines = Files.createTempDirectory(dir, "unflushed").resolve("lines.jsonl");
+    Programs.run(
+        Programs.skerry(),
+        "unflushed",
+        "--store=" + dir.resolve("cluster/store"),
+        "--dir=" + dir.resolve("cluster/l1"),
+        "--export=" + lines);
+    return Files.exists(lines) ? Files.readAllLines(lines) : List.of();
   }
 
   private Path unpack(String name) throws IOException, InterruptedException {
@@ -157,9 +221,11 @@ class SavedClusterTest {
 
   private static void check(LocalCluster cluster, Path answers, String when) throws IOException {
     SoftAssertions softly = new SoftAssertions();
+    boolean statesSpellings = Files.readString(answers).contains("\"spelling\"");
     for (var saved : read(answers).entrySet()) {
       softly
           .assertThat(ask(cluster, saved.getKey()))
+          .map(row -> asSaved(row, statesSpellings))
           .as("%s, %s", saved.getKey(), when)
           .containsExactlyInAnyOrderElementsOf(saved.getValue());
     }
@@ -172,7 +238,7 @@ class SavedClusterTest {
     List<JsonNode> current = new ArrayList<>();
     for (String line : Files.readAllLines(answers)) {
       if (line.startsWith(" ")) {
-        current.add(withWholeBuckets(JsonMapper.shared().readTree(line)));
+        current.add(asSaved(withWholeBuckets(JsonMapper.shared().readTree(line)), true));
       } else {
         current = new ArrayList<>();
         rows.put(line, current);
@@ -183,21 +249,32 @@ class SavedClusterTest {
   }
 
   private static List<JsonNode> ask(LocalCluster cluster, String question) throws IOException {
-    try (InputStream body = cluster.client().open("GET", question)) {
+    try (InputStream body = cluster.client().open("GET", asAskedNow(question))) {
       Stream<JsonNode> lines =
           new String(body.readAllBytes(), UTF_8).lines().map(JsonMapper.shared()::readTree);
       if (question.contains("/export?")) {
-        return lines.map(SavedClusterTest::asSaved).toList();
+        return lines.toList();
       }
       String rows = question.contains("/query?") ? "/data/result" : "/data";
       return lines.flatMap(answer -> answer.at(rows).valueStream()).toList();
     }
   }
 
-  /** Until 0.7.0 a line did not say that all its labels are ordinary ones. */
-  private static JsonNode asSaved(JsonNode line) {
-    // No earlier release stated it.
-    ((ObjectNode) line).remove("spelling");
+  /** Until 0.8.0 an export gave each bucket's last point unasked, and an exact one joined pairs. */
+  private static String asAskedNow(String question) {
+    if (!question.contains("/export?")) {
+      return question;
+    }
+    return (question.contains("node_") ? question.replace("&exact=true", "") : question)
+        + "&rollups=last";
+  }
+
+  /** Until 0.7.0 a line stated no spelling, nor that all its labels are ordinary ones. */
+  private static JsonNode asSaved(JsonNode line, boolean statesSpellings) {
+    // Only an exact export does, and pairs are read from a plain one.
+    if (!statesSpellings || line.at("/metric/__name__").asString("").startsWith("node_")) {
+      ((ObjectNode) line).remove("spelling");
+    }
     return line.path("replica_label").asString("").isEmpty()
         ? ((ObjectNode) line).without("replica_label")
         : line;
