@@ -76,7 +76,9 @@ The store cannot know that two series are one register, and they may lie in diff
 - A plain selector with a long lookback reads less, but a stale marker hides the old series, and its gap is lost again.
 - A function that joins series by a label would have to look for the anchor in every region, for series with no point in the month. That is the same scan of history.
 
-It took 2.2 to 2.6 CPU-seconds in the run above, seven times the plain recipe, and that grows with the history. Letting `last_over_time` skip to a series' newest file, as a plain selector does, should remove most of it, and is not built.
+It took 2.2 to 2.6 CPU-seconds in the run above, seven times the plain recipe, and that grows with the history.
+Letting `last_over_time` skip to a series' newest piece, as a plain selector does, was expected to remove most of that. It was built (80df67d6) and removed: it took 2.0 to 2.3, in a later run where the plain recipe took 0.34 to 0.46 and 0.8.0's 1.14 to 1.38.
+By reading, a file of long series lists each as one piece with no end, so nothing can be skipped there. The scan would have to ask for the latest number, and look past stale markers.
 
 ## Smoothed ranges
 

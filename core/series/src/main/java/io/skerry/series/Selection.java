@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param minNanos inclusive
  * @param maxNanos inclusive
  * @param firstInstantNanos of the points up to this time, the reader needs only the latest that is
- *     not a string. Unless it reads instants, that must be no stale marker either
+ *     not a string
  */
 public record Selection(
     List<Matcher> matchers,

@@ -103,13 +103,6 @@ public record RangeCall(
     return function.seesStaleMarkers() && ends.startMillis() == ends.endMillis();
   }
 
-  /** Whether a step needs only the last point of its window, however long that is. */
-  public boolean takesLastPoints() {
-    return (function == RangeFunction.LAST_OVER_TIME
-            || function == RangeFunction.TS_OF_LAST_OVER_TIME)
-        && aheadMillis == 0;
-  }
-
   /** Writes each step's result to {@code out}, using {@code window} as scratch space. */
   public void evaluate(Samples samples, Window window, double[] out, ScanGuard guard) {
     if (function == RangeFunction.LATEST && out.length == 1 && samples.size == 1) {

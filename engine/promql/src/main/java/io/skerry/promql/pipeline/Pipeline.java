@@ -89,7 +89,7 @@ public record Pipeline(RangeCall source, List<Stage> stages, Output output) {
   /** Adds to a selection of its series and times what it needs of their points. */
   public Selection reading(Selection selection) {
     Selection used = selection.withUse(use());
-    return used.use().isOfInstants() || (!(output instanceof RawPoints) && source.takesLastPoints())
+    return used.use().isOfInstants()
         ? used.withFirstInstant(Grid.lastNano(source.ends().startMillis()))
         : used;
   }
