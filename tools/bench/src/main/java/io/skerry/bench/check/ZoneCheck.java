@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class ZoneCheck {
   private static final int SEEN_ORIGINAL = 1;
   private static final int SEEN_CORRECTED = 2;
+  private static final double PEER_ROUNDING = 1e-10;
 
   private final Grid grid;
   private final byte[] outcomes;
-  private final boolean keepsDuplicates;
+
+  /** VictoriaMetrics keeps duplicates, rounds long floats, and makes no label of a bucket. */
+  private final boolean peer;
+
   private final int zone;
   private final Map<String, Device> devices = new HashMap<>();
   private final Map<String, Integer> fieldByName = new HashMap<>();
@@ -49,10 +53,10 @@ final class ZoneCheck {
     }
   }
 
-  ZoneCheck(Grid grid, byte[] outcomes, boolean keepsDuplicates, Portion portion) {
+  ZoneCheck(Grid grid, byte[] outcomes, boolean peer, Portion portion) {
     this.grid = grid;
     this.outcomes = outcomes;
-    this.keepsDuplicates = keepsDuplicates;
+    this.peer = peer;
     this.zone = portion.zone();
     int fields = grid.fields().size();
     for (Portion.Site site : portion.sites()) {
@@ -93,7 +97,10 @@ final class ZoneCheck {
         return false;
       }
     }
-    Map<String, String> fromUrl = grid.workload().population().source().labelsFromUrl();
+    Map<String, String> fromUrl =
+        peer && !labels.containsKey("db")
+            ? Map.of()
+            : grid.workload().population().source().labelsFromUrl();
     return labels.size() == Workload.BASE_LABELS + grid.extraLabels().size() + fromUrl.size()
         && labels.entrySet().containsAll(fromUrl.entrySet())
         && metricName(device.fleet, field).equals(labels.get("__name__"))
@@ -115,9 +122,9 @@ final class ZoneCheck {
       if (pass != Fleet.NO_PASS
           && pass < device.passes
           && device.fleet.firmware(device.number, pass) == firmware) {
-        if (value == field.toDouble(field.scaled(key, pass, false))) {
+        if (isReading(value, field, field.scaled(key, pass, false))) {
           version = SEEN_ORIGINAL;
-        } else if (value == field.toDouble(field.scaled(key, pass, true))) {
+        } else if (isReading(value, field, field.scaled(key, pass, true))) {
           version = SEEN_CORRECTED;
         }
       }
@@ -127,11 +134,18 @@ final class ZoneCheck {
         continue;
       }
       int slot = device.earlier + (int) pass;
-      if (seen[slot] != 0 && !keepsDuplicates) {
+      if (seen[slot] != 0 && !peer) {
         report(Violation.DOUBLED, device, index, pass);
       }
       seen[slot] |= (byte) version;
     }
+  }
+
+  private boolean isReading(double value, Field field, long scaled) {
+    double written = field.toDouble(scaled);
+    return peer && field.finerDigits() > 0
+        ? Math.abs(value - written) <= PEER_ROUNDING * (1 + Math.abs(written))
+        : value == written;
   }
 
   private void compareWithLedger(Device device) {

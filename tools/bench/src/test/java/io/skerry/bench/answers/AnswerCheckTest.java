@@ -8,6 +8,8 @@ import io.skerry.bench.answers.AnswerCheck.Finding;
 import io.skerry.bench.answers.Query.Across;
 import io.skerry.bench.answers.Query.Over;
 import io.skerry.bench.answers.Selection.Label;
+import io.skerry.bench.grid.EarlierHour;
+import io.skerry.bench.grid.Fleet;
 import io.skerry.bench.grid.Grid;
 import io.skerry.bench.grid.Population;
 import io.skerry.bench.grid.Source;
@@ -34,6 +36,8 @@ class AnswerCheckTest {
   private static final int PASSES = 40;
   private static final long NOW = START + PASSES * 10_000L;
 
+  private final EarlierHour hour = EarlierHour.before(START - 20_000);
+
   /** Six hundred meters at six sites, which report every 10 s, each pass in one batch. */
   private final Grid grid =
       new Grid(
@@ -53,7 +57,8 @@ class AnswerCheckTest {
               START,
               60,
               0,
-              new Population(false, 10, 2000, Source.TIDY)));
+              new Population(false, 10, 2000, Source.TIDY)),
+          hour);
 
   private final Feed feed = new Feed(grid, PASSES + 1);
   private final Query voltage =
@@ -61,6 +66,10 @@ class AnswerCheckTest {
   private final Map<Map<String, String>, NavigableMap<Long, Double>> stored = new HashMap<>();
 
   AnswerCheckTest() {
+    Fleet fleet = grid.fleets().getFirst();
+    hour.watch(fleet, 1, false);
+    hour.watch(fleet, 2, true);
+    store(new LineProtocolEncoder(grid).encodeEarlierHour(fleet, 0, fleet.devices()));
     for (int batch = 0; batch < PASSES; batch++) {
       feed.sending(batch, false);
       store(batch, false);
@@ -81,11 +90,11 @@ class AnswerCheckTest {
     Query query = (over == Over.LATEST ? voltage : voltage.over(over, 1)).across(across, by);
     long values = 0;
     for (long offset = 0; offset < PASSES * 10_000L; offset += 25_000) {
-      for (long time : new long[] {START + offset, LATE - offset}) {
+      for (long time : new long[] {START + offset, LATE - offset, START - 10 * offset}) {
         Finding finding = check(query, time, json -> json);
         assertThat(finding.mistake()).isEmpty();
         assertThat(finding.exactValues()).isEqualTo(finding.values());
-        values += time < START ? finding.values() : 0;
+        values += time <= LATE ? finding.values() : 0;
       }
     }
     assertThat(values).as("values of late points").isPositive();
@@ -121,6 +130,13 @@ class AnswerCheckTest {
     assertThat(check(sum, NOW, json -> shared.apply(json.replaceFirst("\"]", "1\"]"))).mistake())
         .contains(", not ");
     assertThat(check(sum, NOW, json -> json).mistake()).contains("is missing");
+  }
+
+  @Test
+  void findsThatTheEarlierHourIsMissing() {
+    assertThat(check(voltage, START - 60_000, json -> json).exactValues()).isEqualTo(200);
+    stored.values().forEach(points -> points.headMap(START).clear());
+    assertThat(check(voltage, START - 60_000, json -> json).mistake()).contains("is missing");
   }
 
   @Test
@@ -164,7 +180,10 @@ class AnswerCheckTest {
   }
 
   private void store(int batch, boolean corrected) {
-    Body body = new LineProtocolEncoder(grid).encode(batch, corrected);
+    store(new LineProtocolEncoder(grid).encode(batch, corrected));
+  }
+
+  private void store(Body body) {
     for (String line : new String(body.array(), 0, body.length(), UTF_8).lines().toList()) {
       String[] parts = line.split(" ", -1);
       Map<String, String> labels = new TreeMap<>();

@@ -10,6 +10,17 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class GridTest {
+  @Property(seed = "1", tries = 20)
+  void aFloatOfSeventeenDigitsIsTheOneThatItsTextGives(@ForAll long key) {
+    for (Field field : Source.PUSHED.fields(10)) {
+      for (long pass = -1000; pass < 1000; pass++) {
+        long scaled = field.scaled(key & Long.MAX_VALUE, pass, false);
+        assertThat(field.toDouble(scaled))
+            .isEqualTo(Double.parseDouble(scaled + "e-" + field.decimals()));
+      }
+    }
+  }
+
   @Property(seed = "1", tries = 60)
   void everyLineIsNewAndLeadsBackToItsBatch(
       @ForAll long seed,
