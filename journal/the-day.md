@@ -4,7 +4,7 @@
 
 The main job is ingest with fresh reads running, but the benchmark sent one kind of write at a time, and 33 reads a second that each named a site.
 It gave 0.9M points per CPU-second. With 300 small reads a second, a quarter of them by zone or device, the same cluster collapsed in six runs of six.
-So the headline figure steered work away from the largest cost. [The manual](../docs/benchmarks.md#tidewires-day) has the new method and its figures.
+So the headline figure steered work away from the largest cost. This entry has the day of 0.7.0 and 0.8.0, which [proved too tidy](a-true-day.md) and was replaced.
 
 ## What was decided
 
@@ -263,8 +263,42 @@ The incident and the storm each ran once at the full shape, at 402794a2, with ev
 
 ## f2944cf2 beside 0.6.0
 
-[The manual](../docs/benchmarks.md#at-the-full-shape) has these runs, which followed [the work on a crowded machine](crowded-machine.md) and cheaper scans. No run was left out. They had `--check-sites 5`.
+These runs followed [the work on a crowded machine](crowded-machine.md) and cheaper scans. No run was left out. They had `--check-sites 5`.
 The machine waited 92 s for its host's cores in f2944cf2's third turn, and 5 to 12 s in each of the others.
+
+The full shape has 150 storage nodes, 6 log nodes and 12,000 regions. The shape `twelve` has 12 storage nodes, 3 log nodes and 960 regions. Both have 3 gateways, and share one machine with the generator.
+f2944cf2 took turns with 0.6.0, which has the 14 log nodes that it needs. The host was busy in f2944cf2's third turn. **Both shapes miss the aim for cost, and 150 nodes miss that for writes' waits.**
+
+| | Aim | 150 storage nodes | With 0.6.0 | 12 storage nodes | With 0.6.0 |
+| --- | --: | --- | --- | --- | --- |
+| M points per CPU-second | 0.5; 0.8 on 12 | 0.40, 0.39, 0.33 | 0.25, 0.26, 0.25 | 0.69, 0.72, 0.66 | 0.57, 0.56, 0.55 |
+| Grouped lines, p99 wait in ms | 100 | 102, 86, 212 | Over 25 s | 51, 52, 52 | 47, 46, 46 |
+| Shuffled gzip | 100 | 137, 115, 338 | 989; 770; 1,118 | 55, 56, 55 | 48, 47, 49 |
+| Remote write | 100 | 131, 108, 263 | Over 29 s | 56, 56, 57 | 54, 52, 55 |
+| A site's rule | 100 | 45, 36, 127 | 426, 344, 494 | 19, 18, 21 | 23, 23, 24 |
+| Another rule | 1,000 | 216, 191, 318 | 740, 761, 897 | 60, 68, 75 | 106, 121, 111 |
+| A whole board | 1,000 | 278, 419, 685 | 1,113; 886; 1,191 | 98, 82, 106 | 81, 75, 95 |
+| A board of the fleet, in s | 2 | 1.1, 1.0, 2.4 | 2.0, 1.6, 2.9 | 0.34, 0.28, 0.30 | 0.61, 0.96, 0.54 |
+| GiB resident | 20 on 12 | 47, 47, 47 | 52, 46, 47 | 18, 18, 18 | 22.5 in each |
+| Ready after, s | | 54, 55, 55 | 33, 29, 28 | 15, 15, 18 | 4, 4, 4 |
+
+On 150 nodes, 0.6.0 was still writing the backlog of its start. In the other runs nothing was refused or failed in the measured time. In each run, all of at least 20,000 answers and a sample of at least 7M points were right.
+The runs are short, so panels had at most 140 s of points behind them. Part of the gain in cost is that nodes now [compile before they are ready](../docs/deploying.md#fast-starts).
+
+One longer run on 150 nodes, shortly before f2944cf2, had `--warmup 660s --duration 60s`. It did 0.43M, with writes' p99 at 91, 110 and 118 ms, and met every aim for reads. **It had grown to 60 GiB.** No files had merged yet.
+
+**An incident and a storm.** Each ran once on 150 nodes, at f2944cf2. Nothing failed over, no write or rule was refused, and every checked answer and point was right.
+
+```sh
+tools/bench/day bin/skerry full --incident --warmup 45s --duration 20s
+tools/bench/day bin/skerry full --storm 100 --warmup 40s --duration 20s
+```
+
+**The incident meets its aims.** Beside 3M points/s of lines come 300 small reads a second, a quarter of them to every node. From 45 s after the first, writes had a p99 of 44 ms and reads of at most 19 ms, and none failed.
+The cluster took 6.5 cores, against about 5 before the reads.
+
+**The storm misses the aim for writes' median,** which is 100 ms. It asks for 8,900 panels a second, of which 96% were refused. Writes kept their rate, with medians of 202 to 273 ms and a p99 of at most 722 ms.
+A site's rule took at most 618 ms, and all was normal 5 s after the storm.
 
 | Cores | 150 nodes | With 0.6.0 | 12 nodes | With 0.6.0 |
 | --- | --- | --- | --- | --- |

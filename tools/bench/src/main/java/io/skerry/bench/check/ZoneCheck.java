@@ -98,7 +98,7 @@ final class ZoneCheck {
       }
     }
     Map<String, String> fromUrl =
-        peer && !labels.containsKey("db")
+        (peer && !labels.containsKey("db"))
             ? Map.of()
             : grid.workload().population().source().labelsFromUrl();
     return labels.size() == Workload.BASE_LABELS + grid.extraLabels().size() + fromUrl.size()
@@ -143,7 +143,7 @@ final class ZoneCheck {
 
   private boolean isReading(double value, Field field, long scaled) {
     double written = field.toDouble(scaled);
-    return peer && field.finerDigits() > 0
+    return (peer && field.finerDigits() > 0)
         ? Math.abs(value - written) <= PEER_ROUNDING * (1 + Math.abs(written))
         : value == written;
   }

@@ -13,6 +13,7 @@ import java.util.function.Function;
  * A program that writes, with its usual URL, headers and retries. journal/a-true-day.md has the
  * sources.
  */
+@SuppressWarnings("ImmutableEnumChecker") // Its fields are a record of numbers and a constructor.
 enum Agent {
   TELEGRAF(
       "Telegraf",
@@ -86,7 +87,6 @@ enum Agent {
   final Retries retries;
   private final String ownHeaders;
 
-  @SuppressWarnings("ImmutableEnumChecker") // It names a constructor.
   private final Function<Grid, Encoder> plainEncoder;
 
   private final boolean gzips;

@@ -138,7 +138,7 @@ public final class Fleet {
           case PUSHED -> OWN_CLOCK_MILLIS;
         };
     long clock = source == Source.PUSHED ? Mix.of(siteKey, device) : siteKey;
-    return Mix.below(siteKey, half) + Mix.below(Mix.of(clock, pass), Math.min(half, jitter));
+    return (long) Mix.below(siteKey, half) + Mix.below(Mix.of(clock, pass), Math.min(half, jitter));
   }
 
   /** How many rows the device has in the earlier hour. */
