@@ -111,7 +111,7 @@ final class HourLoader {
         done.get();
       }
     } catch (ExecutionException e) {
-      throw new IOException("could not load the earlier hour: " + e.getCause().getMessage(), e);
+      throw new IOException("could not load the earlier hour: " + e.getCause(), e);
     }
     store.kind().flush(store.client());
   }
