@@ -13,6 +13,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The baseline](baseline.md)
 - [Checking every point without storing any](checking-every-point.md)
 - [A benchmark of the whole day](the-day.md)
+- [A day as real senders send it](a-true-day.md)
 - [The national day on separate machines](national-day.md)
 - [Measuring the table](measuring-the-table.md)
 - [Measuring the full shape on one machine](measuring-the-full-shape.md)

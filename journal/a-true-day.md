@@ -84,3 +84,4 @@ Encoding each label's constant part once gave no gain that showed through the no
 - Tokens, TLS, OTLP, HA pairs, timestamps finer than a millisecond, and boards' lists of label values.
 - Agents that are behind send larger requests. These resend the same ones.
 - A board of the fleet is refreshed 12 times in a minute, so its p99 is its worst.
+- A fair run of the peer. On a small slice VictoriaMetrics' points read back right, but 2 of 1,005 answers were outside the check's bounds, as [a few were before](the-day.md#a-slice-beside-victoriametrics).
