@@ -74,12 +74,14 @@ class MatchRestoreTest {
     rollUp("m_fine", "5m", "1s");
     Await.until("the rollups", () -> stored("m_v") == 3 && stored("m_fine") == 36);
     backUp();
-    delete(METER, HOUR + 700, HOUR + 1_400);
+    deleteBuckets("m_v", HOUR, 2 * HOUR);
+    deleteBuckets("m_fine", HOUR + 600, HOUR + 1_500);
+    delete("{__name__=~'m_raw|m_state'}", HOUR + 700, HOUR + 1_400);
     restore(METER, HOUR + 700, HOUR + 1_400);
     assertSumsAreWhole();
 
     // The hour's bucket shows only after the range.
-    delete("m_fine", HOUR + 700, HOUR + 1_400);
+    deleteBuckets("m_fine", HOUR + 600, HOUR + 1_500);
     assertThatThrownBy(() -> restore(METER, HOUR + 700, HOUR + 1_400))
         .hasMessageContaining("select only what is gone");
     restore("m_fine", HOUR + 700, HOUR + 1_400);
@@ -114,6 +116,17 @@ class MatchRestoreTest {
 
   private void delete(String match, long from, long to) throws Exception {
     run("delete", "--yes", match, from, to);
+  }
+
+  private void deleteBuckets(String metric, long after, long through) throws Exception {
+    Programs.run(
+        Programs.skerry(),
+        "delete",
+        "--yes",
+        "--match=" + metric,
+        "--start=" + (start + after) + ".001",
+        "--end=" + (start + through),
+        "--url=" + cluster.url());
   }
 
   private String restore(String match, long from, long to) throws Exception {

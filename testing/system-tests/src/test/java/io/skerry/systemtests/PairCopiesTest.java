@@ -119,7 +119,7 @@ class PairCopiesTest {
     // The next backup tells the store of backups of the erasure.
     skerry("backup", from.replace("--from", "--to"));
     String store = "--store=" + dir.resolve("covered-store");
-    Programs.run(Programs.skerry(), "restore", from, store, "--backup=1");
+    Programs.run(Programs.skerry(), "restore", from, store, "--backup=1", "--undo-deletes");
     try (var restored = LocalCluster.start(dir.resolve("covered"), "--small --storage 1 " + store);
         var lines = restored.export("covered_v")) {
       assertThat(lines.next()).isTrue();

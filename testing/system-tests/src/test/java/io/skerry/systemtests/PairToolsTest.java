@@ -1,6 +1,7 @@
 package io.skerry.systemtests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.UUID.randomUUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.systemtests.harness.LocalCluster;
@@ -138,7 +139,8 @@ class PairToolsTest {
   @Test
   void aClusterIsRestored() throws Exception {
     String store = "--store=" + dir.resolve("restored-store");
-    Programs.run(Programs.skerry(), "restore", "--from=" + dir + "/backups", store);
+    Programs.run(
+        Programs.skerry(), "restore", "--from=" + dir + "/backups", store, "--undo-deletes");
     String options = "--small --storage 1 --controllers 1 " + store;
     try (var restored = LocalCluster.start(dir.resolve("restored"), options)) {
       assertThat(contents(restored)).isEqualTo(written);
@@ -161,7 +163,7 @@ class PairToolsTest {
     String from = "--from=" + saved + "/backups";
     String erasures = "--erasures-from=" + saved + "/cluster/store";
     String store = "--store=" + saved + "/store";
-    Programs.run(Programs.skerry(), "restore", from, store, erasures);
+    Programs.run(Programs.skerry(), "restore", from, store, erasures, "--undo-deletes");
     List<String> shown;
     List<String> copies;
     try (var whole =
@@ -174,7 +176,7 @@ class PairToolsTest {
     }
     assertThat(shown).isNotEmpty();
     for (String selector : List.of("node_load", "node_load{replica=~'.*'}")) {
-      cluster.client().post("/api/v1/admin/tsdb/delete_series?match[]=node_load");
+      deleteAgain("node_load");
       setLabel(cluster, "replica");
       skerry("restore", from, erasures, "--match=" + selector);
       setLabel(cluster, "probe");
@@ -230,8 +232,14 @@ class PairToolsTest {
     assertThat(contents(cluster)).containsExactlyElementsOf(written);
   }
 
+  private static void deleteAgain(String metric) throws IOException {
+    cluster
+        .client()
+        .post("/api/v1/admin/tsdb/delete_series?match[]=" + metric + "&request_id=" + randomUUID());
+  }
+
   private static void clear(String label) throws IOException {
-    cluster.client().post("/api/v1/admin/tsdb/delete_series?match[]=m_v");
+    deleteAgain("m_v");
     setLabel(cluster, label);
   }
 

@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -113,7 +115,10 @@ class RollupsTest {
 
       String inside = "match=m_kwh&start=%d&end=%d".formatted(start + 600, start + 1200);
       assertThat(cluster.client().get("/api/v1/series?" + inside).path("data")).hasSize(3);
-      assertThat(cluster.client().post("/admin/deletes/dry-run?" + inside).path("series").asInt())
+      assertThatThrownBy(() -> cluster.client().post("/admin/deletes/dry-run?" + inside))
+          .hasMessageContaining("cuts a bucket");
+      String whole = "match=m_kwh&start=%d.001&end=%d".formatted(start, start + HOUR);
+      assertThat(cluster.client().post("/admin/deletes/dry-run?" + whole).path("series").asInt())
           .isEqualTo(3);
       assertThat(range(cluster, "m_kwh{replica='a'}", HOUR).path("warnings").toString())
           .contains("no label replica");
@@ -133,7 +138,7 @@ class RollupsTest {
           new long[][] {{0, 12 * HOUR}, {HOUR + 600, HOUR + 1200}, {4 * HOUR + 7, 11 * HOUR}}) {
         String from = "--start=" + (start + gone[0]);
         String to = "--end=" + (start + gone[1]);
-        Programs.run(Programs.skerry(), "delete", "--match=m_kwh", from, to, "--yes", url);
+        deleteWholeBuckets(url, from, to);
         assertThat(answers(cluster)).isNotEqualTo(raw);
         Programs.run(
             Programs.skerry(), "restore", "--from", backups, "--match=m_kwh", from, to, url);
@@ -147,7 +152,7 @@ class RollupsTest {
                       Programs.skerry(), "restore", "--from", backups, "--match=m_kwh", url))
           .hasMessageContaining("select only what is gone");
       String[] cut = {"--start=" + (start + HOUR + 600), "--end=" + (start + HOUR + 1200)};
-      Programs.run(Programs.skerry(), "delete", "--match=m_kwh", cut[0], cut[1], "--yes", url);
+      deleteWholeBuckets(url, cut[0], cut[1]);
       Programs.run(
           Programs.skerry(),
           "restore",
@@ -181,6 +186,20 @@ class RollupsTest {
       assertThat(Programs.run(Programs.skerry(), "retention", url)).contains("takes no writes");
       assertThat(answers(cluster)).isEqualTo(raw);
       assertThat(range(cluster, "m_kwh", 60).has("warnings")).isTrue();
+    }
+  }
+
+  /** If the range is refused, it takes the wider one that the error names. */
+  private static void deleteWholeBuckets(String url, String from, String to) throws Exception {
+    try {
+      Programs.run(Programs.skerry(), "delete", "--match=m_kwh", from, to, "--yes", url);
+    } catch (IOException refusal) {
+      Matcher wider =
+          Pattern.compile("too, delete from (\\S+) to (\\S+Z)").matcher(refusal.toString());
+      assertThat(wider.find()).as(refusal.toString()).isTrue();
+      String first = "--start=" + wider.group(1);
+      String last = "--end=" + wider.group(2);
+      Programs.run(Programs.skerry(), "delete", "--match=m_kwh", first, last, "--yes", url);
     }
   }
 

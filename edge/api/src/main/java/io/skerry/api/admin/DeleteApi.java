@@ -83,7 +83,7 @@ record DeleteApi(
         || rollups.needsValues()
         || cuts.arePossible()
         || spellings.arePossible()) {
-      reads.inspect(
+      inspect(
           exchange,
           false,
           points -> {
@@ -114,7 +114,7 @@ record DeleteApi(
             .map(each -> each.compile().between(asked.minNanos(), asked.maxNanos()))
             .map(ReadTask.Filter::of)
             .toList();
-    reads.inspect(
+    inspect(
         exchange,
         false,
         points -> {
@@ -122,6 +122,27 @@ record DeleteApi(
             controller.accept(new AdminRequest.AuditDelete(repeat), exchange);
           } else {
             exchange.fail(409, refusal);
+          }
+        });
+  }
+
+  /**
+   * A look may need the store, or the lease on the settings. Their absence passes, so it is no 400.
+   */
+  private void inspect(HttpExchange exchange, boolean export, ReadApi.Inspection look) {
+    reads.inspect(
+        exchange,
+        export,
+        points -> {
+          try {
+            look.run(points);
+          } catch (IOException failure) {
+            exchange.fail(503, "nothing was deleted: " + failure.getMessage());
+          } catch (HttpException refusal) {
+            if (refusal.status() != 503) {
+              throw refusal;
+            }
+            exchange.fail(503, String.valueOf(refusal.getMessage()));
           }
         });
   }
@@ -155,7 +176,7 @@ record DeleteApi(
   /** A dry run under a path of its own, which can never delete. */
   void dryRun(HttpExchange exchange) {
     List<ReadTask.Filter> filters = selection(exchange);
-    reads.inspect(
+    inspect(
         exchange,
         true,
         points -> {
@@ -167,7 +188,7 @@ record DeleteApi(
   void influx(HttpExchange exchange) {
     InfluxDelete delete = InfluxDelete.of(exchange);
     boolean dryRun = RemovalParameters.isDryRun(exchange);
-    reads.inspect(
+    inspect(
         exchange,
         dryRun,
         points -> {
