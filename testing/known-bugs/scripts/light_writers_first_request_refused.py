@@ -1,13 +1,13 @@
 """A flooded region slows its heavy senders, and "senders under a tenth of its bytes never wait".
 
-A flood over many series outruns a slow store. Light writers come from the same address, as behind a proxy, with requests of the same size.
+A flood over many series outruns a slow store, and uses up --spill. Light writers come from the same address, as behind a proxy, with requests of the same size.
 Each one's first request is taken for the flood's and refused. --control sends them from another loopback address.
 """
 import http.client, os, threading, time
 from lib import CONTROL, Cluster, bg, ms, verdict
 import itertools
 
-c = Cluster(n=(3, 1, 1, 1), regions=1, opts=dict(s='--write-buffer 32MiB --store-upload-limit 128KiB', c='--balance off'))
+c = Cluster(n=(3, 1, 1, 1), regions=1, opts=dict(s='--write-buffer 32MiB --spill 1MiB --store-upload-limit 128KiB', c='--balance off'))
 serial, refused, start = itertools.count(), threading.Event(), ms() - 86400_000
 rows = lambda device: '\n'.join(f'event,device={device} text="{os.urandom(500).hex()}" {start + next(serial)}' for _ in range(10))
 

@@ -10,11 +10,9 @@ c = Cluster(n=(3, 2, 1, 1), s3=True, init=['--partition-by', 'site'], opts=dict(
 stuck = {site for site in range(40) if c.get('/admin/locate?' + q(series=f'm_v{{site="{site}"}}'))['region'] == 0}
 c.proxy.rule = lambda method, path: 503 if method == 'PUT' and '/regions/0/' in path and not CONTROL else None
 rows = lambda sites, size=1: '\n'.join(f'm,site={site} v="{os.urandom(size).hex()}" {ms()}' for site in sites)
-for _ in range(40):
-    if c.write(rows(stuck, 10_000))[0] != 204:
-        break
-# It is slowed now, and a light sender grows it until it closes.
-until(lambda: c.write(rows(stuck, 500))[0] != 204 and c.write(rows([min(stuck)]))[0] != 204, 15 if CONTROL else 90, .15)
+slowed = any(c.write(rows(stuck, 10_000))[0] != 204 for _ in range(40))
+# If it is slowed, a light sender grows it until it closes. If not, it has taken more than the whole buffer.
+until(lambda: c.write(rows(stuck, 500))[0] != 204 and c.write(rows([min(stuck)]))[0] != 204, 90 if slowed else 15, .15)
 others = [site for site in range(40) if site not in stuck]
 assert until(lambda: c.write(rows(others))[0] == 204, 10), 'the other regions take no writes either'
 answers = [c.write(rows([*others, min(stuck)])) for _ in range(3)]

@@ -135,6 +135,28 @@ class PurgeTest {
     rig.assertWhole(0);
   }
 
+  /** The reader keeps the leader's spilled files, and the follower that lags keeps its own. */
+  @ParameterizedTest
+  @ValueSource(strings = {"s1", "s2"})
+  void aWipeReachesSpilledFiles(String id) {
+    rig.order("s2", new RegionOrder.Follow(0));
+    rig.world.store().failPuts(_ -> true);
+    rig.keepWriting(10, () -> rig.sender.write(0, 2_000));
+    rig.await("spilled files", () -> !rig.host("s2").disk().filesThatHold("padding").isEmpty());
+    rig.stopWriting();
+    assertThat(rig.pin("s1", 0, false)).isPresent();
+    rig.world.network().isolate("s2");
+    rig.world.store().failPuts(_ -> false);
+    purgePadding();
+    assertThat(rig.host(id).disk().filesThatHold("padding"))
+        .anyMatch(name -> name.contains("local"));
+
+    Services services = rig.node(id).services();
+    var sweeper = new CacheSweeper(services, rig.node(id).regions(), new Snapshots(services));
+    repeatUntil(id, () -> sweeper.wipe(7) == 7);
+    assertThat(rig.host(id).disk().filesThatHold("padding")).isEmpty();
+  }
+
   @Test
   void aReaderDoesNotHoldUpAPurge() {
     rig.write(0, 5, 100);
