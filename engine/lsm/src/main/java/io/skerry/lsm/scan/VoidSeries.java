@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * The series that read as nothing but {@link Voids}. A delete by 0.6.0 wrote those just outside its
- * range, where they keep the labels and the samples beneath them stored.
+ * range, where they keep the labels and the samples beneath them stored. A delete by replica can
+ * leave those of a point that its samples had replaced.
  */
 public final class VoidSeries implements TakenPoints {
   private static final int HEAP_PER_COPY = 200;
@@ -28,7 +29,8 @@ public final class VoidSeries implements TakenPoints {
   public VoidSeries(List<Selector> selectors, List<Supplier<Source>> sources, long heapBytes) {
     heapBytesLeft = heapBytes;
     for (Selector selector : selectors) {
-      CopiesWalk.forEach(sources, selector.compile(), _ -> true, this::add);
+      CopiesWalk.forEach(
+          sources, CopiesApart.ofAllCopies(selector.compile()), _ -> true, this::add);
     }
   }
 

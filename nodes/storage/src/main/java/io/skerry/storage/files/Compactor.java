@@ -49,6 +49,10 @@ public final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
   private static final int SLOTS = 2;
   private static final int MERGES_PUT_OFF = 4;
+
+  /** A damaged file must not keep a region from its merges. */
+  private static final int FAILURES_FOR_VOIDS = 3;
+
   private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
 
   /** Records what a merge has achieved, before its outputs replace its inputs. */
@@ -72,8 +76,10 @@ public final class Compactor {
     private boolean deleteHadLast;
     private boolean contestsHadLast;
 
-    /** A damaged file must not keep a region from its merges. */
-    private int triesForVoids = 3;
+    /** The id of the last delete after which voids were looked for. */
+    private long voidsSearchedThrough;
+
+    private int failuresForVoids;
   }
 
   private final Services services;
@@ -169,7 +175,7 @@ public final class Compactor {
     if (delete.isPresent()) {
       deleteBeneath(region, set, delete.get());
       return;
-    } else if ((turns.triesForVoids > 0 && dropVoids(region, set)) || settleContests(region, set)) {
+    } else if (dropVoids(region, set) || settleContests(region, set)) {
       return;
     }
     Cutoffs cutoffs = services.removals().purgeable();
@@ -257,23 +263,23 @@ public final class Compactor {
   }
 
   /**
-   * Drops what the deletes that an epoch inherits from 0.6.0 have left of emptied series. It comes
-   * before the first merge, which may end their tombstones. Returns whether it has begun.
+   * Drops the voids that are all that is left of a series after a delete by replica, or one of
+   * 0.6.0. It comes before the first merge, which may end their tombstones. Returns whether it has
+   * begun.
    */
   private boolean dropVoids(Checkpointer region, FileSet set) {
     Turns turns = region.rewriteTurns();
     DeleteReach reach = services.removals().deleteReach();
-    List<Deletion> old =
+    List<Deletion> suspect =
         set.tombstones().list().stream()
+            .filter(stone -> stone.id() > turns.voidsSearchedThrough)
             .map(Tombstones.Tombstone::deletion)
             .filter(
                 each ->
-                    !each.takesWholeBuckets()
-                        && !each.isByReplica()
-                        && !reach.endsOf(each).isEmpty())
+                    each.isByReplica()
+                        || (!each.takesWholeBuckets() && !reach.endsOf(each).isEmpty()))
             .toList();
-    if (old.isEmpty() || reach.pairNanos() == 0) {
-      turns.triesForVoids = 0;
+    if (suspect.isEmpty() || reach.pairNanos() == 0) {
       return false;
     }
     running.add(region);
@@ -282,10 +288,10 @@ public final class Compactor {
         .loop()
         .offload(
             Loop.Pool.BACKGROUND,
-            () -> services.files().rewritesOfVoids(old, reach, set.files(), erasures),
+            () -> services.files().rewritesOfVoids(suspect, reach, set.files(), erasures),
             rewrites -> {
               if (rewrites.isEmpty() || region.closed()) {
-                turns.triesForVoids = 0;
+                turns.voidsSearchedThrough = set.tombstones().appliedThrough();
                 region.cancelRewrite();
                 freeSlot(region);
                 offer(region);
@@ -563,7 +569,9 @@ public final class Compactor {
   private void rest(Checkpointer region, String attempt, Exception failure) {
     services.metrics().storeFailures.increment();
     Turns turns = region.rewriteTurns();
-    turns.triesForVoids = Math.max(0, turns.triesForVoids - 1);
+    if (++turns.failuresForVoids % FAILURES_FOR_VOIDS == 0) {
+      turns.voidsSearchedThrough = region.data().manifest().tombstones().appliedThrough();
+    }
     LOG.warn("region {}: cannot {}: {}", region.region(), attempt, failure.toString());
     if (!region.closed()) {
       region

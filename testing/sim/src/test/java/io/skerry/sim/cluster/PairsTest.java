@@ -234,6 +234,24 @@ final class PairsTest {
     assertThat(labels()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a"})
+  void whatWasReplacedBeforeTheFinalizeKeepsNoLabelOnceItsWinnerIsPurged(String winner) {
+    startUnfinalized(1);
+    call(AdminRequest.Configure.of(ReplicaMarks.LABEL, "replica"));
+    call(new AdminRequest.Split(0));
+    for (String replica : List.of(winner.isEmpty() ? "a" : "", winner)) {
+      write(replica, 0, 1, DEVICES);
+      call(new AdminRequest.FlushAll());
+    }
+    world.hosts().forEach(SimHost::finalizeUpgrade);
+    world.runFor(PATIENCE);
+    deleteCopy(winner, 0, 0);
+    assertThat(read()).isEmpty();
+    call(new AdminRequest.Purge());
+    assertThat(labels()).isEmpty();
+  }
+
   private static Selector copy(String replica) {
     return Selector.of(List.of(new Matcher(Matcher.Type.EQUAL, "replica", replica).asOnReplica()));
   }

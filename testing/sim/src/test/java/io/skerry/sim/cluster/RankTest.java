@@ -153,16 +153,20 @@ final class RankTest {
     }
   }
 
-  /** A node that has not heard of it may then take a region over, and must go on ranking. */
-  private void finalizeUpgrade(boolean oneForgets) {
+  /**
+   * Nodes that have not heard of it may then take the regions over. They must go on ranking, and
+   * since they settle nothing, both kinds of file stay side by side.
+   */
+  private void finalizeUpgrade(boolean nodesForget) {
     world.hosts().forEach(SimHost::finalizeUpgrade);
     model.finalizeUpgrade();
     check("the finalize");
-    if (oneForgets) {
+    if (nodesForget) {
       writeToAll();
-      SimHost late = world.hosts(Role.STORAGE).getFirst();
-      late.setFormatLevel(Feature.FIXED_RANK.level() - 1);
-      restart(late);
+      for (SimHost late : world.hosts(Role.STORAGE)) {
+        late.setFormatLevel(Feature.FIXED_RANK.level() - 1);
+        restart(late);
+      }
     }
   }
 
