@@ -44,7 +44,7 @@ A series with no revision has no such key, and pays nothing. `max_revision` pass
 | A byte after the metric's name | It touches spellings, which have had the most bugs for their size |
 | The time of arrival | The resend arrives last. No rule may depend on a clock |
 
-**The fixed rank is the only change to what stored data means.** In 0.8.0 a replica's sample replaced a point without the label if it came later. Those old contests must keep their outcome, in backups too. The [entry on the rank](#what-was-built) has the migration.
+**The fixed rank is the only change to what stored data means.** In 0.8.0 a replica's sample replaced a point without the label if it came later. Those old contests must keep their outcome, in backups too. The [entry on the rank](rank-of-copies.md) has the migration.
 
 ## Numbers that gateways keep
 
@@ -121,3 +121,6 @@ One object was not planned: `cluster/stopped/NODE` says that a storage node [sto
 **The audit's old pages** are [linked in place](level-4-goes.md#ending-the-old-data), and no page lists them. That needs no new format.
 
 **OTLP.** The setting `otlp-names` is a text, as planned. With [exact names](otlp-names-as-sent.md), series have the label `otel_resource`, so its hash and the list of attributes in it can never change. A join's message says that it stops at `__type__`, which 0.8.0 skips.
+
+**The rank.** Rule 6 needed one exception to rule 2: from level 6, a log entry has bit 4 of its first byte set, and a region's writes are ranked from its first such entry. The manifest's tombstones gain the field `rankedFrom`, which says the same of its files.
+If it is absent, every file reads as in 0.8.0. [The entry](rank-of-copies.md#the-upgrade) has the reasons.

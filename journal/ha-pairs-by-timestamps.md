@@ -1,3 +1,5 @@
+Superseded in its corrections and its default interval by [the fixed rank](rank-of-copies.md).
+
 # HA pairs: one rule that goes by timestamps
 
 0.6.0 [stored both replicas and chose when reading](ha-pairs-at-read-time.md), which was right. But the choice then gained a guess for each bug:

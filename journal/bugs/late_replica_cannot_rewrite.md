@@ -1,4 +1,6 @@
-# Open: a replica that came late to a correction cannot write that time again
+Fixed in 0.9.0, with [the fixed rank](../rank-of-copies.md).
+
+# A replica that came late to a correction cannot write that time again
 
 Found by an independent test of the fixes to pairs.
 

@@ -1,3 +1,5 @@
+Its fix was replaced in 0.9.0 by [the fixed rank](../rank-of-copies.md).
+
 # A pair's correction of an unmarked point never showed
 
 **Found by** an independent test of [e830f3ce](../ha-pairs-at-read-time.md), which brought it. A point was stored by 0.5.0, or put back by `restore --match`.

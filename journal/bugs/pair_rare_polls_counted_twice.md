@@ -1,4 +1,6 @@
-# Open: daily polls count twice unless their interval is declared
+Fixed in 0.9.0, with [the fixed rank](../rank-of-copies.md).
+
+# Daily polls count twice unless their interval is declared
 
 **Found by** an independent test. 30 polls, 40 minutes apart, added up to 60.
 

@@ -1,6 +1,8 @@
+Fixed in 0.9.0, with [the fixed rank](../rank-of-copies.md).
+
 Superseded by [one rule that goes by timestamps](../ha-pairs-by-timestamps.md).
 
-# Open: under wide skew, an export or a subquery shows a counter fall
+# Under wide skew, an export or a subquery shows a counter fall
 
 **Found by** the work on [pair_skew_fakes_reset](pair_skew_fakes_reset.md), as what is left of it. With the same samples, `rate(x[50s:1s])` gave 20,410 for 1, and the export fell.
 

@@ -1,4 +1,6 @@
-# Open: a skewed pair's restored samples fake a reset
+Fixed in 0.9.0, with [the fixed rank](../rank-of-copies.md).
+
+# A skewed pair's restored samples fake a reset
 
 Found by an independent test of the restore of rollups. It is older than that fix.
 

@@ -1,0 +1,119 @@
+# A fixed rank between a series' copies
+
+An HA pair is [stored as two copies](ha-pairs-at-read-time.md), and a point without the replica label is a third. Up to 0.8.0 the last write won *between* them.
+They are different keys, and a file does not know which of two keys was written last. So each flush, merge, delete, export and restore had to carry that order along, and about 100 of some 790 bug notes are on pairs.
+[The last of them](bugs/late_replica_cannot_rewrite.md) could not be mended in the files as they were: an acknowledged value that no read showed.
+
+Since 5f423ef7 the order of writes matters only within one key. At one timestamp a point without the label shows, and a write to one copy changes no other.
+The price is that a replica can no longer [correct an unlabelled point](bugs/pair_correction_never_shows.md). Its value is stored and a matcher reads it, and a write without the label corrects.
+
+## A rule that always holds, and is worse
+
+Before the join was frozen, a simpler one was tried: each window of a query reads the one replica that has most samples in it. Every answer is then one that a single server would have given.
+It was evaluated on real processes of 0.8.0, through a matcher on the label, once for each history.
+
+| History | Right | The join | One replica |
+| --- | --: | --: | --: |
+| The newest scrape, with b over half an interval late | 10 | 11 | 10 |
+| Daily polls, 40 minutes apart | 30 | 60 | 30 |
+| A late scrape after a missed one | 40 | 41 | 40 |
+| A delete beside a sample | 18 | 17 | 18 |
+| A subquery's rate under skew | 1 | 20,410 | 1 |
+| Short lives under skew | At most 1 | 1.11 | 0.86 |
+| Each replica is down for 10 minutes of an hour: a sum | 240 | 240 | **200** |
+| The same: a maximum | 99 | 99 | **1** |
+| Replicas named after pods, replaced twice: an increase | 3,600 | 3,600 | **1,203** |
+| One sender becomes a pair: an increase | 3,600 | 3,600 | **1,803** |
+
+It mends six rare cases and breaks four plain ones. Any rule that fills gaps must splice two clocks, so the manual no longer says that each scrape shows once. `ReplicaChoice` and `Skew` were left as they are.
+The second and fifth rows are now mended [otherwise](#three-smaller-changes), and the other four are [limits](../docs/promises.md#limits).
+
+## The upgrade
+
+Where a replica had replaced an unlabelled point and no merge had yet voided it, the rank would show the old value again. And a matcher would show the samples that corrections had replaced.
+The first three options were judged on paper.
+
+| Option | Verdict |
+| --- | --- |
+| At the finalize, write what shows back without the label | `{replica=""}` gains points, and an erased replica's value stays. It races with writes, and does nothing for backups |
+| Switch a region's rule with one manifest | Writes between its flush and its commit are read by one rule and then the other |
+| A new mark for samples from level 6 on | It needs no boundary, but old samples keep their order against new corrections for good, in every merge |
+| **A boundary in each region's history, and one settlement behind it** | Chosen |
+
+**In the log** the boundary is the first entry with a bit that leaders set from level 6. It ends the buffer, so followers and replays change at the same place. Every entry has the bit, so losing one changes nothing.
+A leader that has not heard of the finalize cannot turn a region back.
+
+**In the files** it is a serial in the manifest. It lies beside the tombstones, since it too says what is still to be taken out of earlier files. So splits, backups and restores carry it with no code of their own, and a manifest without it means 0.8.0's rule.
+
+Sources before the boundary are *ordered*. They contest among themselves as they did, and the loser reads as a void. Later sources lie on top, key by key. No merge takes both kinds.
+
+**The settlement** stores those voids once. It reads the index of each file, also in a cluster with no replica label, since an import can make copies there. It rewrites only files that have a loser, and clears the serial in the same manifest.
+No answer changes, so the finalize does not wait for it, and a damaged file only puts it off.
+
+### What went, and what could not
+
+The plan was to delete about 800 lines. That was a wrong guess: until the finalize this release must flush, merge and delete exactly as 0.8.0 does beside it, and an old backup must read the same for good.
+The code moved to `lsm.migration`, about 1,150 lines with the reader of claims and 200 new ones.
+
+| Part | Needed |
+| --- | --- |
+| `WriteOrder`, `RowOrder`, a flush's second coding, the ordered batches of `LoggedPoints` | While unflushed entries of level 5 are read |
+| `WriteContests`, `Overruling`, `ReplacedPoints`, `ContestSettlement` | While stores and backups of level 5 are read. A restore that settled first would take them out of reads |
+| `Overwritten`, `Unlisted` | Also for 0.6.0's claims, which a correction must still overrule in merges |
+
+At level 6 a flush codes its file once, a merge only looks whether a key is a claim, and a delete by replica is a plain tombstone that waits for no file.
+
+### What differs after the settlement
+
+- A delete by replica used to take the voids beneath its points. Now they stay, and still stand for their scrape, so the other replica's sample beside one stays hidden. If voids are all that is left of a series, they are dropped before the next merge or purge. The first version forgot that, and the labels outlived a purge.
+- A sample that came late to a correction becomes a void, as a matcher always read it. If it was a stale marker, it then counts as a scrape in judging the interval.
+
+## What a scan costs
+
+One marked key sent a whole scan the slow way: its keys were matched by their bytes, its range grew by an hour on each side, and each series went through the join. `MergingCursor` did all of that, in 768 lines.
+
+It is now a plain merge that knows no marks. `SeriesCursors` lists the marked keys, from a file's postings and a buffer's column of labels. It parts each source's keys in two, and only the marked series go to `JoiningCursor`, which adds the rollups above the join.
+If half the keys are marked, or their list would pass 8 MiB, that takes all.
+
+The figures are a thread's CPU in ns for each of 20,000 series with scrapes of 15 s, in three files and a buffer that share a table. Each is the range of three runs' medians.
+The builds took turns on a machine with a load of 35 to 55, so only factors of two or more mean anything. Both gave the same sums.
+
+| Pairs | Latest value, 0.8.0 | Now | 400 s of a counter, 0.8.0 | Now | 280 s from a file, 0.8.0 | Now |
+| --- | --: | --: | --: | --: | --: | --: |
+| None | 115 to 149 | 86 to 147 | 1,474 to 1,697 | 775 to 1,664 | 356 to 398 | 219 to 361 |
+| One | 2,294 to 3,437 | 198 to 243 | 3,429 to 3,664 | 842 to 1,656 | 1,644 to 3,263 | 274 to 452 |
+| A tenth | 3,030 to 4,958 | 1,673 to 2,398 | 3,917 to 4,562 | 2,456 to 3,942 | 3,050 to 4,712 | 2,184 to 3,332 |
+| All | 9,344 to 14,283 | 9,704 to 14,464 | 11,338 to 14,944 | 10,460 to 16,481 | 10,429 to 16,366 | 11,088 to 19,199 |
+
+So one pair no longer makes its neighbours 2 to 30 times slower. It still costs them about 100 ns each for a latest value, since the wider range selects the keys again. Pairs themselves cost what they did.
+
+The first version selected the marked keys with a matcher, and so went through a buffer's keys twice more. With one pair, a latest value took 307 ns against 132 without, in one run. 3dbb27e5 lists them from the scans that are open.
+
+A series with a mark still pays for the join even where it needs none. Revisions should not: a copy is a list of stretches of which the later wins, so keys of a higher rank are that list in another order, with no wider range.
+
+## Three smaller changes
+
+**Tools carry copies.** A joined series cannot be judged for skew again, so a restored increase of 3,600 was 109,034. [An earlier try](bugs/restored_raw_pair_fakes_reset.md) gave copies only where they made a difference, and failed on narrow ranges and beside rollups.
+Now every restore and exact export gives them. A restore also sends the notes that buckets keep on a pair's next samples. Where buckets are flattened instead, the hidden sample goes as a void.
+Restored copies do not replace a later correction, just as they do not replace other points.
+
+**No default interval.** Samples cannot tell daily polls from rare events, so the label is refused without one. A refusal when reading would be stricter, but rollups and cached results need a rule that does not depend on the range.
+Less than an hour is stored as an hour, since `Skew` needs that reach and 0.8.0 reads the same setting. Setting the label that a cluster already has needs none, so an upgraded `up` still starts.
+
+**A subquery of a bare selector** under `rate`, `irate`, `increase` or `resets` reads as `COUNTER_INSTANTS`. The plain use for counters would not do, since it ends a series at the first stale marker. No message changes, as the pipeline already has both functions.
+
+## Evidence
+
+`RankTest` runs pairs, corrections and plain neighbours through flushes, merges, moves, kills, splits, deletes, backups, restores and rollups, with a finalize midway. After each step it holds every copy and the joined series against a model. 40 seeds passed, and 24 in its last form.
+
+| Planted bug | Cases of 15 that failed |
+| --- | --: |
+| The last write wins between keys at level 6 | 12 |
+| The settlement stores no voids | 12 |
+| The list of marked series lacks their unmarked keys | 12 |
+| The boundary does not end the buffer | 5 |
+| A restart forgets the boundary | 3 |
+
+The last was missed at first, when only one node had not heard of the finalize. Now all of them forget it in a quarter of the seeds, which also keeps both kinds of file side by side to the end.
+
+`UpgradedAnswersTest` does the like with the real 0.8.0. `PairReadsTest` runs its cases under both rules.
