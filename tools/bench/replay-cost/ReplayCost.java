@@ -1,5 +1,4 @@
 import io.skerry.base.bytes.ByteReader;
-import io.skerry.base.format.Levels;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSpec;
@@ -10,6 +9,7 @@ import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
+import io.skerry.base.format.Levels;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.Entry;
 import io.skerry.log.state.TopicRegions;
@@ -85,9 +85,7 @@ public final class ReplayCost implements Loop, LogStore.Listener {
         new NodeContext(
             null, 0, cluster, this, null, null, disk, null, formats, Metrics.NONE, () -> 0);
     LogSettings settings = LogSettings.defaults();
-    store =
-        new LogStore(
-            context, settings, DiskContents.load(disk, cluster, settings), this);
+    store = new LogStore(context, settings, DiskContents.load(disk, cluster, settings), this);
   }
 
   public static void main(String[] arguments) throws Exception {

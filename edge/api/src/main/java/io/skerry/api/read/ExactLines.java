@@ -1,6 +1,5 @@
 package io.skerry.api.read;
 
-
 import io.skerry.base.NameKeptApart;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;

@@ -68,8 +68,8 @@ final class RollupOptions {
         if (bucket.count() > 1 && !closed.contains(bucket.lastNanos())) {
           throw new StartupException(
               ("nothing was restored: in the backup %s is rolled up at %s, and this cluster would"
-                   + " get only each bucket's last point; give a --start after %s, restore the"
-                   + " whole backup with --store, or ask for those points with --rollups last")
+                      + " get only each bucket's last point; give a --start after %s, restore the"
+                      + " whole backup with --store, or ask for those points with --rollups last")
                   .formatted(
                       key.toLabels(),
                       Instant.EPOCH.plusNanos(bucket.lastNanos()),

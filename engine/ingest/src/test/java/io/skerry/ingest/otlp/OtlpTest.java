@@ -427,7 +427,8 @@ class OtlpTest {
         """
         {'name':'h','histogram':{'aggregationTemporality':1,'dataPoints':[{'timeUnixNano':1,
           'count':10,'explicitBounds':[%s],'bucketCounts':[%s]}]}}
-        """.formatted(bounds, counts);
+        """
+            .formatted(bounds, counts);
     Parsed parsed = parse(PROCESS, metric);
     assertThat(parsed.causes()).isEmpty();
     assertThat(Point.all(parsed))

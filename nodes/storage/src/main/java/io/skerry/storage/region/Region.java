@@ -462,7 +462,7 @@ public final class Region {
                     ? "it cannot load the region's table of series"
                     : hasRoom && isFarBehind()
                         ? "too much of the region waits for the object store, and would have to be"
-                              + " replayed"
+                            + " replayed"
                         : "its write buffer has no room";
     LOG.warn("region {}: declining epoch {}: {}", id, epoch, cause);
     become(new Role.Following(false));

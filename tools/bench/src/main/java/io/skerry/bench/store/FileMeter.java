@@ -1,6 +1,5 @@
 package io.skerry.bench.store;
 
-
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
