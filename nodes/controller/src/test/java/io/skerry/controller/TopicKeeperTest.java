@@ -198,11 +198,23 @@ class TopicKeeperTest {
     // As when a backlog is written.
     saturated = true;
     loopMillisPerSecond = 700;
-    cluster.run(10_000);
+    cluster.run(45_000);
     saturated = false;
     loopMillisPerSecond = 400;
     cluster.run(60_000);
     assertThat(steps).isEqualTo(before);
+    assertThat(topicsByLeader()).containsExactly(6L);
+  }
+
+  @Test
+  void leadersStayGatheredWhileAllLackCpu() {
+    cluster.run(30_000);
+    bytesPerSecond = 60_000_000;
+    saturated = true;
+    for (int millis = 0; millis < 90_000; millis += 50) {
+      cluster.world.hosts(Role.LOG).forEach(host -> host.starve(Duration.ofMillis(20)));
+      cluster.run(50);
+    }
     assertThat(topicsByLeader()).containsExactly(6L);
   }
 
@@ -213,7 +225,7 @@ class TopicKeeperTest {
     bytesPerSecond = 20_000_000;
     saturated = link;
     loopMillisPerSecond = link ? 0 : 600;
-    cluster.run(30_000);
+    cluster.run(70_000);
     assertThat(topicsByLeader()).containsExactly(2L, 2L, 2L);
     saturated = false;
     loopMillisPerSecond = 0;

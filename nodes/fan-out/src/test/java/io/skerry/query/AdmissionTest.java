@@ -91,6 +91,35 @@ class AdmissionTest {
   }
 
   @Test
+  void whileLiveWritesAreRefusedForCpuLongDashboardsAreToo() {
+    test.reader.giveWayTo(() -> true);
+    assertAllAnswered(burst(FLEET, BOARDS, 0, 1));
+
+    keepBusy(test.gateway());
+    test.world.runFor(ofSeconds(1));
+    Duration length = ofSeconds(8);
+    List<Outcome> rules = steadily(FLEET, RULES, ofMillis(500), length);
+    List<Outcome> small = steadily(ONE, BOARDS, ofMillis(100), length);
+    List<Outcome> large = steadily(FLEET, BOARDS, ofMillis(200), length);
+    test.world.runFor(length);
+    assertAllAnswered(rules);
+    assertAllAnswered(small);
+    large.forEach(test::await);
+    assertThat(large).filteredOn(outcome -> outcome.complete).hasSizeBetween(2, 8);
+    assertThat(large)
+        .filteredOn(outcome -> !outcome.complete)
+        .allMatch(outcome -> outcome.failure.getMessage().contains("live writes"));
+
+    test.reader.giveWayTo(() -> false);
+    assertAllAnswered(burst(FLEET, BOARDS, 0, 5));
+  }
+
+  private void keepBusy(SimHost host) {
+    host.work(ofMillis(150));
+    test.world.after(ofMillis(155), () -> keepBusy(host));
+  }
+
+  @Test
   void aLongRulePassesTheDashboardsThatNodesHaveQueued() {
     List<Outcome> boards = burst(FLEET, BOARDS, 0, 400);
     test.world.await("the first 20", ofSeconds(10), () -> over(boards) >= 20);

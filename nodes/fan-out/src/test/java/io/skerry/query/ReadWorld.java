@@ -128,7 +128,7 @@ final class ReadWorld {
   BiConsumer<Integer, ScanGuard> onOpen = (_, _) -> {};
 
   private final SimHost gateway;
-  private final ClusterReader reader;
+  final ClusterReader reader;
   private final RouteTable routes = new RouteTable(REGIONS);
   private final SimHost[] leaders = new SimHost[REGIONS];
   private final List<SeriesSnapshot> regions = new ArrayList<>();

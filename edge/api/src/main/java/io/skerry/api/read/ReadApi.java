@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,6 +136,11 @@ public final class ReadApi {
   /** Has these tokens' failures show 0 until they have one, so that a monitor sees the first. */
   public void expect(List<String> tokens) {
     tokens.forEach(this::failuresOf);
+  }
+
+  /** See {@link ClusterReader#giveWayTo}. */
+  public void giveWayTo(BooleanSupplier refusesLiveWrites) {
+    reader.giveWayTo(refusesLiveWrites);
   }
 
   /** What its reads hold of the query memory. For any thread. */

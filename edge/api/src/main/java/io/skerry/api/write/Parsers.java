@@ -129,6 +129,7 @@ final class Parsers {
       } else if (entry.backFill()) {
         entry.job().refuseSlowly(LIVE_FIRST);
       } else {
+        refusedLiveNanos = System.nanoTime();
         entry.job().refuse(OVERLOADED);
       }
     }
@@ -156,6 +157,7 @@ final class Parsers {
   private final LongPredicate awaitLease;
   private final Pool ordinary;
   private volatile long lookedNanos = System.nanoTime() - SPOT_CHECK_NANOS;
+  private volatile long refusedLiveNanos = System.nanoTime() - LATELY_NANOS;
   private volatile long sawBackFillNanos = System.nanoTime() - LATELY_NANOS;
 
   /** By kind. A parser is up to a hundred times slower until it has been compiled. */
@@ -187,6 +189,10 @@ final class Parsers {
   /** The pool's parsers together keep about as much as its queue holds. */
   private static int threadsFor(long queueBytes, int cores) {
     return Math.clamp(queueBytes / PARSER_BYTES, Math.min(2, cores), cores);
+  }
+
+  boolean refusesLiveWrites() {
+    return System.nanoTime() - refusedLiveNanos < LATELY_NANOS;
   }
 
   /** The bodies that wait for a parser. */
@@ -246,6 +252,9 @@ final class Parsers {
     Job job = entry.job();
     long startNanos = System.nanoTime();
     if (entry.nanosLeft() <= 0) {
+      if (!entry.backFill()) {
+        refusedLiveNanos = startNanos;
+      }
       job.refuse(
           (entry.backFill() ? LIVE_FIRST : OVERLOADED)
               + ", or left the request unread for too long");

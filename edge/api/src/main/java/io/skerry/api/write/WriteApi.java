@@ -134,6 +134,11 @@ public final class WriteApi {
     return settings.get(Limit.NEW_SERIES_PER_HOUR.of(token)) != Limit.NONE;
   }
 
+  /** Whether live writes have lately been refused for want of their turn. For any thread. */
+  public boolean refusesLiveWrites() {
+    return parsers.refusesLiveWrites();
+  }
+
   /** The bodies that wait to be parsed. For any thread. */
   public long queuedBytes() {
     return parsers.queuedBytes();

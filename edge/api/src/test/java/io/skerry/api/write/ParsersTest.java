@@ -143,6 +143,14 @@ class ParsersTest {
   }
 
   @Test
+  void readsHearOfRefusedLiveWritesButNotOfBackFill() throws Exception {
+    assertThat(submit(ORDINARY_BYTES, Duration.ofSeconds(3), true).get()).isEqualTo("refused");
+    assertThat(parsers.refusesLiveWrites()).isFalse();
+    assertThat(submit(ORDINARY_BYTES, Duration.ofSeconds(3)).get()).isEqualTo("refused");
+    assertThat(parsers.refusesLiveWrites()).isTrue();
+  }
+
+  @Test
   void aSmallRequestOfAnUnprovedKindDoesNotWaitForTheLoop() {
     handover.add(800, 1);
     assertThat(submit(50_000, Duration.ofHours(-1))).isCompletedWithValue("long");

@@ -210,6 +210,7 @@ public final class GatewayOptions implements RoleOptions {
     ReadSettings reads =
         ReadSettings.defaults().withMemoryBytes(queryBytes(Runtime.getRuntime().maxMemory()));
     ReadApi readApi = new ReadApi(context, gateway.controlLink(), gateway.log(), reads);
+    readApi.giveWayTo(writeApi::refusesLiveWrites);
     routes.addAll(readApi.routes());
     // The other half is for arriving requests, parsers and the collector.
     long halfOfHeap = sharedBytes(Runtime.getRuntime().maxMemory()) / 2;

@@ -4,6 +4,7 @@ import io.skerry.base.cluster.Role;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Roster;
 import io.skerry.controller.cluster.Topics;
+import io.skerry.controller.process.Liveness;
 import io.skerry.controller.process.Ticks;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Replicas stay spread, and the loss of a node that leads nothing stops no write.
  *
  * <p>But a leader sends each byte to both followers. So once heavy writing has kept a log node's
- * link or loop short for 20 s, every log node leads, until the writing has halved. A rate alone
+ * link or loop short for a minute, every log node leads, until the writing has halved. A rate alone
  * does not decide: a cluster that catches up after a stall writes fast, and would then pay for
  * hand-overs and three times the messages. See journal/ten-times.md and journal/collapse.md.
  *
@@ -36,7 +37,7 @@ final class LeaderPlan {
   /** A loop is short when it runs for more than this share of the time. */
   private static final int SHORT_LOOP_PERCENT = 50;
 
-  private static final int SHORT_TICKS_UNTIL_SPREAD = 20 * Ticks.PER_SECOND;
+  private static final int SHORT_TICKS_UNTIL_SPREAD = 60 * Ticks.PER_SECOND;
 
   /** A leader goes to a zone that has this share of its regions, and stays down to the second. */
   private static final double SHARE_TO_GO = 0.7;
@@ -45,6 +46,7 @@ final class LeaderPlan {
 
   private final Roster roster;
   private final Ticks ticks;
+  private final Liveness liveness;
 
   /** When gathered leaders were last found to have room. */
   private long copedAt;
@@ -52,7 +54,8 @@ final class LeaderPlan {
   /** The rate at which leaders were spread, or 0 while they are gathered. */
   private double spreadAtBytesPerSecond;
 
-  LeaderPlan(Roster roster, Ticks ticks) {
+  LeaderPlan(Roster roster, Ticks ticks, Liveness liveness) {
+    this.liveness = liveness;
     this.roster = roster;
     this.ticks = ticks;
     copedAt = ticks.now();
@@ -89,8 +92,10 @@ final class LeaderPlan {
     }
   }
 
+  /** Where all lack CPU, more leaders would only take more of it. */
   private boolean isShort(Member node) {
-    return node.saturation.holds(ticks.now()) || node.loopPercent > SHORT_LOOP_PERCENT;
+    return !liveness.shortOfCpu()
+        && (node.saturation.holds(ticks.now()) || node.loopPercent > SHORT_LOOP_PERCENT);
   }
 
   private List<Member> nearItsRegions(int topic, @Nullable Member leader, List<Member> voters) {

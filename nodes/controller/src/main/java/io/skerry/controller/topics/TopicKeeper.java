@@ -68,7 +68,7 @@ public final class TopicKeeper {
   public TopicKeeper(Surroundings around, Roster roster) {
     this.around = around;
     this.roster = roster;
-    leaderPlan = new LeaderPlan(roster, around.ticks());
+    leaderPlan = new LeaderPlan(roster, around.ticks(), around.liveness());
     silent = new SilentLearners(around);
     activatedAt = around.ticks().now();
   }

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +27,10 @@ import java.util.function.Consumer;
  *   <li>the long reads', if a node has queued it. The nodes give the turns, so this lane only
  *       refuses.
  * </ol>
+ *
+ * <p>A long read has left its window, and its scans' low priority does not keep them from the cores
+ * when many nodes share a machine. So while live writes are refused and CPU is short, a dashboard's
+ * read that proves long is refused too, all but one in 16.
  */
 final class Admission {
   /** In all lanes together. Each holds one of the gateway's threads. */
@@ -36,6 +41,8 @@ final class Admission {
 
   /** The nodes' mean delay counts in full. One node's, or the gateway's own, is divided by this. */
   private static final int ONE_PROCESS_FACTOR = 8;
+
+  private static final int LONG_READS_PER_ONE_SPARED = 16;
 
   private static final Duration TICK = Duration.ofMillis(20);
   private static final long SECOND_NANOS = 1_000_000_000;
@@ -142,6 +149,8 @@ final class Admission {
   /** How late this loop's timer is, since the gateway may itself be what is short of CPU. */
   private final QueueDelay ownDelay = new QueueDelay();
 
+  private BooleanSupplier refusesWrites = () -> false;
+  private long longReadsInOverload;
   private boolean ticking;
   private long secondBeganNanos;
 
@@ -167,6 +176,18 @@ final class Admission {
         byToken.computeIfAbsent(token, _ -> new Lane(concurrentMax, 0, () -> true, refusal));
     lane.setWidth(concurrentMax);
     return lane;
+  }
+
+  void giveWayTo(BooleanSupplier refusesLiveWrites) {
+    refusesWrites = refusesLiveWrites;
+  }
+
+  /** Asked once about each read that a node has found long. */
+  boolean mustGiveWay(Rank rank) {
+    return !rank.isUrgent()
+        && refusesWrites.getAsBoolean()
+        && (wide.isSaturated() || narrow.isSaturated())
+        && ++longReadsInOverload % LONG_READS_PER_ONE_SPARED != 0;
   }
 
   Lane longReads() {

@@ -92,7 +92,7 @@ final class AdmissionWindow {
     }
   }
 
-  private boolean isSaturated() {
+  boolean isSaturated() {
     return delayMicros > TARGET_DELAY_MICROS || width < usual;
   }
 }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -91,6 +92,11 @@ public final class ClusterReader {
                     forEachScan(scan -> scan.onDisconnect(peer));
                   }
                 });
+  }
+
+  /** Has dashboards' long reads refused while this holds and CPU is short. */
+  public void giveWayTo(BooleanSupplier refusesLiveWrites) {
+    admission.giveWayTo(refusesLiveWrites);
   }
 
   /**

@@ -139,6 +139,9 @@ final class NodeScan {
             && mayLeaveFollower()) {
           abandon("its object store does not answer", 0);
         }
+        if (working.lengthy()) {
+          read.places.onFoundLong();
+        }
       }
       default -> {}
     }

@@ -23,6 +23,7 @@ final class Places implements Lane.Listener {
   private final List<Admission.Turn> turns = new ArrayList<>();
   private Lane.@Nullable Place ofToken;
   private Lane.@Nullable Place amongLongReads;
+  private boolean foundLong;
   private boolean left;
 
   Places(
@@ -60,6 +61,16 @@ final class Places implements Lane.Listener {
     turns.removeIf(Admission.Turn::hasLeft);
     turns.add(turn);
     turn.join();
+  }
+
+  /** An export is left to go on, since its client may have had part of it. */
+  void onFoundLong() {
+    if (!foundLong && !left && !request.streaming()) {
+      foundLong = true;
+      if (reader.admission.mustGiveWay(request.client().rank())) {
+        onRefused("the cluster is overloaded, and puts live writes before long reads");
+      }
+    }
   }
 
   void onQueuedByNode() {
