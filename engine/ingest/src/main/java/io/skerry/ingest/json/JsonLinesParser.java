@@ -185,7 +185,10 @@ public final class JsonLinesParser {
     if (valueCount != timestampCount) {
       throw new Flaw("it has " + valueCount + " values and " + timestampCount + " timestamps");
     }
-    RepeatedTimes.check(timestamps, values);
+    // A pair's bucket comes with its notes, and once for each kind of reader, all at one time.
+    if (!hasBuckets) {
+      RepeatedTimes.check(timestamps, values);
+    }
   }
 
   private void readLabels(JsonParser json) throws Flaw {
