@@ -35,7 +35,7 @@ Expired points in their grace count, since a longer period would show them.
 
 ## Cost
 
-A delete adds about 13 bytes to the settings for a week, and twice that with an id. At the limits that is 1.7 MB, which the controller writes with each change, and sends to nobody.
+A delete adds up to 15 bytes to the settings for a week, and twice that with an id. At the limits that is 2 MB, which the controller writes with each change, and sends to nobody.
 A job that repeats one unbounded delete of a live series now gets 409, and must give ids.
 
 ## Tests

@@ -36,6 +36,7 @@ To widen the selector silently would take another measurement's points, which is
 and refuses if the selector takes one of two spellings. That includes the other way round, as `__name__!="grid_power_max"` does.
 
 The price is that such a delete needs a read. It is skipped for a selector without a name, for a name with one underscore, and for a selector that has `::` itself, which is thus the way to delete from a region that cannot be read.
+On a busy machine, with 400,000 series in eight regions on MinIO, three deletes each took 0.41 to 0.48 s without the read, 0.52 to 0.99 s by a name and a label, and 0.38 to 0.65 s by a pattern of names.
 A second spelling that begins between the look and the delete is a concurrent write, which the delete need not cover.
 
 ## Deletes since a backup

@@ -36,6 +36,7 @@ The 15 minutes are how long S3 accepts a signature. A store that applies an uplo
 | It is forgotten | Until 15 minutes after it went down | A new controller does not know when that was, and counts from its takeover |
 
 An unhurried purge takes 100 minutes anyway. `--purge` answers 503 at once if more than 20 s of doubt are left, with the time.
+On MinIO, in one run each, a purge took 2.1 s with no fault and 1.5 s just after a SIGTERM and restart. With an upload held back it got 503 after 6.2 s, and was still `purging` when that landed. The end of the 15 minutes has only been simulated.
 
 **A wrong guess.** We first meant to start the doubt when a region opens after a failure. That misses a node that moves its region away and then stops, and it makes every start of a stopped cluster wait.
 

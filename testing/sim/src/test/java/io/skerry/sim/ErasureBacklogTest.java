@@ -51,7 +51,8 @@ final class ErasureBacklogTest {
       world.await("the deletes", PATIENCE, () -> replies.size() == 100);
       assertThat(replies).containsOnly(new AdminReply.Done());
       int keyBytes = SettingsStore.load(world.store()).values().get("calls").length;
-      assertThat(keyBytes).isLessThan(1_000 + 14 * 100 * (round + 1));
+      // A key takes up to ten bytes and its hour three, and each has a tag.
+      assertThat(keyBytes).isLessThan(1_000 + 15 * 100 * (round + 1));
       largest = Math.max(largest, largestUnder(SettingsStore.PREFIX) - keyBytes);
       largest = Math.max(largest, largestUnder(ManifestKey.PREFIX));
     }
