@@ -3,7 +3,6 @@ package io.skerry.lsm.cache;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
-import io.skerry.series.SnapshotLostException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -135,9 +134,12 @@ public final class LocalFiles {
     }
   }
 
-  private SnapshotLostException lose(String name, Exception cause) {
+  /** The gateway asks again for a read that fails so, and that waits for the replay. */
+  private UncheckedIOException lose(String name, Exception cause) {
     onDamaged(name);
-    return new SnapshotLostException(name, cause);
+    return new UncheckedIOException(
+        "file " + name + " is lost from this node's disk: " + cause.getMessage(),
+        new IOException(cause));
   }
 
   private byte[] readFromDisk(String name, Content file, int offset, int length)

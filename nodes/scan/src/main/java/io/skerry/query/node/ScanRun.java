@@ -9,7 +9,6 @@ import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.SummaryUpdate;
-import io.skerry.series.SnapshotLostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -50,10 +49,6 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   private boolean lengthy;
   private int silentSeconds;
   private int stalledSeconds;
-
-  /** For lost snapshots. Each may show the loss of only one region's files. */
-  private int restartsLeft;
-
   private boolean ended;
   private boolean nodeStops;
 
@@ -69,7 +64,6 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     this.send = send;
     this.crowded = crowded;
     this.onEnd = onEnd;
-    restartsLeft = request.regions().length + 1;
     cached = request.cached() && services.settings().resultCacheBytes() > 0;
     client = request.client().orElse(ReadClient.UNKNOWN);
     wanted =
@@ -324,8 +318,6 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
       } else {
         waitForTurn(failed, putOff.queue);
       }
-    } else if (failure instanceof SnapshotLostException && !failed.job.sent && restartsLeft-- > 0) {
-      waitForTurn(failed, services.shortScans());
     } else if (!(failure instanceof QueryException known)) {
       LOG.warn("A scan of regions {} failed", wanted.regions(), failure);
       fail(QueryException.Kind.UNAVAILABLE, "stored data cannot be read: " + failure);

@@ -1,5 +1,7 @@
 package io.skerry.storage.memory;
 
+import io.skerry.storage.data.FrozenEntries;
+import io.skerry.storage.data.RegionData;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
@@ -110,8 +112,23 @@ public final class Governor {
 
   private void lend() {
     memory.lend(
-        regions.all().stream().mapToLong(Replays::inheritedBytes).sum(),
+        regions.all().stream().mapToLong(Governor::inheritedBytes).sum(),
         leaders.stream().mapToLong(hotRegions::excessBytes).sum());
+  }
+
+  /** The size of a region's buffers that hold entries which another node took in. */
+  private static long inheritedBytes(Region region) {
+    RegionData data = region.data();
+    if (!(region.role() instanceof Leader leader)) {
+      return region.role() instanceof Role.Following ? 0 : data.bytes();
+    }
+    long bytes = 0;
+    long through = data.checkpoint().sequence();
+    for (FrozenEntries frozen : data.buffers().frozen()) {
+      bytes += through < leader.inherited() ? frozen.bytes() : 0;
+      through = frozen.lastSequence();
+    }
+    return bytes + (through < leader.inherited() ? data.buffers().liveBytes() : 0);
   }
 
   /**
@@ -195,13 +212,12 @@ public final class Governor {
   private void rationReplay() {
     boolean followersFit = followerBytes < memory.followerStopLevel();
     long smallBytes = memory.limit() / (4L * Math.max(2, regions.all().size()));
-    Replays replays = new Replays(led, memory.chunkBytes());
+
     for (Region region : regions.all()) {
       region.allowReplay(
           region.role() instanceof Role.Following
               ? followersFit && memory.used() < memory.creditLevel() && !gaveWay.contains(region)
-              : region.data().bytes() < smallBytes
-                  || memory.used() + replays.bytesAheadOf(region) < replayLevel(region));
+              : region.data().bytes() < smallBytes || memory.used() < replayLevel(region));
     }
   }
 
