@@ -9,7 +9,7 @@ import java.util.function.UnaryOperator;
 /**
  * One request's rows in the order they were sent, each with its key's {@link KeyDigest}. Neighbours
  * may share one copy of a key. Most keys are never read, as they travel as numbers, so one may be
- * kept in the form in which it was sent. Immutable.
+ * kept in the form in which it was sent, or {@linkplain AbridgedKeys abridged}. Immutable.
  */
 public final class RoutedRows {
   /** The {@link #batchBytesMax} of rows whose every share is one batch. */
@@ -50,6 +50,10 @@ public final class RoutedRows {
   private final long bytes;
   private final Partitioner partitioner;
   private final UnaryOperator<Slice> keyOfSent;
+
+  /** The heap that {@link #keyOfSent} keeps alive. */
+  private final long keyHeapBytes;
+
   private final int batchBytesMax;
 
   RoutedRows(
@@ -61,6 +65,7 @@ public final class RoutedRows {
       long bytes,
       Partitioner partitioner,
       UnaryOperator<Slice> keyOfSent,
+      long keyHeapBytes,
       int batchBytesMax) {
     this.batchBytesMax = batchBytesMax;
     this.bodies = bodies;
@@ -71,6 +76,7 @@ public final class RoutedRows {
     this.bytes = bytes;
     this.partitioner = partitioner;
     this.keyOfSent = keyOfSent;
+    this.keyHeapBytes = keyHeapBytes;
   }
 
   /** The rows of a batch, whatever their regions. */
@@ -101,7 +107,7 @@ public final class RoutedRows {
    * The heap that they keep alive. With a new measurement in each line it is ten times the text.
    */
   public long heapBytes() {
-    long heap = bodies.length + (long) HEAP_PER_ROW * count();
+    long heap = bodies.length + keyHeapBytes + (long) HEAP_PER_ROW * count();
     for (Schema schema : schemas) {
       heap += HEAP_PER_SCHEMA + schema.bytes().length();
     }
@@ -214,7 +220,16 @@ public final class RoutedRows {
   /** The same rows, of which a region's may be stored as several batches if they pass a size. */
   public RoutedRows divisiblePast(int spelledBytes) {
     return new RoutedRows(
-        bodies, words, schemaIndexes, schemas, points, bytes, partitioner, keyOfSent, spelledBytes);
+        bodies,
+        words,
+        schemaIndexes,
+        schemas,
+        points,
+        bytes,
+        partitioner,
+        keyOfSent,
+        keyHeapBytes,
+        spelledBytes);
   }
 
   /** The {@link #spelledBytes} up to which a region's rows must stay one batch. */
@@ -237,6 +252,7 @@ public final class RoutedRows {
         bytes,
         partitioner,
         keyOfSent,
+        keyHeapBytes,
         batchBytesMax);
   }
 
@@ -271,6 +287,7 @@ public final class RoutedRows {
         bytes,
         partitioner,
         keyOfSent,
+        keyHeapBytes,
         batchBytesMax);
   }
 

@@ -6,6 +6,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects {@link RoutedRows} that a parser writes in place: a key, and then the values of each row
@@ -19,9 +20,13 @@ public final class RowsBuilder {
 
   private static final int KEPT_ROWS = 1 << 18;
 
+  /** Smaller requests keep their keys whole, which is quicker. */
+  private static final int ABRIDGED_PAST_BYTES = 16 << 20;
+
   private final Partitioner partitioner;
   private ByteWriter bodies = new ByteWriter();
   private byte[] replicaLabel = {};
+  private @Nullable AbridgedKeys abridged;
 
   /** By a schema's hash, its likely place. One that loses its slot is listed again. */
   private final int[] schemaSlots = new int[SCHEMA_SLOTS];
@@ -51,6 +56,14 @@ public final class RowsBuilder {
     replicaLabel = name.getBytes(UTF_8);
   }
 
+  /**
+   * Until the next {@link #reset}, {@link #add} may keep keys {@linkplain AbridgedKeys abridged}.
+   * None may then be added as it was sent.
+   */
+  public void allowAbridging() {
+    abridged = new AbridgedKeys();
+  }
+
   /** The array in which to write the next key or values, at {@link #end}. */
   public byte[] reserve(int more) {
     int size = bodies.size();
@@ -68,20 +81,26 @@ public final class RowsBuilder {
 
   /** Copies a row in. It shares the key of the row before it, if that is the same. */
   public void add(Schema schema, int values, Slice rowKey, long nanos, Slice encoded) {
-    byte[] out = reserve(rowKey.length() + encoded.length());
+    byte[] out = reserve(rowKey.length() + AbridgedKeys.TEXT_HEAD_BYTES_MAX + encoded.length());
     int start = end();
     int lastOffset = textOffset;
-    boolean mayShare = count > 0 && sentLength == 0;
-    if (!mayShare || !rowKey.equals(new Slice(out, lastOffset, key.length()))) {
+    int lastSentLength = sentLength;
+    if (count == 0 || sentLength > 0 || !rowKey.equals(new Slice(out, lastOffset, key.length()))) {
       long lastLow = key.low;
       long lastHigh = key.high;
       System.arraycopy(rowKey.array(), rowKey.offset(), out, start, rowKey.length());
       addKey(rowKey.length(), 0);
       // Keys that have been marked are the same only now.
-      if (mayShare && key.low == lastLow && key.high == lastHigh) {
+      if (count > 0 && key.low == lastLow && key.high == lastHigh) {
         textOffset = lastOffset;
+        sentLength = lastSentLength;
         rowsOfKey = 1;
         bodies.setSize(start);
+      } else if (abridged != null && start > ABRIDGED_PAST_BYTES) {
+        Slice text = abridged.abridge(new Slice(out, start, key.length()));
+        bodies.setSize(start);
+        bodies.write(text);
+        sentLength = text.length();
       }
     }
     System.arraycopy(encoded.array(), encoded.offset(), out, end(), encoded.length());
@@ -184,12 +203,19 @@ public final class RowsBuilder {
 
   /** The {@link RoutedRows#heapBytes} of the rows so far. */
   public long heapBytes() {
-    return bodies.size() + (long) RoutedRows.HEAP_PER_ROW * count + schemaHeapBytes;
+    return bodies.size()
+        + keyHeapBytes()
+        + (long) RoutedRows.HEAP_PER_ROW * count
+        + schemaHeapBytes;
+  }
+
+  private long keyHeapBytes() {
+    return abridged == null ? 0 : abridged.heapBytes();
   }
 
   /** For rows that had no {@link #addSentKey}. */
   public RoutedRows build() {
-    return build(UnaryOperator.identity());
+    return take(abridged == null ? UnaryOperator.identity() : abridged.expander());
   }
 
   /**
@@ -199,6 +225,11 @@ public final class RowsBuilder {
    */
   public RoutedRows build(UnaryOperator<Slice> parse) {
     byte[] label = replicaLabel;
+    return take(
+        label.length == 0 ? parse : sent -> ReplicaMarks.replaceLabel(label, parse.apply(sent)));
+  }
+
+  private RoutedRows take(UnaryOperator<Slice> keyOfText) {
     RoutedRows rows =
         new RoutedRows(
             Arrays.copyOf(bodies.array(), bodies.size() + RoutedRows.SLACK_BYTES),
@@ -208,8 +239,10 @@ public final class RowsBuilder {
             points,
             bytes,
             partitioner,
-            label.length == 0 ? parse : sent -> ReplicaMarks.replaceLabel(label, parse.apply(sent)),
+            keyOfText,
+            keyHeapBytes(),
             RoutedRows.UNDIVIDED);
+    abridged = null;
     if (bodies.size() > KEPT_BYTES) {
       bodies = new ByteWriter();
     }
@@ -221,6 +254,7 @@ public final class RowsBuilder {
 
   public void reset() {
     bodies.reset();
+    abridged = null;
     Arrays.fill(schemas, 0, schemaCount, null);
     count = 0;
     schemaCount = 0;

@@ -94,23 +94,25 @@ class DecodedCostTest {
   }
 
   @Test
-  void aCollectorsBatchOfHistogramsIsTakenEvenByOneRegionIfTheGatewayHasRoom() {
+  void aCollectorsBatchOfHistogramsIsTakenEvenByOneRegionOfASmallGateway() {
     var resource = ResourceMetrics.newBuilder();
-    addAttribute(resource, "process.command_args", "x".repeat(900));
+    addAttribute(resource, "process.command_args", "x".repeat(2000));
     var histogram =
         resource.addScopeMetricsBuilder().addMetricsBuilder().setName("h").getHistogramBuilder();
     histogram.setAggregationTemporality(AggregationTemporality.AGGREGATION_TEMPORALITY_CUMULATIVE);
-    for (int route = 0; route < 4096; route++) {
+    for (int route = 0; route < 8192; route++) {
       var point = histogram.addDataPointsBuilder().setTimeUnixNano(1);
       point.addAttributesBuilder().setKey("route").getValueBuilder().setStringValue("r" + route);
       IntStream.range(0, 14).forEach(bound -> point.addExplicitBounds(bound).addBucketCounts(1));
     }
     Slice body = request(resource);
-    parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(512 << 20));
-    assertThat(otlp(body).rows().points()).isEqualTo(4096 * 16);
-    assertThat(otlp(body).rows().batchBytesMax()).isEqualTo(Limits.ROWS_BYTES);
     parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(64 << 20));
-    assertTooLarge(() -> otlp(body), Limits.ROWS_BYTES + " bytes");
+    var rows = otlp(body).rows();
+    assertThat(rows.points()).isEqualTo(8192 * 16);
+    assertThat(rows.batchBytesMax()).isEqualTo(Limits.ROWS_BYTES);
+    assertThat(rows.heapBytes()).isLessThan(Limits.ROWS_BYTES);
+    parser.setRepeatingRowsBytes(20 << 20);
+    assertTooLarge(() -> otlp(body), (20 << 20) + " bytes");
   }
 
   @Test

@@ -110,9 +110,9 @@ class ParserFuzzTest {
   void otlp(byte[] body) {
     if (body != null) {
       for (OtlpEncoding encoding : OtlpEncoding.values()) {
-        check(
-            parser ->
-                parser.otlp(Slice.of(body), false, encoding, GRID, Point.otlp(OtlpNaming.EXACT)));
+        for (OtlpNaming naming : OtlpNaming.values()) {
+          check(parser -> parser.otlp(Slice.of(body), false, encoding, GRID, Point.otlp(naming)));
+        }
       }
     }
   }

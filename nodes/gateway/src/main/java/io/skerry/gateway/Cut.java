@@ -31,6 +31,9 @@ final class Cut {
   final long number;
   final long nanos;
 
+  /** Whether it is one of a write's {@link WritePieces}. */
+  final boolean isPiece;
+
   /** A write is cleared once it ends, so that a stuck part keeps only its own writes alive. */
   private final @Nullable Write[] writes;
 
@@ -55,6 +58,7 @@ final class Cut {
     this.number = number;
     this.nanos = nanos;
     this.writes = writes;
+    isPiece = writes[0].inPieces;
     this.runs = runs;
     this.regions = regions;
     this.firstRuns = firstRuns;

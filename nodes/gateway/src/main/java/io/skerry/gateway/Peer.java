@@ -36,6 +36,9 @@ final class Peer {
   /** The bytes of the unacknowledged parts of the regions that it is believed to lead. */
   long unansweredBytes;
 
+  /** At least the bytes of {@link WritePieces} that it has been sent and has not answered. */
+  long pieceBytes;
+
   /** False from a broken connection until the next reply. */
   boolean reachable = true;
 

@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * {@linkplain RoutedRows#divisiblePast allow} that. Only OTLP's do: each bucket of a histogram
  * repeats the resource's labels, so a body of 800 KiB can become 75 MiB. The write is still
  * admitted and answered whole, but that region stores its rows as several batches, in their order.
- * Every other region's stay one batch, in the first piece.
+ * Every other region's stay one batch, in the first piece. The {@link Retransmitter} paces them.
  */
 final class WritePieces {
   /** A piece is this fraction of the largest batch, so that the node works in small steps. */
@@ -22,7 +22,7 @@ final class WritePieces {
 
   private WritePieces() {}
 
-  /** For each piece its regions' spans, or none if the write needs no dividing. */
+  /** For each piece its regions' spans, or none if the write's rows may not be divided. */
   static List<SortedMap<Integer, Span>> of(PackedRows packed) {
     if (packed.rows().batchBytesMax() == RoutedRows.UNDIVIDED) {
       return List.of();
@@ -40,7 +40,7 @@ final class WritePieces {
         pieces.get(index).put(packed.region(run), spans.get(index));
       }
     }
-    return pieces.size() > 1 ? pieces : List.of();
+    return pieces;
   }
 
   private static List<Span> divide(PackedRows packed, int first, int end) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.RoutedRows;
+import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ class WritePiecesTest {
   private static final int ROW_BYTES = 6_250;
   private static final int TOO_MANY = BATCH_BYTES / ROW_BYTES + 20;
   private static final int JUST_FEWER = TOO_MANY - 40;
+  private static final int WINDOWS_OF_ROWS = (24 << 20) / ROW_BYTES;
 
   /** With this little memory, the gateway lets go of what it can of a slow write. */
   private final Rig rig = new Rig(1, GatewaySettings.defaults().withMemoryBytes(16 << 20));
@@ -87,6 +89,59 @@ class WritePiecesTest {
     assertThat(rig.regions.getFirst().timestamps).isEqualTo(timesOf(rows, 0));
   }
 
+  @Test
+  void aNodeIsSentAWindowOfPiecesAndTheRestOnceItAnswersAndHasRoom() {
+    FakeStorage node = rig.nodes.getFirst();
+    node.logStalls = true;
+    RoutedRows rows = write(WINDOWS_OF_ROWS, 0, WINDOWS_OF_ROWS);
+    rig.world.runFor(Duration.ofMillis(300));
+    int sent = storedIn(0) + storedIn(2);
+    assertThat(sent * ROW_BYTES).isBetween(15 << 20, 17 << 20);
+
+    node.setRoom(1 << 20, Room.Limit.closing(0, Room.Closure.MEMORY));
+    node.logStalls = false;
+    rig.world.await(
+        "the open region", Duration.ofSeconds(15), () -> storedIn(2) == WINDOWS_OF_ROWS);
+    rig.world.runFor(Duration.ofMillis(300));
+    assertThat(storedIn(0)).isLessThan(WINDOWS_OF_ROWS);
+
+    node.setRoom(1 << 20);
+    assertThat(awaitResult()).isInstanceOf(WriteResult.Stored.class);
+    assertThat(rig.regions.get(0).timestamps).isEqualTo(timesOf(rows, 0));
+    assertThat(rig.regions.get(2).timestamps).isEqualTo(timesOf(rows, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void piecesThatAreHeldBackKeepTheirOrderThroughLossesAndMoves(int seed) {
+    var random = new Random(seed);
+    int[] lossesLeft = {2};
+    rig.world
+        .network()
+        .addFilter(
+            (_, _, sent) ->
+                !(sent instanceof WriteMessage) || random.nextInt(20) != 0 || lossesLeft[0]-- <= 0);
+    RoutedRows rows = write(WINDOWS_OF_ROWS, JUST_FEWER, WINDOWS_OF_ROWS);
+    for (int moves = 0; moves < 4; moves++) {
+      rig.world.runFor(Duration.ofMillis(random.nextInt(20)));
+      int region = random.nextInt(3);
+      rig.move(region, random.nextInt(2));
+      rig.announce(region);
+    }
+
+    assertThat(awaitResult()).isInstanceOf(WriteResult.Stored.class);
+    for (int region = 0; region < 3; region++) {
+      assertThat(rig.regions.get(region).timestamps).isEqualTo(timesOf(rows, region));
+    }
+    Rig.Sent after = rig.write(0, 1, 2);
+    rig.await(after);
+    assertThat(after.result).isInstanceOf(WriteResult.Stored.class);
+  }
+
+  private int storedIn(int region) {
+    return rig.regions.get(region).timestamps.size();
+  }
+
   private WriteResult awaitResult() {
     rig.world.await("an answer", Duration.ofSeconds(30), () -> !results.isEmpty());
     assertThat(results).hasSize(1);
@@ -97,7 +152,7 @@ class WritePiecesTest {
   private RoutedRows write(int... counts) {
     BatchBuilder batch = new BatchBuilder();
     String text = "x".repeat(ROW_BYTES);
-    for (int row = 0; row < TOO_MANY; row++) {
+    for (int row = 0; row < WINDOWS_OF_ROWS; row++) {
       for (int region = 0; region < counts.length; region++) {
         if (row < counts[region]) {
           batch.point("m", rig.labelsFor(region), Rig.LIVE_NANOS + 1000 + row, text);

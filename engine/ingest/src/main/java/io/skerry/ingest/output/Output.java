@@ -79,9 +79,13 @@ public final class Output {
     rowsBytesMax = bytes;
   }
 
-  /** Lets one region's pass it too. The gateway then stores them as several batches. */
+  /**
+   * Lets one region's pass it too, and the gateway then stores them as several batches. The limit
+   * of {@link #allowRows} is now on their memory, in which alike keys are abridged.
+   */
   public void allowDividing() {
     mayBeDivided = true;
+    rows.allowAbridging();
   }
 
   /** Lets this request have more causes. Those past the usual number are kept brief. */
@@ -151,9 +155,12 @@ public final class Output {
     if (rows.sharesKey()) {
       effort.spell(rows.key().length());
     }
-    if (rows.batchBytes() > rowsBytesMax) {
+    int spelledMax = mayBeDivided ? Limits.SPELLED_BYTES : rowsBytesMax;
+    if (mayBeDivided && rows.heapBytes() > rowsBytesMax) {
+      throw BodyException.overLimit("the memory for the request's rows", rowsBytesMax, "bytes");
+    } else if (rows.batchBytes() > spelledMax) {
       throw BodyException.overLimit(
-          "the request, with each row's labels and names spelled out,", rowsBytesMax, "bytes");
+          "the request, with each row's labels and names spelled out,", spelledMax, "bytes");
     } else if (++rowCount > Limits.ROWS) {
       throw BodyException.overLimit("the request", Limits.ROWS, "rows");
     }
@@ -222,12 +229,15 @@ public final class Output {
   }
 
   public Parsed build() {
-    return build(UnaryOperator.identity());
+    return checked(rows.build());
   }
 
   /** See {@link RowsBuilder#build(UnaryOperator)}. */
   public Parsed build(UnaryOperator<Slice> parseKey) {
-    RoutedRows built = rows.build(parseKey);
+    return checked(rows.build(parseKey));
+  }
+
+  private Parsed checked(RoutedRows built) {
     if (rows.batchBytes() > Limits.ROWS_BYTES && mayBeDivided) {
       built = built.divisiblePast(Limits.ROWS_BYTES);
     } else if (rows.batchBytes() > Limits.ROWS_BYTES) {

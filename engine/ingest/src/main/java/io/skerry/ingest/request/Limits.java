@@ -58,8 +58,7 @@ public final class Limits {
 
   /**
    * All rows of a request whose protocol gives labels once for many rows, at a gateway with this
-   * much memory for writes. Each bucket of a histogram repeats them, so the usual batch of an
-   * OpenTelemetry collector comes to over 100 MiB.
+   * much memory for writes. Of OTLP it is their memory, in which alike keys take little.
    */
   public static int repeatingRowsBytes(long bufferBytes) {
     return Math.clamp(bufferBytes / 3, ROWS_BYTES, 256 << 20);

@@ -52,6 +52,7 @@ final class KnownRows {
 
   RoutedRows build(Partitioner partitioner) {
     RowsBuilder known = new RowsBuilder(partitioner);
+    known.allowAbridging();
     Map<Cut, Schema> schemas = new HashMap<>();
     for (int row = 0; row < rows.count(); row++) {
       BitSet without = newPoints.get(firstPoints[row], firstPoints[row + 1]);
@@ -66,7 +67,7 @@ final class KnownRows {
         known.add(schema, kept, rows.key(row), rows.nanos(row), values(row, fields, without));
       }
     }
-    return known.build();
+    return known.build().divisiblePast(rows.batchBytesMax());
   }
 
   private Slice values(int row, int fields, BitSet without) {
