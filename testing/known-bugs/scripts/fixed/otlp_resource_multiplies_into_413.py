@@ -1,7 +1,8 @@
-"""An OTLP request of under 1 MiB, with the manual's own batch size, gets 413, because its resource is counted again for each bucket.
+"""An OTLP request of 3 MiB got 413, because its resource was counted again for each bucket.
 
-Promised (docs/writing.md): a batch size of 2,000 cures a collector's 413. docs/data-model.md advises --partition-by instance for servers.
-One Java service on Kubernetes sends 2,000 histogram points with 14 bounds. It does so under both namings. The control leaves its command line out of the resource.
+docs/data-model.md advises --partition-by instance for servers.
+One Java service on Kubernetes sends a collector's default batch, of 8,192 histogram points with 14 bounds. It does so under both namings,
+and once more with a token that is at its limit on new series, which used to end the gateway. The control leaves its command line out of the resource.
 """
 import struct
 from lib import *
@@ -34,19 +35,27 @@ if not CONTROL:
 bounds = [.005, .01, .025, .05, .075, .1, .25, .5, .75, 1, 2.5, 5, 7.5, 10]
 numbers = (b'\x19' + struct.pack('<Q', ms() * 10**6) + b'\x21' + struct.pack('<Q', 15) + b'\x29' + struct.pack('<d', 20)
            + field(6, struct.pack('<15Q', *[1] * 15)) + field(7, struct.pack('<14d', *bounds)))
-points = b''.join(field(1, attributes(9, {'http.route': f'/api/v2/thing{i // 8}/{{id}}', 'http.request.method': ('GET', 'POST')[i % 2], 'url.scheme': 'http',
-                                          'http.response.status_code': ('200', '400', '404', '500')[i // 2 % 4]}) + numbers) for i in range(2000))
-metric = field(1, 'http.server.request.duration') + field(3, 's') + field(9, points + b'\x10\x02')
-body = field(1, field(1, attributes(1, resource)) + field(2, field(1, field(1, 'io.opentelemetry.tomcat-10.0') + field(2, '2.34.0-alpha')) + field(2, metric)))
+points = lambda count: b''.join(field(1, attributes(9, {'http.route': f'/api/v2/thing{i // 8}/{{id}}', 'http.request.method': ('GET', 'POST')[i % 2], 'url.scheme': 'http',
+                                          'http.response.status_code': ('200', '400', '404', '500')[i // 2 % 4]}) + numbers) for i in range(count))
+metric = lambda count: field(1, 'http.server.request.duration') + field(3, 's') + field(9, points(count) + b'\x10\x02')
+body = lambda count: field(1, field(1, attributes(1, resource)) + field(2, field(1, field(1, 'io.opentelemetry.tomcat-10.0') + field(2, '2.34.0-alpha')) + field(2, metric(count))))
 
-# The gateway has its default buffer, so that only the limit for one region counts.
-c = Cluster(n=(3, 1, 1, 1), regions=4, init=['--partition-by', 'instance'], opts={'g': '--gateway-buffer 512MiB --heap 1200MiB', 's': '--write-buffer 256MiB --heap 1GiB'})
+open(DATA + '/tokens', 'w').write(f'admin {"a" * 20} name=agent\n')
+open(DATA + '/secret', 'w').write('s' * 32)
+guarded = f'--tokens-file {DATA}/tokens --secret-file {DATA}/secret'
+c = Cluster(n=(3, 1, 1, 1), regions=4, init=['--partition-by', 'instance'], start=False,
+            opts={**dict.fromkeys('lscg', guarded), 'g1': '--gateway-buffer 512MiB --heap 1200MiB', 's1': '--write-buffer 256MiB --heap 1GiB'})
+c.headers = {'Authorization': 'Bearer ' + 'a' * 20}
+c.up()
+send = lambda count: until(lambda: (answer := c.post('/v1/metrics', body(count), headers={'Content-Type': 'application/x-protobuf'}))[0] < 500 and answer, 120, 1)
 results = {}
 for names, name in ('exact', 'http.server.request.duration'), ('prometheus', 'http_server_request_duration_seconds'):
     assert until(lambda: c.post('/admin/otlp?names=' + names)[0] == 200, 30)
-    status, text = until(lambda: (answer := c.post('/v1/metrics', body, headers={'Content-Type': 'application/x-protobuf'}))[0] < 500 and answer, 120, 1)
+    status, text = send(8192)
     found = [c.query('count({"%s_%s"})' % (name, ending))[1]['data']['result'] for ending in ('count', 'bucket')]
     results[names] = [status] + [int(rows[0]['value'][1]) if rows else 0 for rows in found]
+assert c.post('/admin/limits?name=agent&new_series_per_hour=10')[0] == 200
+limited = send(8200)
 size = sum(len(key) + len(value) for key, value in resource.items())
-verdict(any(each != [200, 2000, 30000] for each in results.values()),
-        f'a body of {len(body) >> 10} KiB, with a resource of {size} bytes; its status, points and buckets are {results}. {text[2:200]}')
+verdict(any(each != [200, 8192, 15 * 8192] for each in results.values()) or limited[0] != 200 or 'new series' not in limited[1],
+        f'a body of {len(body(8192)) >> 10} KiB, with a resource of {size} bytes; its status, points and buckets are {results}; past the limit it gets {limited[0]}. {text[2:200]}')

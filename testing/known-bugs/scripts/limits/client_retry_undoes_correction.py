@@ -1,7 +1,8 @@
 """A client's resend is a new write. It replaces a correction and brings back a deleted point, but stores no point twice and changes no other.
 
 A batch of three readings is stored. The second is corrected and the third deleted. Then the batch comes again, through another gateway.
---control: it does not come again.
+Another batch first meets a gateway that is down, so that only its resend is stored, after its correction.
+--control: neither comes again.
 """
 from lib import CONTROL, Cluster, ms, until, verdict
 
@@ -12,6 +13,10 @@ assert until(lambda: c.write(batch)[0] == 204, 30)
 assert c.write(f'meter kwh=20 {t0 + 2000}\nmeter kwh=4 {t0 + 4000}')[0] == 204
 assert c.delete('meter_kwh', t0 // 1000 + 3, t0 // 1000 + 3)[0] == 204
 assert CONTROL or c.write(batch, 'g2')[0] == 204
+c.kill('g2')
+unsent = f'meter kwh=5 {t0 + 5000}'
+assert c.write(unsent, 'g2')[0] == -1 and c.write(f'meter kwh=50 {t0 + 5000}')[0] == 204
+assert CONTROL or c.write(unsent)[0] == 204
 [stored] = c.export('meter_kwh')[1].values()
-expected = {1: 1, 2: 20, 4: 4} if CONTROL else {1: 1, 2: 2, 3: 3, 4: 4}
+expected = {1: 1, 2: 20, 4: 4, 5: 50} if CONTROL else {1: 1, 2: 2, 3: 3, 4: 4, 5: 5}
 verdict(stored != {t0 + 1000 * n: value for n, value in expected.items()}, f'the series has {list(stored.values())}')

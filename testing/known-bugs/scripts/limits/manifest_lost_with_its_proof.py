@@ -18,6 +18,6 @@ for name in glob.glob(manifests()[-1] + '*'):
     os.remove(name)
 done = c.run('restore', '--from', c.store, '--store', DATA + '/restored')
 if done[0] != 0:
-    verdict(False, f'the restore fails: {done[1][:200]}')
+    verdict('manifest' not in done[1], f'the restore fails: {done[1][:200]}')
 found = Cluster('r', n=(3, 1, 1, 1), store=DATA + '/restored').export('m_v')[1]
 verdict(CONTROL or found['__name__=m_v'] != {now: 0, now + 1: 1}, f'three points were flushed; the restore exits 0 and gives {found}')

@@ -33,7 +33,9 @@ import org.jspecify.annotations.Nullable;
  * message is searched for what describes it before its list is read.
  */
 final class OtlpWalk {
-  private record SentMetric(Slice name, Slice unit, Kind kind) {}
+  private record SentMetric(Slice name, Slice unit, Kind kind, int type) {}
+
+  private record NamedMetric(Names names, OtlpNamesakes.Claim claim) {}
 
   private static final int RESOURCES =
       ExportMetricsServiceRequest.RESOURCE_METRICS_FIELD_NUMBER << 3 | SIZED;
@@ -79,7 +81,7 @@ final class OtlpWalk {
   private final OtlpPoint point;
   private final OtlpRows rows;
   private final OtlpSeries series;
-  private final Map<SentMetric, Names> names = new HashMap<>();
+  private final Map<SentMetric, NamedMetric> names = new HashMap<>();
   private final OtlpNamesakes namesakes = new OtlpNamesakes();
 
   private OtlpResource resource = OtlpResource.NONE;
@@ -188,10 +190,10 @@ final class OtlpWalk {
     try {
       Kind kind = kindOf(type, end);
       rows.beginMetric(kind == Kind.DELTA);
-      var sent = new SentMetric(name, unit, kind);
-      metric = namesOf(sent);
+      NamedMetric named = namesOf(new SentMetric(name, unit, kind, type));
+      metric = named.names;
       if (hasPoints(end)) {
-        checkNamesakes(type, sent, metric);
+        checkNamesakes(name, named.claim);
       }
     } catch (Flaw flaw) {
       while (in.seek(POINTS, end)) {
@@ -219,24 +221,16 @@ final class OtlpWalk {
   }
 
   /** Translated names have always been shared, and labels may keep their series apart. */
-  private void checkNamesakes(int type, SentMetric sent, Names metric) throws Flaw {
-    boolean exact = naming == OtlpNaming.EXACT;
-    String taken =
-        namesakes.take(
-            exact ? Objects.hash(sent.unit, sent.kind.ordinal(), type) : sent.name.hashCode(),
-            switch (type) {
-              case HISTOGRAM -> List.of(metric.count(), metric.sum(), metric.bucket());
-              case SUMMARY -> List.of(metric.count(), metric.sum(), metric.plain());
-              default -> List.of(metric.plain());
-            });
-    if (taken != null && exact) {
+  private void checkNamesakes(Slice name, OtlpNamesakes.Claim claim) throws Flaw {
+    String taken = namesakes.take(claim);
+    if (taken != null && naming == OtlpNaming.EXACT) {
       throw new Flaw(
           "an earlier metric of its scope has this name with another unit or kind; rename one");
     } else if (taken != null && warning.isEmpty()) {
       warning =
           ("metric %s and another of its service and scope both become %s. Where their labels are"
                   + " the same, they share a series, so give one another name")
-              .formatted(OtlpAttributes.string(sent.name), taken);
+              .formatted(OtlpAttributes.string(name), taken);
     }
   }
 
@@ -274,25 +268,38 @@ final class OtlpWalk {
     return type == SUM && in.findVarint(MONOTONIC, end) != 0 ? Kind.COUNTER : Kind.OTHER;
   }
 
-  private Names namesOf(SentMetric sent) throws Flaw {
-    Names known = names.get(sent);
+  private NamedMetric namesOf(SentMetric sent) throws Flaw {
+    NamedMetric known = names.get(sent);
     if (known == null) {
       if (sent.name.length() + sent.unit.length() > 2 * Limits.NAME_BYTES) {
         throw new Flaw(Output.NAME_TOO_LONG);
       }
-      known =
+      var made =
           new Names(naming.metric(checkedString(sent.name), checkedString(sent.unit), sent.kind));
-      if (known.plain().isEmpty()) {
+      if (made.plain().isEmpty()) {
         throw new Flaw("the series has no metric name");
-      } else if (PointWriter.utf8(known.bucket()).length > Limits.NAME_BYTES) {
+      } else if (PointWriter.utf8(made.bucket()).length > Limits.NAME_BYTES) {
         throw new Flaw(Output.NAME_TOO_LONG);
       }
       if (names.size() == NAMES_KEPT) {
         names.clear();
       }
+      known = new NamedMetric(made, claimOf(sent, made));
       names.put(sent, known);
     }
     return known;
+  }
+
+  private OtlpNamesakes.Claim claimOf(SentMetric sent, Names metric) {
+    return new OtlpNamesakes.Claim(
+        naming == OtlpNaming.EXACT
+            ? Objects.hash(sent.unit, sent.kind.ordinal(), sent.type)
+            : sent.name.hashCode(),
+        switch (sent.type) {
+          case HISTOGRAM -> List.of(metric.count(), metric.sum(), metric.bucket());
+          case SUMMARY -> List.of(metric.count(), metric.sum(), metric.plain());
+          default -> List.of(metric.plain());
+        });
   }
 
   private void reject(Slice metric, @Nullable String cause) {
