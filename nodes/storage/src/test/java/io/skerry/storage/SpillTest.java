@@ -265,7 +265,7 @@ class SpillTest {
   private void offer(Rig rig, int regions, int buffers) {
     int[] steps = {0};
     rig.keepWriting(10, () -> refused += rig.sender.offer(steps[0]++ % regions, 2_000) ? 0 : 1);
-    rig.runMillis(10 * buffers * BUDGET / 2_000);
+    rig.runMillis(10L * buffers * BUDGET / 2_000);
     rig.stopWriting();
   }
 
