@@ -1,11 +1,13 @@
 package io.skerry.gateway;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
+import io.skerry.base.format.Feature;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
@@ -23,6 +25,7 @@ final class Frames {
   private static final int END = -1;
 
   private final Loop loop;
+  private final FormatLevel formats;
   private final Network.Channel<WriteMessage> channel;
   private final GatewayIdentity identity;
   private final long lifetimeNanos;
@@ -52,6 +55,7 @@ final class Frames {
       IntSupplier wantedPeriods) {
     this.wantedPeriods = wantedPeriods;
     loop = context.loop();
+    formats = context.formats();
     this.channel = channel;
     this.numbers = numbers;
     writer = new PartWriter(numbers);
@@ -156,7 +160,8 @@ final class Frames {
             Slice.EMPTY,
             packed,
             timing != TickTimer.Timing.AT_ONCE,
-            wantedPeriods.getAsInt());
+            wantedPeriods.getAsInt(),
+            formats.has(Feature.FIXED_RANK));
     WriteMessage message = new WriteMessage.Numbered(content);
     if (together) {
       channel.send(peer.address, message);

@@ -34,6 +34,9 @@ public sealed interface WriteMessage {
    * @param parts packed by {@link NumberedFrameWriter}
    * @param aligned whether it left at a moment at which other busy gateways send too
    * @param periods how many base periods this gateway would like between ticks
+   * @param ranked whether its parts must be logged as {@linkplain PartEntry#isRanked ranked}. A
+   *     gateway that takes writes knows of every finalize that has been answered, and a storage
+   *     node may not
    */
   @Tag(1)
   record Frame(
@@ -44,7 +47,8 @@ public sealed interface WriteMessage {
       Slice schemas,
       Slice parts,
       boolean aligned,
-      int periods)
+      int periods,
+      boolean ranked)
       implements WriteMessage {}
 
   /**

@@ -43,7 +43,8 @@ class WriteMessageTest {
             Slice.EMPTY,
             writer.parts(),
             true,
-            3);
+            3,
+            true);
     var frame = ((WriteMessage.Numbered) overTheWire(new WriteMessage.Numbered(sent))).frame();
 
     NumberedFrameReader reader = new NumberedFrameReader(new Digests(1));
@@ -80,7 +81,7 @@ class WriteMessageTest {
     new Numbering().write(HashedRows.of(batch.build()), 0, 100, new ByteWriter(), rows);
     var frame =
         new WriteMessage.Frame(
-            1, 1, 1, new Deadline(0, 0, 0, 0, 0), Slice.EMPTY, Slice.EMPTY, false, 1);
+            1, 1, 1, new Deadline(0, 0, 0, 0, 0), Slice.EMPTY, Slice.EMPTY, false, 1, false);
     var place = new PartEntry.TablePlace(PartEntry.Start.BUFFER, 7, 0, 7, 0);
     ByteWriter out = new ByteWriter();
     DeltaRowsWriter deltas = new DeltaRowsWriter();

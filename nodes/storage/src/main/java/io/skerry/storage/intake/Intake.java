@@ -300,6 +300,9 @@ public final class Intake {
       onDefining();
     }
     Slice entry = arrival.encode(part, numbers, numbers.begin() ? nextNumbering() : 0);
+    if (arrival.frame().ranked()) {
+      PartEntry.markRanked(entry);
+    }
     append(entry, arrival.recipient(), arrival.cut());
     if (arrival.defined()) {
       numbers.takeCopies().forEach(copy -> append(copy, null, 0));

@@ -59,6 +59,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,6 +139,21 @@ final class RankTest {
       assertThat(manifest.files()).isNotEmpty().noneMatch(manifest.tombstones()::isOrdered);
     }
     backUp();
+  }
+
+  /** A storage node takes writes without the lease that would tell it of the finalize. */
+  @Test
+  void aResendAfterTheFinalizeUndoesNoCorrectionThoughItsLeaderHasNotHeard() {
+    start(1, true);
+    var place = new Place(anyPair(), anyTime());
+    write(List.of(new Row(place, "a", 1)));
+    write(List.of(new Row(place, "", 2)));
+    world.hosts(Role.GATEWAY).forEach(SimHost::finalizeUpgrade);
+    model.finalizeUpgrade();
+    write(List.of(new Row(place, "a", 1)));
+    check("the resend");
+    call(new AdminRequest.FlushAll());
+    check("its flush");
   }
 
   private void takeAStep() throws IOException {
