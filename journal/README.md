@@ -229,6 +229,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [The write path of 0.7.0 beside 0.6.0](write-path-of-0.7.0.md)
 - [An independent check of 0.7.0](promise-check-of-0.7.0.md)
 - [Independent tests for 0.8.0](tests-for-0.8.0.md)
+- [Independent tests for 0.9.0](tests-for-0.9.0.md)
 - [Applying a large entry in slices](large-entries.md)
 - [Whose body is refused when memory runs out](request-memory.md)
 - [A bucket is an interval](buckets-as-intervals.md)

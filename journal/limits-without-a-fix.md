@@ -29,6 +29,34 @@ Two senders of one series belong here too. Two OTLP workers with no id, whose co
 
 **One argument is weaker than it looks.** An idle topic's old disks equal its latest only because it logs nothing. If it logged and noted an empty entry every 10 s, that case would become the short rollback. [The plan for level 6](formats-of-level-6.md) has that.
 
+## An independent check
+
+A check that wrote none of these tried to make each argument fall. None did, but four say more than they prove.
+
+| Limit | Verdict |
+| --- | --- |
+| The newest scrape, a late one, skewed clocks | They stand. Both histories give the same samples, whatever interval is declared |
+| A delete that hides a pair's sample | It stands only because a declared interval under an hour counts as an hour. Where every series is scraped each 15 s, that declaration would settle it. But one cluster has one interval, that of its slowest series, so quicker series keep the limit |
+| Late writes and resends | They stand. The first copy need never have been stored, so not even a memory of every value would tell |
+| The short rollback, cloned voters, the lost manifest, lost names, two bad sectors | They stand, and each needs a fault that is not tolerated: three old disks, a false statement, a store that loses objects, or damage to all three disks |
+| The idle topic | It is outside the fault model, with three old disks. It is not impossible to fix, as said above |
+| The audit's digests | It stands for whoever reads the store. The API could keep the salt back, but then no auditor could check an erasure by name. A `read` token gets 403 there |
+| A write token | It stands. Dropping the new series silently would hide the answer, and lose acknowledged points |
+| Two senders of one series | It stands. A refusal would have to remember senders, and a name depends only on the request |
+| OTLP's types | It stands only for labels that users can type: a mark of the type would end it, and split a series when a library changes one. An attribute on a resource and on a point is the same case, and is now listed |
+
+Every script but two had kept its trigger, by a comparison with 0.8.0's. Five were mended:
+
+| Script | Its flaw |
+| --- | --- |
+| `write_token_learns_of_series` | It had lost its trigger: no series that it probed existed. It now finds two in its own db |
+| `client_retry_undoes_correction` | It had lost the case of a first copy that was never stored. It still plays the stock client's part itself |
+| `skewed_short_lives_count_twice` | It took any increase that was not too high for right. Each replica's must now equal that of the same samples from one server |
+| `manifest_lost_with_its_proof` | Any failure of the restore passed. It must now name the manifest |
+| `otlp_attribute_types_share_series` | It lacked the attribute that changes its place |
+
+The manual had promised the value that arrived last, which a gateway that sees a closed connection need not give.
+
 ## What was weighed for late writes
 
 | Way | Ends the undone correction? | Why not |

@@ -62,7 +62,25 @@ Only OTLP may be divided, and only a share that used to get 413. My first versio
 `WriteInPiecesTest` puts a move, a split, a power loss and a 504 between two pieces. At the real size it ran the simulator out of heap, so the rows now carry their limit.
 The first tests missed the gateway's letting go of a slow write's answered rows, which renumbers them. One now fails without that guard.
 
-**What is left.** The gateway still holds each row's key whole, so all rows together must fit a third of its buffer: 170 MiB by default. That is about 4,500 such points with Prometheus' names, by arithmetic.
+### What a test on real processes found
+
+- **A token at its limit on new series ended the gateway.** Its known rows were built anew, and lost the mark that lets them be divided. Their one message then passed 128 MiB.
+- **Most pieces were dropped.** All were sent at once, and the network queues 64 MiB for a node, or 32 with `--small`. Only inquiries brought the rest, close to the 22 s after which a write gets 504.
+- **A collector's default batch still got 413** with Prometheus' names. The gateway held each row's key whole, and 8,192 points passed a third of its buffer.
+
+A node is now sent 16 MiB of pieces at a time, and a region's next ones wait until it has answered and has room. Past 16 MiB of rows, a key is kept as its difference from an earlier one.
+These are that Java service's histograms into one region, each sent twice, in one run on a machine with a load average of about 45:
+
+| Points | Before | Frames dropped | Now |
+| --- | --- | --: | --- |
+| 8,192, exact names | 8.7 s, 4.0 s | 13 | 4.6 s, 1.5 s |
+| 4,500, Prometheus' names | 19.6 s, 17.3 s | 56 | 3.6 s, 1.6 s |
+| 8,192, Prometheus' names | 413 | | 4.6 s, 5.5 s |
+
+None is dropped now. The first two rows' gain is the pacing's, and the third needs both changes. I first meant to pace by whether the link is busy, but that says nothing of its queue.
+Pacing every write would have changed failovers, so it is only for rows that may be divided.
+
+**What is left.** The log and the storage node must still take each key whole, so 512 MiB spelled out stays as the bound on one request's work. A default batch meets it at about 3.5 KB of labels, by arithmetic. With exact names this service has 600 bytes.
 
 ## `__type__` and `__unit__`
 

@@ -48,4 +48,13 @@ The parser alone, on one thread, in ns of CPU a point. Each run gives the best o
 | 500 small resources of ten points | 564, 618, 630 | 638, 710, 740 | 704, 808, 820 |
 
 Lines with timestamps are as quick as they were. In an earlier, quieter set the best runs without timestamps were 27 and 32, so giving turns may cost 5 ns a point.
-Exact names halve an SDK's usual request. Many small resources cost 15% more, or 30% with exact names, in work for each resource and metric. That was not profiled.
+Exact names halve an SDK's usual request. Many small resources cost 15% more, or 30% with exact names.
+
+A profile of those put 29% of the time in the search for namesakes, which hashed each metric's names and unit again for every resource. They are now hashed once for a request. In three alternating runs:
+
+| 500 small resources | 0.8.0 | Before | Now |
+| --- | --- | --- | --- |
+| Prometheus' names | 522, 440, 515 | 685, 521, 522 | 669, 510, 514 |
+| Exact names | | 735, 581, 569 | 636, 525, 540 |
+
+So exact names gained about 9%, and now cost what the others do. Both are still up to a quarter dearer than 0.8.0, with no one plain cause.

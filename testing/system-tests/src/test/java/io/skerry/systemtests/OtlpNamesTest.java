@@ -59,6 +59,18 @@ class OtlpNamesTest {
     }
   }
 
+  @Test
+  void anUpgradedClusterKeepsItsNamesAndCanSwitchOnceFinalized(@TempDir Path dir) throws Exception {
+    Programs.run("tar", "-xzf", "src/test/resources/clusters/0.8.0/saved.tar.gz", "-C", "" + dir);
+    try (LocalCluster started = LocalCluster.start(dir, "--small --auto-split off")) {
+      cluster = started;
+      assertThatThrownBy(() -> skerry("otlp", "--names", "exact")).hasMessageContaining("finalize");
+      cluster.client().post("/admin/upgrade/finalize");
+      assertThat(skerry("otlp")).contains("(prometheus)");
+      assertThat(skerry("otlp", "--names", "exact")).contains("(exact)");
+    }
+  }
+
   /** Through the gateway that is not told of the switch. */
   private void send(String metric) throws IOException, InterruptedException {
     try (HttpClient http = HttpClient.newHttpClient()) {
