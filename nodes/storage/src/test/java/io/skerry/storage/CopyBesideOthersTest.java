@@ -98,7 +98,8 @@ class CopyBesideOthersTest {
     }
     restore(throughBackup ? backups : deleting, restored, false);
 
-    assertThat(restoredManifest().tombstones()).isEqualTo(Tombstones.NONE.with(7, ALL, 1));
+    assertThat(restoredManifest().tombstones())
+        .isEqualTo(Tombstones.NONE.with(7, ALL, 1).rankingFrom(0));
     Deletes listed = SettingsStore.load(restored).get(Deletes.SETTING);
     assertThat(listed.purgedThrough()).isLessThan(7);
     assertThat(listed.purgeThrough()).isEqualTo(7);

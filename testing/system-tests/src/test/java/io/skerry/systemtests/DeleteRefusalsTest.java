@@ -34,8 +34,11 @@ import tools.jackson.databind.JsonNode;
 class DeleteRefusalsTest {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static final Pattern RANGE = Pattern.compile("from (\\S+Z) to (\\S+Z)");
+
+  @SuppressWarnings("TimeInStaticInitializer") // Retention goes by the real clock.
   private static final Instant OLD =
       Instant.now().truncatedTo(ChronoUnit.DAYS).minus(Duration.ofDays(100));
+
   private static final int MINUTES = 12 * 60;
 
   @TempDir private static Path dir;

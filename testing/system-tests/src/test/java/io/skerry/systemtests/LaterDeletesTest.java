@@ -33,8 +33,11 @@ import tools.jackson.databind.JsonNode;
 class LaterDeletesTest {
   private static final String SHAPE = "--small --storage 2 --regions 2";
   private static final List<String> METRICS = List.of("plain", "paired", "rolled");
+
+  @SuppressWarnings("TimeInStaticInitializer") // Retention goes by the real clock.
   private static final Instant OLD =
       Instant.now().truncatedTo(ChronoUnit.DAYS).minus(Duration.ofDays(100));
+
   private static final int SITES = 6;
   private static final int HOURS = 6;
 

@@ -21,6 +21,7 @@ final class FeatureTest {
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("io.skerry");
 
+  @SuppressWarnings("UnusedMethod") // The test reads their bytecode.
   private static final class Gates {
     static boolean ofTheCluster(FormatLevel formats) {
       return formats.has(Feature.FIRM_HOLDS);

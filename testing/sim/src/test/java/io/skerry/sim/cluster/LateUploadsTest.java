@@ -35,7 +35,7 @@ final class LateUploadsTest {
   private static final String CUSTOMER = "the-customer-who-left";
 
   /** What happens between the upload and the delete. */
-  private enum Event {
+  enum Event {
     NOTHING,
     MOVE,
     SPLIT,

@@ -1,6 +1,5 @@
 package io.skerry.sim.cluster;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,7 +31,7 @@ final class LostSpillTest {
           .forEach(host.disk()::lose);
     }
     clients.readEachRegion();
-    world.runFor(ofMillis(3_000));
+    world.runFor(ofSeconds(3));
 
     assertThat(cluster.count("skerry_storage_spills_lost_total")).isPositive();
     new NoReadFails(_ -> false).check(cluster.history());

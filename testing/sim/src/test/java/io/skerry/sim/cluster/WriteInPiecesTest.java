@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A write that one region stores in pieces, with a fault between two of them. */
 final class WriteInPiecesTest {
-  private enum Fault {
+  enum Fault {
     MOVE,
     SPLIT,
     POWER_LOSS,

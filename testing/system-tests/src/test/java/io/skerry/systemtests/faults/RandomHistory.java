@@ -135,7 +135,7 @@ final class RandomHistory {
       return new Delete(
           "tier=\"raw\",job=\"%d\"%s".formatted(pair, copy),
           "" + from,
-          "" + (from + INTERVAL * random.nextInt(2)));
+          "" + (from + (long) INTERVAL * random.nextInt(2)));
     } else if (kind < 99) {
       return new Delete(
           "tier=\"spelled\",site=\"%d\"".formatted(pair), "" + start, "" + (start + first));
