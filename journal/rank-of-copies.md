@@ -85,7 +85,7 @@ The builds took turns on a machine with a load of 35 to 55, so only factors of t
 | A tenth | 3,030 to 4,958 | 1,673 to 2,398 | 3,917 to 4,562 | 2,456 to 3,942 | 3,050 to 4,712 | 2,184 to 3,332 |
 | All | 9,344 to 14,283 | 9,704 to 14,464 | 11,338 to 14,944 | 10,460 to 16,481 | 10,429 to 16,366 | 11,088 to 19,199 |
 
-So one pair no longer makes its neighbours 2 to 30 times slower. It still costs them about 100 ns each for a latest value, since the wider range selects the keys again. Pairs themselves cost what they did.
+So one pair no longer makes its neighbours 2 to 30 times slower. It still costs them about 100 ns each for a latest value, since the wider range selects the keys again. With all pairs the two builds were also run at the same time, three times, and differed by less than the runs did.
 
 The first version selected the marked keys with a matcher, and so went through a buffer's keys twice more. With one pair, a latest value took 307 ns against 132 without, in one run. 3dbb27e5 lists them from the scans that are open.
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.ingest.json.BucketRows;
+import io.skerry.series.RollupMark;
 import io.skerry.series.retention.RolledUpTimes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,11 +21,22 @@ class BucketTextsTest {
         .containsExactly(9L);
   }
 
+  @Test
+  void aNoteOnAPairsSampleKeepsItsColumn() {
+    Slice key = rowsOf("HIDES 1000 OF_COUNTERS 5").getFirst().key();
+    assertThat(RollupMark.of(key.array(), key.offset(), key.length()))
+        .isEqualTo(new RollupMark(1000, RollupMark.Readers.OF_COUNTERS, RollupMark.Column.HIDES));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
         "",
         "1000 5 2 1 0 0 1 0 1 0",
+        "SUM 1000 ALL 5",
+        "HIDES 0 ALL 5",
+        "HIDES 1000 ALL 0",
+        "HIDES 1000 NOBODY 5",
         "1000 5 2 1 0 0 1 0 1 0 ALL more",
         "1000 5 2 x 0 0 1 0 1 0 ALL",
         "1000 -3000000000 2 1 0 0 1 0 1 0 ALL",
