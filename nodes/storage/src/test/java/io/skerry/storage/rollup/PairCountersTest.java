@@ -52,8 +52,8 @@ final class PairCountersTest {
   @Test
   void suchASubqueryStillWaitsForTheOtherReplicaAfterAStaleMarker() throws IOException {
     for (int scrape = 0; scrape < 10; scrape++) {
-      region.write("kwh", "m", "a", START + 15 * scrape * SECOND, 1.0 * scrape);
-      region.write("kwh", "m", "b", START + (15 * scrape + 5) * SECOND, 1.0 * scrape);
+      region.write("kwh", "m", "a", START + 15L * scrape * SECOND, 1.0 * scrape);
+      region.write("kwh", "m", "b", START + (15L * scrape + 5) * SECOND, 1.0 * scrape);
     }
     region.write("kwh", "m", "a", START + 150 * SECOND, Double.longBitsToDouble(Points.STALE_BITS));
     region.flush();
