@@ -91,7 +91,9 @@ final class CacheSweeper {
         }
       }
     }
-    return services.spiller().wipe(throughId) && clean;
+    // Until the node has heard of the delete, it cannot tell which regions that reached.
+    boolean heard = services.removals().deletes().lastId() >= throughId;
+    return services.spiller().wipe(throughId, heard) && clean;
   }
 
   private static boolean isPurged(Region region, long throughId) {

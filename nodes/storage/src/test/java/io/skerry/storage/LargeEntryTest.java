@@ -119,6 +119,22 @@ class LargeEntryTest {
     return rig.node(id).regions().get(0).data();
   }
 
+  @Test
+  void aFollowerThatGivesUpItsBuffersInMidEntryReplaysAgain() {
+    Rig small = new Rig(1, 1);
+    small.order("s2", new RegionOrder.Follow(0));
+    small.runMillis(100);
+    RegionData follower = small.node("s2").regions().get(0).data();
+    small.host("g1").post(() -> small.sender.write(0, 20_000));
+    small.await("the entry", follower.applier()::hasQueuedEntries);
+    small.host("s2").post(follower::dropBuffers);
+    small.runMillis(1_000);
+    small.write(0, 1, 0);
+    small.runMillis(1_000);
+
+    assertThat(follower.applied()).isEqualTo(small.log.state(0).nextSequence() - 1);
+  }
+
   private int textsOn(String id) {
     SeriesTable table = dataOn(id).table().current();
     return table == null ? 0 : table.count();

@@ -13,12 +13,14 @@ import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.series.Matcher;
+import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Policy;
 import io.skerry.series.retention.Retention;
 import io.skerry.series.retention.Selector;
 import io.skerry.storage.backup.RecoveryBaseline;
+import io.skerry.storage.data.RegionData;
 import io.skerry.storage.data.Snapshots;
 import io.skerry.storage.manifest.FileSet;
 import io.skerry.storage.manifest.KeptTables;
@@ -148,6 +150,7 @@ class PurgeTest {
     rig.world.network().isolate("s2");
     rig.world.store().failPuts(_ -> false);
     purgePadding();
+    rig.host("s1").post(() -> rig.node("s1").regions().get(0).owedDeletes().update());
     assertThat(rig.host(id).disk().filesThatHold("padding"))
         .anyMatch(name -> name.contains("local"));
 
@@ -155,6 +158,44 @@ class PurgeTest {
     var sweeper = new CacheSweeper(services, rig.node(id).regions(), new Snapshots(services));
     repeatUntil(id, () -> sweeper.wipe(7) == 7);
     assertThat(rig.host(id).disk().filesThatHold("padding")).isEmpty();
+  }
+
+  /** The follower's file has entries from both sides of the delete's checkpoint. */
+  @Test
+  void aWipeReachesAFileThatAFollowerDroppedForTheDeletesManifest() {
+    rig.order("s2", new RegionOrder.Follow(0));
+    rig.world.store().failPuts(_ -> true);
+    rig.write(0, 1, 2_000);
+
+    rig.keepWriting(10, () -> rig.sender.write(0, 2_000));
+    rig.await("spilled files", () -> !rig.host("s2").disk().filesThatHold("padding").isEmpty());
+    rig.stopWriting();
+    assertThat(rig.pin("s2", 0, true)).isPresent();
+    RegionData follower = rig.node("s2").regions().get(0).data();
+    Manifest first = Manifest.empty(0);
+    Deletion all = new Deletion(List.of(Selector.of(List.of())), Long.MIN_VALUE, Long.MAX_VALUE);
+    Manifest withDelete = first.with(first.fileSet().withDelete(7, all, 0));
+    rig.host("s2").post(() -> follower.install(Checkpoint.NONE.next(1, "manifest"), withDelete));
+    rig.order("s2", new RegionOrder.Drop(0));
+    rig.runMillis(100);
+    List<String> held = rig.host("s2").disk().filesThatHold("padding");
+
+    repeatUntil("s2", () -> rig.node("s2").services().spiller().wipe(7, true));
+    assertThat(held).isNotEmpty();
+    assertThat(rig.host("s2").disk().filesThatHold("padding")).isEmpty();
+  }
+
+  @Test
+  void aWipeSparesTheReadersOfARegionThatNoDeleteReached() {
+    rig.world.store().failPuts(_ -> true);
+    rig.write(0, 100, 2_000);
+    SeriesSnapshot reader = rig.pin("s1", 0, false).orElseThrow();
+    rig.world.store().failPuts(_ -> false);
+    rig.flush(0);
+    assertThat(rig.metric("s1", "spilled_bytes")).isPositive();
+
+    repeatUntil("s1", () -> rig.node("s1").services().spiller().wipe(7, true));
+    assertThat(Content.parts(reader, rig.sender)).isEqualTo(100);
   }
 
   @Test

@@ -22,10 +22,10 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * One region fills the write buffer faster than a throttled store drains it. Three senders share
- * the node: one writes to the hot region alone, one to the others alone, and one to both in each
- * request, with under a tenth of the hot region's bytes. None retries, so the check also shows that
- * a refused request left no trace.
+ * One region fills the room for spilled files and then the write buffer, faster than a throttled
+ * store drains it. Three senders share the node: one writes to the hot region alone, one to the
+ * others alone, and one to both in each request, with under a tenth of the hot region's bytes. None
+ * retries, so the check also shows that a refused request left no trace.
  */
 class HotRegionTest {
   private static final int BUFFER_MIB = Scale.pick(24, 2048);
@@ -34,7 +34,8 @@ class HotRegionTest {
   private static final String CLUSTER =
       "--storage 1 --controllers 1 --partition-by grid,zone --topic-budget 3GiB "
           + Scale.pick(
-              "--regions 16 --store-upload-limit 96KiB", "--regions 80 --store-upload-limit 2MiB")
+              "--regions 16 --store-upload-limit 96KiB --spill 512KiB",
+              "--regions 80 --store-upload-limit 2MiB --spill 32MiB")
           + " --write-buffer "
           + BUFFER_MIB
           + "MiB";

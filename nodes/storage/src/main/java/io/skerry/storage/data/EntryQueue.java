@@ -92,7 +92,9 @@ final class EntryQueue {
 
   private boolean step() {
     if (entries.isEmpty()) {
+      // They were cleared, and a replay may be waiting for them to go.
       hasTurn = false;
+      onProgress.run();
       return false;
     }
     Slices begun = slices;

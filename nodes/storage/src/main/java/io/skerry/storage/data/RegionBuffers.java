@@ -13,7 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class RegionBuffers {
   private final Services services;
   private final RegionTable table;
-  private final LongSupplier deletedThrough;
+  private final LongPredicate hasLaterDelete;
   private final List<FrozenEntries> frozen = new ArrayList<>();
   private @Nullable Buffer live;
   private long frozenThrough;
@@ -42,6 +42,10 @@ public final class RegionBuffers {
   private long flushWantedThrough;
 
   private long applied;
+
+  /** The id of a delete that came before all of its entries. */
+  private long deletedThrough;
+
   private long liveSinceNanos;
 
   /**
@@ -49,9 +53,9 @@ public final class RegionBuffers {
    */
   private boolean ranked;
 
-  /** {@code deletedThrough} gives the id of the manifest's last delete. */
-  RegionBuffers(Services services, RegionTable table, LongSupplier deletedThrough) {
-    this.deletedThrough = deletedThrough;
+  /** {@code hasLaterDelete} says whether a delete after some id may have reached the region. */
+  RegionBuffers(Services services, RegionTable table, LongPredicate hasLaterDelete) {
+    this.hasLaterDelete = hasLaterDelete;
     this.services = services;
     this.table = table;
   }
@@ -272,7 +276,9 @@ public final class RegionBuffers {
       if (entries.buffer() != null) {
         entries.buffer().drop(table.current());
       } else if (entries.file() != null) {
-        entries.file().drop(deletedThrough.getAsLong());
+        long known = deletedThrough;
+        LongPredicate later = hasLaterDelete;
+        entries.file().drop(id -> known < id && later.test(known));
       }
     }
     some.clear();
@@ -300,6 +306,11 @@ public final class RegionBuffers {
     }
     frozenBytes = bufferBytes + fileBytes + endingBytes;
     services.memory().addBuffered(fileBytes + endingBytes - before);
+  }
+
+  /** All entries that it still has follow a manifest with this delete. */
+  void onDeletedThrough(long id) {
+    deletedThrough = id;
   }
 
   /** Drops everything, and goes on from a manifest. */

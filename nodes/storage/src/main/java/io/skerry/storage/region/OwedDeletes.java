@@ -37,6 +37,10 @@ public final class OwedDeletes {
   }
 
   public boolean areAllIn(Tombstones tombstones) {
-    return tombstones.appliedThrough() >= owedThrough;
+    return !anyAfter(tombstones.appliedThrough());
+  }
+
+  boolean anyAfter(long id) {
+    return owedThrough > id;
   }
 }

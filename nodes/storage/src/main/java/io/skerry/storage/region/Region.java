@@ -64,7 +64,7 @@ public final class Region {
     this.services = services;
     this.workers = workers;
     order = new RegionOrder.Drop(id);
-    data = new RegionData(id, services, this::onDataProgress);
+    data = new RegionData(id, services, this::mayHaveDeleteAfter, this::onDataProgress);
     reporter = new Reporter(id, workers.controller());
     epochCheck = new EpochCheck(id, services, this::learn);
     owedDeletes = new OwedDeletes(id, services);
@@ -378,6 +378,11 @@ public final class Region {
     }
     workers.files().flusher().offer(data);
     return true;
+  }
+
+  /** Once it is closed it hears of no more. */
+  private boolean mayHaveDeleteAfter(long deleteId) {
+    return role instanceof Role.Closed || owedDeletes.anyAfter(deleteId);
   }
 
   /** Whether its manifest has every delete that this node knows to reach it. */

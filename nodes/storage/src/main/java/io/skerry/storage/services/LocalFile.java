@@ -2,6 +2,7 @@ package io.skerry.storage.services;
 
 import io.skerry.base.Invariant;
 import io.skerry.lsm.FileInfo;
+import java.util.function.LongPredicate;
 
 /**
  * A flushed file that no checkpoint names yet, as the loop sees it. It lasts until its region has
@@ -40,7 +41,7 @@ public final class LocalFile {
   private boolean mergeable = true;
   private boolean lost;
   private boolean dropped;
-  private long cleanThrough;
+  private LongPredicate mayHoldDeleted = _ -> false;
 
   LocalFile(Spiller spiller, FileInfo info, Source source, long sizeInHeap, Place place) {
     this.spiller = spiller;
@@ -130,18 +131,18 @@ public final class LocalFile {
   /**
    * Its region no longer needs it.
    *
-   * @param deletedThrough the file has nothing that the deletes up to this id took
+   * @param mayHoldDeleted whether it may have points that the deletes up to an id took
    */
-  public void drop(long deletedThrough) {
+  public void drop(LongPredicate mayHoldDeleted) {
     Invariant.check(!dropped, "a local file is dropped once");
     dropped = true;
-    cleanThrough = deletedThrough;
+    this.mayHoldDeleted = mayHoldDeleted;
     onMoved = () -> {};
     spiller.onDropped(this);
   }
 
   boolean mayHoldDeleted(long deleteId) {
-    return dropped && cleanThrough < deleteId;
+    return mayHoldDeleted.test(deleteId);
   }
 
   boolean isUnused() {

@@ -119,12 +119,17 @@ public final class Spiller {
 
   /**
    * For a purge: deletes the dropped files that may hold what it removes, even if a slow read still
-   * needs them. Says whether none is left on the disk.
+   * needs them. Says whether none is left on the disk. A node that has not heard which regions the
+   * deletes reached must take them all.
    */
-  public boolean wipe(long throughId) {
+  public boolean wipe(long throughId, boolean knowsReach) {
     List<LocalFile> left =
         files.values().stream()
-            .filter(file -> file.place() != Place.HEAP && file.mayHoldDeleted(throughId))
+            .filter(
+                file ->
+                    file.place() != Place.HEAP
+                        && file.isDropped()
+                        && (!knowsReach || file.mayHoldDeleted(throughId)))
             .toList();
     left.stream()
         .filter(file -> file.place() == Place.DISK && !file.isMerging())
