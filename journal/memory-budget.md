@@ -188,6 +188,8 @@ the heaps, the resident size starts at a third of this and rises in steps as the
 
 ## The rules in 0.7.0
 
+Since 0.9.0, what they say of flushes that fail holds only once [the node's disk is full](spilled-files.md).
+
 | Share of the budget | What happens |
 | --- | --- |
 | One buffer at 1/8, or at 256 MiB | It is flushed, so a hot region flushes several buffers in parallel |

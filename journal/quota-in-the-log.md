@@ -25,4 +25,4 @@ those queries, and the region's alert rules, fail from before that moment until 
 
 A [held region](../docs/controller.md#held-regions) is different: it cannot be read anyway.
 
-The way to keep both reads and writes is a second home for files, such as the node's own disk, with the log keeping the entries. Followers and the next leader would need it too. It was not built.
+The way to keep both reads and writes is a second home for files, such as the node's own disk, with the log keeping the entries. Followers and the next leader would need it too. [It was built later](spilled-files.md).

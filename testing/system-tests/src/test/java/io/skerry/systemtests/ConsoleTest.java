@@ -49,7 +49,7 @@ class ConsoleTest {
   void servesAnOperatorOnARunningCluster() throws Exception {
     String shape =
         "--small --storage 2 --regions 9 --topics 3 --balance off --write-buffer 16MiB"
-            + " --partition-by site";
+            + " --spill 0 --partition-by site";
     try (var cluster = LocalCluster.start(dir, shape);
         var browser = new Browser(dir)) {
       long now = System.currentTimeMillis() / 1000;
