@@ -47,9 +47,6 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   boolean keepsDeadlines;
   boolean takesNumbers = true;
 
-  /** False for a node of 0.7.0. */
-  boolean tellsWallClock = true;
-
   long behindMillis;
 
   /** How long it takes over each message, one after another. */
@@ -163,7 +160,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             takesNumbers,
             true,
             List.of(),
-            tellsWallClock ? context.loop().wallMillis() - behindMillis : 0));
+            context.loop().wallMillis() - behindMillis));
   }
 
   private WriteMessage.Notice whoLeads(int id) {

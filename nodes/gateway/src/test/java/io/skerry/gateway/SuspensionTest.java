@@ -39,7 +39,6 @@ class SuspensionTest {
     final Network.Channel<ControlMessage> channel;
     long aheadNanos;
     boolean silent;
-    boolean tellsClock = true;
 
     Witness(NodeContext context) {
       this.context = context;
@@ -49,7 +48,7 @@ class SuspensionTest {
     @Override
     public void onMessage(Address from, ControlMessage message) {
       if (!silent && message instanceof ControlMessage.AskWitness asked) {
-        long clockNanos = tellsClock ? context.loop().wallMillis() * 1_000_000 + aheadNanos : 0;
+        long clockNanos = context.loop().wallMillis() * 1_000_000 + aheadNanos;
         channel.send(
             from,
             new ControlMessage.Testimony(
@@ -97,13 +96,11 @@ class SuspensionTest {
     assertNeitherIsStored();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void norIfTheyAreSlowAndTheNewNodeIsBehindOrTellsNoClock(boolean tellsWallClock) {
+  @Test
+  void norIfTheyAreSlowAndTheNewNodeIsBehind() {
     leap(3);
     witnesses.forEach(witness -> witness.silent = true);
     takeOver();
-    heir.tellsWallClock = tellsWallClock;
     heir.behindMillis = 27_000;
     rig.world.runFor(ofSeconds(2));
     witnesses.forEach(witness -> witness.silent = false);
@@ -146,17 +143,6 @@ class SuspensionTest {
   void norIsANodeThatRestartsWithALaterClock() {
     start(rig.hosts.getFirst());
     rig.hosts.getFirst().jumpClock(ofSeconds(60));
-    assertThat(rig.await(admitted)).isInstanceOf(Stored.class);
-    assertThat(rig.await(waiting)).isInstanceOf(Stored.class);
-  }
-
-  @Test
-  void norIsAnUpgradeOfWitnessesThatToldNoClock() {
-    nameWitnesses("l4", "l5", "l6");
-    witnesses.forEach(witness -> witness.tellsClock = false);
-    rig.world.runFor(ofSeconds(2));
-    witnesses.forEach(witness -> witness.tellsClock = true);
-    takeOver();
     assertThat(rig.await(admitted)).isInstanceOf(Stored.class);
     assertThat(rig.await(waiting)).isInstanceOf(Stored.class);
   }

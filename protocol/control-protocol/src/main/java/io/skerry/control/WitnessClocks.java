@@ -19,7 +19,7 @@ public final class WitnessClocks {
   /** The clocks' rates may differ by one part in this many. */
   private static final int DRIFT_DIVISOR = 1000;
 
-  /** A witness's clock showed at most this when the question was asked; 0 if it does not tell. */
+  /** A witness's clock showed at most this when the question was asked; 0 before any answer. */
   private record Reading(long askedNanos, long clockNanos) {
     long atMostAt(long nanos) {
       long passedNanos = nanos - askedNanos;
@@ -65,7 +65,7 @@ public final class WitnessClocks {
     }
     Witness witness = heard.computeIfAbsent(from, _ -> new Witness(beforeChange));
     Reading before = witness.promptest;
-    boolean comparable = clockNanos != 0 && before.clockNanos != 0;
+    boolean comparable = before.clockNanos != 0;
     long gainNanos = clockNanos - before.atMostAt(nowNanos);
     if (comparable && gainNanos > LEAP_NANOS) {
       witness.leapt = true;

@@ -219,8 +219,7 @@ public sealed interface ControlMessage {
   /**
    * The answer to an {@link AskWitness}, whose first two fields it repeats.
    *
-   * @param clockNanos the witness's wall clock at its start, plus the monotonic time since; 0 from
-   *     0.7.0
+   * @param clockNanos the witness's wall clock at its start, plus the monotonic time since
    */
   @Tag(81)
   record Testimony(
