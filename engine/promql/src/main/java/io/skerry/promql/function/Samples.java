@@ -41,6 +41,17 @@ public final class Samples {
     return this;
   }
 
+  /** Takes one point, and the later ones of other columns. */
+  public Samples load(long firstNanos, double firstValue, Samples later) {
+    size = later.size + 1;
+    reserve(size);
+    nanos[0] = firstNanos;
+    values[0] = firstValue;
+    System.arraycopy(later.nanos, 0, nanos, 1, later.size);
+    System.arraycopy(later.values, 0, values, 1, later.size);
+    return this;
+  }
+
   /** Takes the values of a subquery. */
   public Samples load(Grid times, double[] stepValues) {
     reserve(stepValues.length);

@@ -1,33 +1,30 @@
 package io.skerry.promql.pipeline;
 
-import io.skerry.base.Invariant;
 import io.skerry.promql.function.RangeCall;
 import io.skerry.promql.function.Samples;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.series.Bucket;
-import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
+import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
-import java.util.HashMap;
-import java.util.HashSet;
+import io.skerry.series.SeriesKey;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the reading that a bill starts from, however long the meter was silent before it.
  *
  * <p>Reading all of history would cost every meter what a few need. So a scan reads a little before
- * its first window, and a series with no point there is put off. Those series alone are read again
- * from the same snapshot, each time from much further back, and at last from the beginning of time.
+ * its first window, and a series with no point there is put off. For those series alone, ever older
+ * and longer stretches of the same snapshot are searched. That reads a series in parts and keeps
+ * one point, so a dense history takes no memory. Then their windows are read again.
  *
- * <p>For example, a month's bill reads two days more. A meter that was away for a week is read
- * again with two months more, and one that was installed in that month a third time.
+ * <p>For example, a month's bill reads two days more. A meter that was away for a week is found in
+ * the two months before those, and one that was installed in that month is also sought in the rest.
  */
 final class AnchorSearch {
   private static final int WIDENING = 32;
@@ -35,84 +32,103 @@ final class AnchorSearch {
   /** No reach is longer than this, but the one that has no end. */
   private static final long REACH_MAX_MILLIS = 100 * 86_400_000L;
 
-  /** A series' place in a set, and its values in the matchers of the next pass. */
-  private static final int BYTES_PER_SERIES = 96;
+  private enum Pass {
+    FIRST,
+    SEARCH,
+    LAST
+  }
 
   private final RangeCall call;
-  private final QueryBudget budget;
+  private final PutOffSeries putOff;
+  private Pass pass = Pass.FIRST;
   private long reachMillis;
 
-  /** Those that this pass is for, or null in the first, which takes all. */
-  private @Nullable Set<Labels> wanted;
-
-  private Set<Labels> putOff = new HashSet<>();
-  private long reservedBytes;
+  /** Where the stretches that have been read begin. */
+  private long readFromNanos;
 
   AnchorSearch(RangeCall call, QueryBudget budget) {
     this.call = call;
-    this.budget = budget;
-    reachMillis = call.anchorMillis();
+    putOff = new PutOffSeries(budget);
   }
 
-  /** Whether a series is to be evaluated now, and neither in an earlier pass nor in a later one. */
-  boolean takes(SeriesCursor series, Samples samples, List<Bucket> buckets) {
-    if (wanted == null && call.isAnchoredIn(samples, buckets)) {
-      return true;
+  boolean isSearching() {
+    return pass == Pass.SEARCH;
+  }
+
+  /** Notes the last number of a series in an old stretch. Returns how many points that read. */
+  long search(SeriesCursor series, ScanGuard guard) {
+    long work = 0;
+    do {
+      guard.check();
+      Points points = series.points();
+      int last = points.size() - 1;
+      while (last >= 0 && (points.kinds()[last] == Points.STRING || points.isStaleMarker(last))) {
+        last--;
+      }
+      if (last >= 0) {
+        putOff.offer(series.key(), points.timestamps()[last], points.number(last));
+      }
+      List<Bucket> buckets = series.buckets();
+      if (!buckets.isEmpty()) {
+        putOff.offer(series.key(), buckets.getLast().lastNanos(), buckets.getLast().last());
+      }
+      work += points.size() + buckets.size();
+    } while (series.nextPart());
+    return work;
+  }
+
+  /** A series' points from its anchor on. Null if it is evaluated in another pass. */
+  @Nullable Samples take(
+      SeriesCursor series, Samples samples, List<Bucket> buckets, Samples scratch) {
+    if (call.isAnchoredIn(samples, buckets)) {
+      return pass == Pass.FIRST ? samples : null;
+    } else if (pass == Pass.FIRST) {
+      putOff.add(series.key());
+      return null;
     }
-    Labels labels = series.key().toLabels();
-    if (wanted == null) {
-      long bytes = BYTES_PER_SERIES + 2 * labels.heapBytes();
-      budget.reserve(bytes);
-      reservedBytes += bytes;
-    } else if (!wanted.contains(labels)) {
-      return false;
-    } else if (reachMillis > REACH_MAX_MILLIS || call.isAnchoredIn(samples, buckets)) {
-      return true;
+    PutOffSeries.Anchor anchor = putOff.anchorOf(series.key());
+    if (anchor != null) {
+      return scratch.load(anchor.nanos(), anchor.value(), samples);
     }
-    boolean isNew = putOff.add(labels);
-    Invariant.check(isNew, "a scan yields each series once");
-    return false;
+    return putOff.contains(series.key()) ? samples : null;
   }
 
   /** Ends a pass over a selection. Null if that was the last, and the next region may come. */
   @Nullable Rereading endPass(Selection first) {
-    if (putOff.isEmpty()) {
-      wanted = null;
-      reachMillis = call.anchorMillis();
-      budget.release(reservedBytes);
-      reservedBytes = 0;
+    if (pass == Pass.LAST || putOff.isEmpty()) {
+      putOff.clear();
+      pass = Pass.FIRST;
       return null;
     }
-    Set<Labels> series = putOff;
-    wanted = series;
-    putOff = new HashSet<>();
+    if (pass == Pass.FIRST) {
+      reachMillis = call.anchorMillis();
+      readFromNanos = first.minNanos();
+    }
+    if (putOff.allHaveAnchors() || readFromNanos == Long.MIN_VALUE) {
+      pass = Pass.LAST;
+      return rereading(first, putOff::contains);
+    }
+    pass = Pass.SEARCH;
+    long toNanos = readFromNanos - 1;
     reachMillis = Math.min(reachMillis, REACH_MAX_MILLIS) * WIDENING;
-    long fromNanos =
+    long fromMillis = call.ends().startMillis() - call.rangeMillis() - reachMillis;
+    readFromNanos =
         reachMillis > REACH_MAX_MILLIS
             ? Long.MIN_VALUE
-            : Grid.firstNano(call.ends().startMillis() - call.rangeMillis() - reachMillis);
-    return new Rereading(
-        first.and(matchersOf(series, first)).from(fromNanos),
-        // A pair's copies get their label only after the cursor has tested the key.
-        first.namesReplica() ? null : key -> series.contains(key.toLabels()));
+            : Math.min(Grid.firstNano(fromMillis), toNanos);
+    return rereading(
+        first.between(readFromNanos, toNanos), key -> putOff.lacksAnchorAfter(key, toNanos));
   }
 
-  /** Lets indexes rule out most other series, by the stored labels that all of these have. */
-  private static List<Matcher> matchersOf(Set<Labels> series, Selection first) {
-    Map<String, Set<String>> values = new TreeMap<>();
-    Map<String, Integer> counts = new HashMap<>();
-    for (Labels labels : series) {
-      labels.forEach(
-          (name, value) -> {
-            values.computeIfAbsent(name, _ -> new TreeSet<>()).add(value);
-            counts.merge(name, 1, Integer::sum);
-          });
-    }
-    values.remove(Labels.METRIC_NAME);
-    first.matchers().stream().filter(Matcher::onReplica).map(Matcher::name).forEach(values::remove);
-    return values.entrySet().stream()
-        .filter(each -> counts.getOrDefault(each.getKey(), 0) == series.size())
-        .map(each -> Matcher.anyOf(each.getKey(), List.copyOf(each.getValue())))
-        .toList();
+  /** A pair's copies get their label only after the cursor has tested the key. */
+  private Rereading rereading(Selection selection, Predicate<SeriesKey> wanted) {
+    List<String> unstored =
+        selection.matchers().stream().filter(Matcher::onReplica).map(Matcher::name).toList();
+    List<Matcher> narrowing =
+        putOff.matchers(isSearching()).stream()
+            .filter(each -> !unstored.contains(each.name()))
+            .toList();
+    return new Rereading(
+        selection.and(narrowing), selection.namesReplica() ? null : wanted, isSearching());
   }
 }
