@@ -123,6 +123,44 @@ class OtherClustersErasuresTest {
     assertThat(markersAppliedBy(restore)).containsExactly(1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeleteThatASuccessorHasKeptIsKnownWithoutTheOriginal(boolean alsoFromOriginal)
+      throws IOException {
+    AuditLog.store(original, new AuditLog.Page(List.of(lineOf(original, 700, 700, 0))));
+    finishElsewhere(700);
+    Restore restore = backUp();
+    AuditLog.store(original, new AuditLog.Page(List.of(lineOf(original, 1_200, 1_200, 2))));
+    AuditLog.store(other, new AuditLog.Page(AuditLog.load(original, 0)));
+    if (alsoFromOriginal) {
+      restore.erasures().learnFrom(original);
+    }
+    restore.erasures().learnFrom(other);
+    assertThat(restore.erasures().plainDeletes()).extracting(AuditLine::id).containsExactly(1_200L);
+    restore.erasures().keepPlainDeletes();
+    assertThat(markersAfterRunning(restore)).containsExactly(2L);
+  }
+
+  @Test
+  void aDeleteThatIsUndoneAmongKeptOnesIsNotHandedOn() throws IOException {
+    Restore restore = backUp();
+    AuditLog.store(
+        original,
+        new AuditLog.Page(
+            List.of(lineOf(original, 1_100, 1_100, 1), lineOf(original, 1_200, 1_200, 2))));
+    AuditLog.store(
+        other,
+        new AuditLog.Page(List.of(lineOf(other, 1_300, 1_300, 3), lineOf(other, 1_400, 1_400, 4))));
+    restore.erasures().learnFrom(original);
+    restore.erasures().learnFrom(other);
+    restore.erasures().keepPlainDeletes();
+    restore.erasures().undo(Set.of(1_200L, 1_400L));
+    assertThat(markersAfterRunning(restore)).containsExactly(1L, 3L);
+    assertThat(AuditLog.load(restored, 0))
+        .extracting(AuditLine::id)
+        .containsExactly(1_100L, 1_300L);
+  }
+
   /** The original has finished a delete that did not reach its region, and has not purged it. */
   private void finishElsewhere(long id) throws IOException {
     Deletes deletes =

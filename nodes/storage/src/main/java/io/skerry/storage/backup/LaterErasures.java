@@ -67,7 +67,10 @@ public final class LaterErasures {
   private final Set<String> ownGaps = new HashSet<>();
 
   private Set<Long> undone = Set.of();
-  private boolean keepsPlainDeletes;
+
+  /** Those that are applied only since all are kept. */
+  private Set<AuditLine> keptPlainDeletes = Set.of();
+
   private boolean takesDoubts;
 
   /** The deletes up to {@code afterId} had finished when the copy began, so none is later. */
@@ -145,7 +148,8 @@ public final class LaterErasures {
       // Ids rise even if the clock is set back.
       since |= !inherited && line.askedAtMillis() >= sinceMillis;
       if (!erasures.contains(line)) {
-        if (since && !inherited) {
+        // It may be the only one left to tell of a delete that its own restore kept.
+        if (inherited ? isLaterDelete(line) && !own.contains(line) : since) {
           foreignPlainDeletes.add(line);
         }
       } else if (!inherited || line.id() > afterId) {
@@ -175,7 +179,7 @@ public final class LaterErasures {
 
   /** Has every delete since the backup count as an erasure. All stores must be known by now. */
   public void keepPlainDeletes() {
-    keepsPlainDeletes = true;
+    keptPlainDeletes = Set.copyOf(plainDeletes());
     foreign.addAll(foreignPlainDeletes);
   }
 
@@ -255,9 +259,7 @@ public final class LaterErasures {
   private NavigableMap<Long, AuditLine> ownErasures() {
     NavigableMap<Long, AuditLine> byId = new TreeMap<>();
     AuditLog.erasuresAmong(List.copyOf(own)).forEach(line -> byId.put(line.id(), line));
-    if (keepsPlainDeletes) {
-      own.stream().filter(this::isLaterDelete).forEach(line -> byId.put(line.id(), line));
-    }
+    own.stream().filter(keptPlainDeletes::contains).forEach(line -> byId.put(line.id(), line));
     return byId.tailMap(afterId, false);
   }
 
@@ -406,6 +408,7 @@ public final class LaterErasures {
                         line ->
                             line.isPurge() || line.id() <= lastId || erased.contains(line.id())),
                 foreign.stream().filter(line -> line.id() >= firstForeign))
+            .filter(line -> !keptPlainDeletes.contains(line) || !undone.contains(line.id()))
             .distinct()
             .sorted(AuditLog.OLDEST_FIRST)
             .toList();
