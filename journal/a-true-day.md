@@ -85,3 +85,12 @@ Encoding each label's constant part once gave no gain that showed through the no
 - Agents that are behind send larger requests. These resend the same ones.
 - A board of the fleet is refreshed 12 times in a minute, so its p99 is its worst.
 - A fair run of the peer. On a small slice VictoriaMetrics' points read back right, but 2 of 1,005 answers were outside the check's bounds, as [a few were before](the-day.md#a-slice-beside-victoriametrics).
+
+## A wrong rate that was probably the checker's
+
+One run on 150 nodes, with stolen cores and three stalls, reported one wrong value among 57,283 answers: a zone's `sum(rate(…[1m]))` was 41660.7254 for 41660.9841. All 8.9M exported points were right.
+
+A rate is stretched to the window's edge unless that is 1.1 gaps away. The checker worked that out in milliseconds, and Prometheus and Skerry do so in seconds. At exactly 1.1 gaps they rounded differently in 253 of 580 cases that were tried, 199 of them in the direction that was seen.
+The difference is then a hundredth of one reading's growth, so 0.2587 fits a counter that grows by 26 of the possible 1 to 60. The checker now admits both at a tie.
+
+That does not prove the cause. One missing point at the window's edge would give a difference of the same size, and the run's series were not kept. The first guess, a gap of exactly 1 s, was wrong: both round that alike.

@@ -136,14 +136,23 @@ final class SeriesModel {
     if (!points.isExact()) {
       return new Bounds(0, Double.MAX_VALUE, points.count().low() >= 2);
     }
-    double sampled = (double) (newestMillis - oldestMillis);
-    double gap = sampled / (points.size() - 1);
-    double before = (double) (oldestMillis - fromMillis);
-    double after = (double) (toMillis - newestMillis);
-    double covered =
-        sampled + (before >= 1.1 * gap ? gap / 2 : before) + (after >= 1.1 * gap ? gap / 2 : after);
-    double rate =
-        (newestValue - oldestValue) * covered / sampled / ((toMillis - fromMillis) / 1000.0);
-    return new Bounds(rate, rate, true);
+    long sampled = newestMillis - oldestMillis;
+    Bounds before = edge(oldestMillis - fromMillis, sampled, points.size() - 1);
+    Bounds after = edge(toMillis - newestMillis, sampled, points.size() - 1);
+    double perMilli = (newestValue - oldestValue) / sampled / ((toMillis - fromMillis) / 1000.0);
+    return new Bounds(
+        perMilli * (sampled + before.low() + after.low()),
+        perMilli * (sampled + before.high() + after.high()),
+        true);
+  }
+
+  /**
+   * How far a rate is stretched toward an edge: all the way, or by half a gap if the edge is 1.1
+   * gaps away. At exactly that distance Prometheus' rounding decides, so either is right.
+   */
+  static Bounds edge(long millis, long sampledMillis, long gaps) {
+    int side = Long.compare(10 * millis * gaps, 11 * sampledMillis);
+    double halfGap = sampledMillis / (2.0 * gaps);
+    return new Bounds(side < 0 ? millis : halfGap, side > 0 ? halfGap : millis, true);
   }
 }

@@ -103,6 +103,19 @@ class AnswerCheckTest {
   }
 
   @Test
+  void admitsPrometheusRoundingWhereAnEdgeIsExactlyAtItsThreshold() {
+    for (long gap = 2900; gap <= 3100; gap += 10) {
+      for (long edge = gap * 11 / 10 - 1; edge <= gap * 11 / 10 + 1; edge++) {
+        double gapSeconds = 15 * gap / 1000.0 / 15;
+        double stretch = edge / 1000.0 >= gapSeconds * 1.1 ? gap / 2.0 : edge;
+        Bounds bounds = SeriesModel.edge(edge, 15 * gap, 15);
+        assertThat(bounds.admits(stretch)).isTrue();
+        assertThat(bounds.low() == bounds.high()).isEqualTo(10 * edge != 11 * gap);
+      }
+    }
+  }
+
+  @Test
   void aWriteUnderWayMayShowOrNotAndAnAcknowledgedOneMust() {
     Query sum = voltage.across(Across.SUM, Label.NONE);
     String without = answer(sum, NOW);
