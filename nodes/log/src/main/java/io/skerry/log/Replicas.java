@@ -6,7 +6,7 @@ import io.skerry.log.members.StoredMembership;
 import io.skerry.log.raft.Host;
 import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.raft.Replica;
-import io.skerry.log.rollback.RollbackGuard;
+import io.skerry.log.rollback.CrossTopicCheck;
 import io.skerry.log.service.Clients;
 import io.skerry.log.service.Topic;
 import io.skerry.log.store.LogStore;
@@ -55,14 +55,14 @@ final class Replicas implements LogStore.Listener {
 
   PeerMessage.Standings standings() {
     return new PeerMessage.Standings(
-        topicsThatAre(RollbackGuard::sound),
-        topicsThatAre(RollbackGuard::rolledBack),
-        topicsThatAre(RollbackGuard::behindHere));
+        topicsThatAre(CrossTopicCheck::sound),
+        topicsThatAre(CrossTopicCheck::rolledBack),
+        topicsThatAre(CrossTopicCheck::behindHere));
   }
 
-  private List<Integer> topicsThatAre(Predicate<RollbackGuard> judged) {
+  private List<Integer> topicsThatAre(Predicate<CrossTopicCheck> judged) {
     return byTopic.values().stream()
-        .filter(topic -> judged.test(topic.guard()))
+        .filter(topic -> judged.test(topic.guard().crossCheck()))
         .map(topic -> topic.replica().log().topic())
         .toList();
   }

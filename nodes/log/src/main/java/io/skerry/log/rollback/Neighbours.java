@@ -29,12 +29,12 @@ final class Neighbours {
   }
 
   private final Replica replica;
-  private final Supplier<Stream<RollbackGuard>> guards;
+  private final Supplier<Stream<CrossTopicCheck>> checks;
   private boolean waiting;
   private int ticksWaited;
 
-  Neighbours(Replica replica, Supplier<Stream<RollbackGuard>> guards) {
-    this.guards = guards;
+  Neighbours(Replica replica, Supplier<Stream<CrossTopicCheck>> checks) {
+    this.checks = checks;
     this.replica = replica;
   }
 
@@ -59,7 +59,7 @@ final class Neighbours {
   Optional<Replica> with(Standing standing) {
     Directory directory = replica.host().directory();
     List<String> own = replica.membership().voters();
-    return guards
+    return checks
         .get()
         .filter(other -> !other.replica().equals(replica))
         .filter(
@@ -68,7 +68,7 @@ final class Neighbours {
               return voters.contains(replica.id()) && own.containsAll(voters);
             })
         .filter(other -> other.standing() == standing)
-        .map(RollbackGuard::replica)
+        .map(CrossTopicCheck::replica)
         .findFirst();
   }
 }
