@@ -108,7 +108,7 @@ class LateWritesTest {
   private static CompletableFuture<Answered> send(
       NodeProcess gateway, byte[] body, String encoding) {
     HttpRequest request =
-        HttpRequest.newBuilder(gateway.url().resolve("/write"))
+        HttpRequest.newBuilder(gateway.url().resolve("/write?precision=ns"))
             .header("Content-Encoding", encoding)
             .POST(HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
