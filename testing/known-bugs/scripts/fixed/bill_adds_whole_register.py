@@ -3,7 +3,7 @@
 `increase` takes a fall for a restart. The recipe of docs/billing.md must give 310 kWh, and that of 0.8.0 must give the same or be refused.
 The control's estimate is too low.
 """
-from lib import *
+from lib import CONTROL, DATA, Cluster, verdict
 import csv, os
 
 DAY = 86_400_000

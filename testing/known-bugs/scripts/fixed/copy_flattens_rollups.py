@@ -4,7 +4,7 @@ An export and a restore --match into another cluster must each keep the day's fi
 The control sets no rollup, and both must then work.
 """
 import os
-from lib import *
+from lib import CONTROL, DATA, Cluster, ms, q, until, verdict
 
 HOUR = 3_600_000
 old = Cluster('old', 9400, n=(3, 1, 1, 1), regions=1, init=['--partition-by', 'zone'])

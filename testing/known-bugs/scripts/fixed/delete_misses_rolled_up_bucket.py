@@ -4,7 +4,8 @@ Promised (docs/removing.md, docs/rollups.md): after a delete no read shows its p
 The meters report on the quarter hour. In the control they do so seven seconds earlier.
 """
 import re
-from lib import *
+import json, time
+from lib import CONTROL, Cluster, ms, q, until, verdict
 
 HOUR, DAY = 3_600_000, 86_400_000
 c = Cluster(n=(3, 1, 1, 1), regions=1)

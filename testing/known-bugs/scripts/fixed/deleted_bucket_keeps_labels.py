@@ -4,7 +4,8 @@ Promised (docs/rollups.md, docs/removing.md): such a delete is refused with a ra
 the labels of series that have no points left. The control's delete starts before the bucket's first point.
 """
 import re
-from lib import *
+import os
+from lib import CONTROL, Cluster, ms, q, until, verdict
 
 HOUR = 3_600_000
 c = Cluster(n=(3, 1, 1, 1), regions=1)

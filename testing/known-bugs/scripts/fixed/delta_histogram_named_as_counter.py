@@ -4,7 +4,8 @@ Promised (C2, C11): Grafana reads as from Prometheus 3, and _delta keeps deltas 
 The script chooses its query as Drilldown does: by the name's ending, unless the metadata says gauge.
 A service takes 10 requests a second. The control sends them as a cumulative histogram.
 """
-from lib import *
+import json
+from lib import CONTROL, Cluster, ms, until, verdict
 
 c = Cluster(n=(3, 1, 1, 1), regions=1)
 now = ms() // 1000

@@ -2,7 +2,7 @@
 at 23:45 and 00:00 of one month's end. "The months add up to the year exactly".
 In the control the same two readings are missed a day earlier."""
 import csv, datetime, zoneinfo
-from lib import *
+from lib import CONTROL, DATA, Cluster, verdict
 
 
 def berlin(*date):

@@ -2,7 +2,7 @@
 
 A label's change begins a new series, so this uses the recipe that docs/billing.md has for such meters. In the control the meter keeps its site.
 """
-from lib import *
+from lib import CONTROL, Cluster, verdict
 
 DAY = 86_400_000
 c = Cluster(n=(3, 1, 1, 1), regions=2, init=['--partition-by', 'site'])

@@ -3,7 +3,8 @@
 Promised (C9): partialSuccess counts the points that were left out.
 The control has the same histogram without that bound.
 """
-from lib import *
+import json, time
+from lib import CONTROL, Cluster, ms, req, until, verdict
 
 c = Cluster(n=(3, 1, 1, 1), regions=1)
 bounds, counts = ([1, 2], [5, 2, 3]) if CONTROL else ([1, 2, 'Infinity'], [5, 2, 3, 0])

@@ -5,7 +5,8 @@ One Java service on Kubernetes sends a collector's default batch, of 8,192 histo
 and once more with a token that is at its limit on new series, which used to end the gateway. The control leaves its command line out of the resource.
 """
 import struct
-from lib import *
+import json
+from lib import CONTROL, DATA, Cluster, ms, until, verdict
 
 
 def varint(n):

@@ -2,7 +2,7 @@
 
 The control uses July and August, which have the same length.
 """
-from lib import *
+from lib import CONTROL, Cluster, verdict
 
 DAY = 86_400_000
 c = Cluster(n=(3, 1, 1, 1), regions=1)
