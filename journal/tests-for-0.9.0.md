@@ -18,13 +18,13 @@ These ran once each on real processes, at 1adf35a2 and after the fixes.
 | The switch of names around an upgrade | Refused until the finalize, and the series went on |
 | Histograms by the thousand into one region | **Three bugs**, one of which ended the gateway. [All are fixed](otlp-names-as-sent.md#what-a-test-on-real-processes-found) |
 
-Rollups and erasures were not crossed with these.
+`WriteInPiecesTest` also passed once at 25 MB, where pieces are held back, through its split, move, power loss and 504. Rollups and erasures were not crossed with these.
 
 | Changed test | Verdict |
 | --- | --- |
 | `LocalCluster.write`, `RemovalScopeTest`, `ArgumentsTest` | They send `precision=ns`, as the change intends. Their checks are the same |
 | `OtlpTest`, `InAndOutTest`, `ClashingNamesTest`, `ExpiryTest`, `ArrivalTimesTest` | They follow the exact names, the id that deltas need, or a new signature |
-| `RegionShareTest`, `DecodedCostTest` | OTLP's 413 became a stored write, as intended, and JSON lines keep it. No test now has replicas that count together towards that 413 |
+| `RegionShareTest`, `DecodedCostTest` | OTLP's 413 became a stored write, as intended, and JSON lines keep it. **Weaker:** no test had replicas that count together towards it. `DecodedCostTest` now has |
 | `ParserFuzzTest` | **Weaker:** it had stopped fuzzing Prometheus' names. It runs both namings again |
 | `WritePiecesTest` | Its sizes shrank with the limit that the rows carry, and its checks are the same |
 | `known_otlp_resources_share_series` | Its half on types is a stated limit, and it gained two cases |

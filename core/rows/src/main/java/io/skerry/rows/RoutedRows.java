@@ -219,17 +219,7 @@ public final class RoutedRows {
 
   /** The same rows, of which a region's may be stored as several batches if they pass a size. */
   public RoutedRows divisiblePast(int spelledBytes) {
-    return new RoutedRows(
-        bodies,
-        words,
-        schemaIndexes,
-        schemas,
-        points,
-        bytes,
-        partitioner,
-        keyOfSent,
-        keyHeapBytes,
-        spelledBytes);
+    return with(bodies, words, schemaIndexes, spelledBytes);
   }
 
   /** The {@link #spelledBytes} up to which a region's rows must stay one batch. */
@@ -243,17 +233,7 @@ public final class RoutedRows {
     for (int row = -1; (row = rows.nextSetBit(row + 1)) >= 0; ) {
       changed[WORDS * row + NANOS] = nanosOfRow.applyAsLong(row);
     }
-    return new RoutedRows(
-        bodies,
-        changed,
-        schemaIndexes,
-        schemas,
-        points,
-        bytes,
-        partitioner,
-        keyOfSent,
-        keyHeapBytes,
-        batchBytesMax);
+    return with(bodies, changed, schemaIndexes, batchBytesMax);
   }
 
   /** A copy of some rows, by ascending index. It keeps the whole request's points and bytes. */
@@ -278,17 +258,21 @@ public final class RoutedRows {
       end += valuesLength(row);
     }
     int[] keptSchemas = Arrays.stream(rows).map(row -> schemaIndexes[row]).toArray();
+    return with(kept, keptWords, keptSchemas, batchBytesMax);
+  }
+
+  private RoutedRows with(byte[] newBodies, long[] newWords, int[] indexes, int batchBytes) {
     return new RoutedRows(
-        kept,
-        keptWords,
-        keptSchemas,
+        newBodies,
+        newWords,
+        indexes,
         schemas,
         points,
         bytes,
         partitioner,
         keyOfSent,
         keyHeapBytes,
-        batchBytesMax);
+        batchBytes);
   }
 
   private boolean repeatsText(int[] rows, int index) {

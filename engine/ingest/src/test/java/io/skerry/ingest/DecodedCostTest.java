@@ -19,6 +19,7 @@ import io.skerry.ingest.request.Limits;
 import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.Precision;
 import io.skerry.ingest.request.RequestLabels;
+import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -127,6 +128,15 @@ class DecodedCostTest {
     assertTooLarge(
         () -> parser.jsonLines(bytes, false, Precision.MILLISECONDS, RequestLabels.of(added)),
         "one region's share");
+
+    // The same rows fit four regions, unless they are replicas of one series.
+    parser = new WriteParser(new Partitioner(4, List.of()));
+    parser.setRepeatingRowsBytes(Limits.repeatingRowsBytes(512 << 20));
+    var labels = RequestLabels.of(added);
+    assertThat(parser.jsonLines(bytes, false, Precision.MILLISECONDS, labels).rejected()).isZero();
+    parser.setReplicaLabel("id");
+    assertTooLarge(
+        () -> parser.jsonLines(bytes, false, Precision.MILLISECONDS, labels), "one region's share");
   }
 
   @Test

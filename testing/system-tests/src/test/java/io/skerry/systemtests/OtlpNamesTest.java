@@ -18,13 +18,6 @@ import tools.jackson.databind.JsonNode;
 
 /** The switch between the two ways of storing OTLP's names. */
 class OtlpNamesTest {
-  private static final String COUNTER =
-      """
-      {"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"%s","unit":"By","sum":{
-        "aggregationTemporality":2,"isMonotonic":true,
-        "dataPoints":[{"timeUnixNano":"1700000000000000000","asInt":1}]}}]}]}]}
-      """;
-
   private LocalCluster cluster;
 
   @Test
@@ -77,10 +70,19 @@ class OtlpNamesTest {
       HttpRequest request =
           HttpRequest.newBuilder(cluster.node("g2").url().resolve("/v1/metrics"))
               .header("Content-Type", "application/json")
-              .POST(HttpRequest.BodyPublishers.ofString(COUNTER.formatted(metric)))
+              .POST(HttpRequest.BodyPublishers.ofString(counter(metric)))
               .build();
       assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body()).isEqualTo("{}");
     }
+  }
+
+  private static String counter(String metric) {
+    return """
+    {"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"%s","unit":"By","sum":{
+      "aggregationTemporality":2,"isMonotonic":true,
+      "dataPoints":[{"timeUnixNano":"1700000000000000000","asInt":1}]}}]}]}]}
+    """
+        .formatted(metric);
   }
 
   private String skerry(String... arguments) throws IOException, InterruptedException {
