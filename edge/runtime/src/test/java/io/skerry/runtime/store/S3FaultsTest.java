@@ -113,6 +113,23 @@ class S3FaultsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<html><head><title>502 Bad Gateway</title></head><body><hr>nginx</body></html>",
+        "<!DOCTYPE html><html><body><code>502</code></body></html>",
+        "upstream connect error or disconnect/reset before headers"
+      })
+  void aProxysErrorPageLeavesAnUploadInDoubt(String page) throws IOException {
+    AtomicInteger seen = new AtomicInteger();
+    try (MockAws s3 =
+        new MockAws(_ -> seen.getAndIncrement() == 0 ? new Reply(502, page) : Reply.OK)) {
+      ObjectStore store = open(s3);
+      store.put("regions/0/1-1.data", ABC);
+      assertThat(store.latePuts().unanswered()).isOne();
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"409, ConditionalRequestConflict", "400, BadDigest"})
   void anUploadCarriesItsChecksumAndIsSentAgainAfter(int status, String code) throws IOException {
     AtomicInteger seen = new AtomicInteger();

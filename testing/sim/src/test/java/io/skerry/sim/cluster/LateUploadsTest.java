@@ -46,6 +46,9 @@ final class LateUploadsTest {
     TAKEOVER
   }
 
+  /** No purge reaches their disks. */
+  private final List<String> forgotten = new ArrayList<>();
+
   private SimCluster cluster;
   private SimWorld world;
   private Operator operator;
@@ -123,8 +126,8 @@ final class LateUploadsTest {
         new AdminRequest.ListDeletes(),
         PATIENCE,
         reply -> reply instanceof AdminReply.DeleteList listing && listing.lingering().isEmpty());
-    assertThat(cluster.placesThatHold(CUSTOMER)).noneMatch(ObjectKeys::isData);
-    assertThat(cluster.placesThatHold(CUSTOMER)).noneMatch(place -> place.startsWith("manifests/"));
+    assertThat(cluster.placesThatHold(CUSTOMER))
+        .allMatch(place -> forgotten.stream().anyMatch(node -> place.startsWith(node + "/")));
     assertThat(cluster.placesThatHold("another")).anyMatch(ObjectKeys::isData);
   }
 
@@ -162,6 +165,7 @@ final class LateUploadsTest {
   private void forget(SimHost host) {
     host.kill();
     insist(new AdminRequest.Forget(host.id()));
+    forgotten.add(host.id());
   }
 
   private void start(long seed) {
