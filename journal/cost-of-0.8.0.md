@@ -49,3 +49,18 @@ Every run passed its check of the answers. The times of first queries were cut f
 | The fleet by zone after a correction, ms | 8.2, 7.7, 10.1 | 10.0, 8.1, 14.5 |
 | A meter alone after a correction, ms | 6.7, 7.2, 7.5 | 8.5, 7.7, 7.7 |
 | Listing metrics again, ms | 1.6, 2.4, 2.4 | 4.6, 2.8, 2.4 |
+
+## 0.8.0 beside 0.7.0
+
+Here the two releases took turns on an idle machine, and every check passed. These figures compare only with each other.
+
+| | Commit | 0.8.0 | 0.7.0 |
+| --- | --- | --- | --- |
+| [Remote write](../docs/benchmarks.md#a-small-cluster), M points per CPU-second | 5322d7de | 0.80, 0.74, 0.74 | 0.68, 0.82, 0.71 |
+| Its p99 wait, ms | | 22, 22, 21 | 25, 20, 23 |
+| Loading 34M points of [history](../docs/benchmarks.md#years-of-history), s | ad001b8d | 15, 15, 12 | 11, 11, 11 |
+| Its CPU seconds | | 42, 39, 35 | 36, 33, 34 |
+| The fleet's year by zone, first query, ms | | 44, 41, 40 | 49, 41, 42 |
+| A meter's year, first query, ms | | 8, 7, 8 | 9, 8, 7 |
+
+History had `--meters 300 --months 13 --flush-days 10 --warmup 10s --first 5`.
