@@ -38,14 +38,19 @@ class MemoryBoundTest {
   void withTheStoreDown() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir, CLUSTER)) {
       NodeProcess storage = cluster.nodes("storage").getFirst();
+      // Even, or one region would reach its own limit of 40% while the others are spilled.
       Bench bench =
           cluster.bench(
               Scale.pick("--series 50k --rate 800k", "--series 5M --rate 2M")
-                  + " --shuffled --no-retry --no-flush --duration 1h");
+                  + " --even --shuffled --no-retry --no-flush --duration 1h");
       Path store = cluster.dataDir().resolve("store");
       Path away = Files.move(store, dir.resolve("away"));
       Load writing = Load.start(bench);
       Thread.sleep(OUTAGE);
+      // Until the disk is full and files fill the buffer, each flush makes room again.
+      Await.until(
+          "writes have stopped",
+          () -> storage.metric("skerry_storage_spilled_bytes") > 0 && hasStopped(bench, storage));
       // A gateway that is short of CPU refuses writes too, long before the buffer is full.
       Await.until(
           "the node holds writes back",
@@ -85,6 +90,17 @@ class MemoryBoundTest {
 
   private static double regions(NodeProcess storage, String state) throws IOException {
     return storage.metric("skerry_storage_regions{state=\"" + state + "\"");
+  }
+
+  /** Whether two seconds pass with no point taken and no buffer flushed. */
+  private static boolean hasStopped(Bench bench, NodeProcess storage)
+      throws InterruptedException, IOException {
+    double flushes = storage.metric("skerry_storage_flush_seconds_count");
+    long points = bench.tally().points();
+    Thread.sleep(2_000);
+    return bench.tally().points() == points
+        && storage.metric("skerry_storage_flush_seconds_count") == flushes
+        && regions(storage, "slowed") + regions(storage, "closed") > 0;
   }
 
   private static long refusals(Bench bench) {
