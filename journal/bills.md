@@ -24,9 +24,21 @@ Tried as a grid operator would, 0.8.0's billing command gave wrong figures with 
 | **The node puts such series off, and reads them again from further back** | Built, as `AnchorSearch` |
 
 The first three were argued, and not built. A scan reads a 16th of the range before it, or half an hour. A series with no point there is remembered by its labels.
-After the cursor's end, those series are read again from the same snapshot with 32 times the reach, until that passes 100 days, and then from the beginning. Matchers made of their labels let the indexes skip the others.
+After the cursor's end, the time before that is searched for those series, in the same snapshot and with 32 times the reach, until that passes 100 days, and then from the beginning. For up to 1,024 series, matchers made of their labels let the indexes skip the others.
+The search reads in parts and keeps each series' last number. A last pass reads their windows again, and puts that point in front.
 
-Each pass is an ordinary scan of a wider range, so pairs, rollups and deletes needed no case. Holding the points and fetching only the anchor would save the second read of the month, but would have had to join a pair's copies and buckets across two cursors.
+The first version (80ccbc38 has it) read each such series again whole, from the wider reach to the window's end, so that a pair's copies and buckets were joined in one cursor. An independent test found three faults in it.
+These are single runs on a small node with 27 MiB for the query, and the machine was busier for the first column, where the plain `delta` took 0.20 s against 0.16:
+
+| Case | Read again whole | Searched in parts |
+| --- | --- | --- |
+| `increase(x[1h] anchored)` after three silent days, with 20 days of seconds before them | 422, with the advice to shorten the range | Right, in 0.09 s |
+| A day of 100,000 new meters in one region | 5.9 s | 0.46 s |
+| The same for 200,000 | 422 | 0.82 s |
+| A series from before and after its label became the replica's | A broken invariant, and 503 after 15 s | The usual 422 |
+
+The new meters had each been held as objects, listed in a matcher and read three times. Those three were changed together, and not timed apart.
+One cursor was never needed, since the cache already relies on a pair being joined in the same way whatever the range.
 
 Three things had to follow:
 
@@ -44,8 +56,6 @@ A node of 0.8.0 skips the new field, and would look back less far than its neigh
 A month's bills for 30,000 meters with 14 months of history took 0.29 to 0.35 CPU-seconds, against 0.97 to 1.24 for 0.8.0's recipe with 400 days. Both were right.
 0.8.0's default took 0.12 to 0.22, and got 29,700 bills wrong. So being right costs about twice that, with one meter in 50 read again. These are five runs each, in turn, on a machine that was too busy for wall times to say much. [The manual](../docs/benchmarks.md#bills) has the method.
 
-In a cluster's very first month no meter has an anchor, and each is read three times. That was not timed.
-
 ## A fall
 
 Prometheus' scripts require a fall from 3 to 2 to be a restart. So the recipe now uses `delta`, which is exact whatever the estimates, and lists falls with `resets`. That left the old recipe, which is in users' scripts.
@@ -60,6 +70,14 @@ Prometheus' scripts require a fall from 3 to 2 to be a restart. So the recipe no
 
 A bucket cannot show where a fall ended. It passes only if it ends at half its first value or less, and lost no more than one and a half times that value. So rollups can refuse a restart that raw points took.
 An estimate of over twice the register, such as one with an extra digit, still counts as a restart in `increase`. `delta` is right there too.
+
+## A register that starts again
+
+`delta` bills a register that wraps from 99,990 to 0 at −99,690 kWh for 310, where `increase` gave 300. That is still open, and nothing below was built:
+
+- Refusing such a fall in `delta` would fail every gauge that halves. In a large fleet some meter is replaced every day, and would stop all bills.
+- A recipe that withholds such meters needs `resets`, which rollups cannot answer.
+- A function of its own could take a small fall for a correction and a large one for a new register. It would still guess for a young meter, and a bucket does not keep where a fall ended.
 
 ## The month before
 

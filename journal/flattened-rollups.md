@@ -20,5 +20,6 @@ The first three were argued. The read happens only if the rules and the range ov
 Its cost is that old points of selected series under no rule are read twice.
 
 A restore can be exact, since a backup does not change. It scans the backup's rolled-up times first, and stops at a bucket of several points whose time the receiver would accept. Where the receiver refuses that time, it fails as it did.
+At first that scan left out selectors with a matcher on the replica label, as if those could meet no bucket. But `{replica!="b"}` takes in every series without the label, and an independent test restored 114 last points that way with no error.
 
 Remote read and `x[1h]` still show last points, with a warning. They draw graphs, and make no copy.

@@ -27,6 +27,11 @@ So a read now names the version that its gateway has. A node that has it, as nea
 The first design had a node that is behind wait for that version. But the controller gives a change to gateways and witnesses in no fixed order. If it dies in between, no witness has that version, and reads would fail until a controller or the store is back.
 The node therefore waits for a renewal of its own lease, which brings every change that has succeeded. That is all that a read is owed, and it needs no clock. `CutOffNodesTest` has both cases.
 
+## Writes beside a slow store
+
+One run of the slow store's script had 5 of 50 writes refused, against none on 0.8.0. That is no regression: in two more runs each, 0.8.0 refused 4 and 0, and this release none.
+With the witnesses cut off, a load of the settings takes 4 s there, and its lease counts from its start. So the lease can be lapsed for 3 s at a time, while a write waits 2 s for it. The refusals named the lease.
+
 ## What is left
 
 An abandoned write can be logged after its 504 if no correction has come yet. A first reading that was taken just before the suspension, and delivered after it, hides the suspension. So does a wall clock that is behind by just its length.

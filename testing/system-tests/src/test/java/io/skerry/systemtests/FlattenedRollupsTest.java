@@ -28,6 +28,9 @@ class FlattenedRollupsTest {
   void exportsAndRestoresAreRefusedBeforeTheyGiveAnything() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(dir.resolve("old"), SMALL);
         LocalCluster other = LocalCluster.start(dir.resolve("new"), SMALL)) {
+      for (LocalCluster each : List.of(cluster, other)) {
+        each.client().post("/admin/replica-label?interval=1h&name=replica");
+      }
       StringBuilder lines = new StringBuilder();
       for (long minute = 1; minute <= 120; minute++) {
         lines.append("m,id=old wh=10,v=230 %d000000000\n".formatted(old + 60 * minute));
@@ -77,6 +80,9 @@ class FlattenedRollupsTest {
       "restore", "--from", backups, "--older-erasures=ignore", "--match={id!=''}"
     };
     assertThatThrownBy(() -> skerry(other, restore)).hasMessageContaining("--rollups last");
+    String[] byReplica = restore.clone();
+    byReplica[restore.length - 1] = "--match={id!='',replica!='b'}";
+    assertThatThrownBy(() -> skerry(other, byReplica)).hasMessageContaining("--rollups last");
     assertThat(other.client().get("/api/v1/series?match=%7Bid!=''%7D&start=0").path("data"))
         .isEmpty();
 

@@ -2,6 +2,7 @@ package io.skerry.systemtests;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.skerry.bench.store.StoreClient;
 import io.skerry.systemtests.harness.LocalCluster;
@@ -9,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,19 +19,42 @@ import org.junit.jupiter.api.io.TempDir;
 class OldAnchorsTest {
   private static final long DAY = 86_400;
 
+  private static LocalCluster cluster;
+
   private final long end = System.currentTimeMillis() / 1000 / DAY * DAY - DAY;
 
-  @Test
-  void aDenseHistoryAndAFleetOfNewMetersFitInMemory(@TempDir Path dir) throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(dir, "--storage 1 --regions 1")) {
-      // Twenty days of seconds, three of silence, and one more reading.
-      write(cluster, 20 * 86_400, at -> line("substation", at, end - 23 * DAY + at));
-      write(cluster, 1, _ -> line("substation", 20 * DAY + 6, end));
-      assertThat(ask(cluster, "increase(substation_kwh[1h] anchored)")).isEqualTo("7");
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    cluster = LocalCluster.start(dir, "--small --storage 1 --regions 1");
+  }
 
-      write(cluster, 2 * 120_000, at -> line(meter(at / 2), at % 2, end - 900 + at % 2 * 900));
-      assertThat(ask(cluster, "sum(delta(meter_kwh[1d] anchored))")).isEqualTo("120000");
-    }
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void aDenseHistoryBeforeAGapTakesNoMemory() throws Exception {
+    // Twenty days of seconds, three of silence, and one more reading.
+    write(20 * 86_400, at -> line("substation", at, end - 23 * DAY + at));
+    write(1, _ -> line("substation", 20 * DAY + 6, end));
+    assertThat(ask("increase(substation_kwh[1h] anchored)")).isEqualTo("7");
+  }
+
+  @Test
+  void aFleetOfNewMetersFitsInMemory() throws Exception {
+    write(2 * 180_000, at -> line(meter(at / 2), at % 2, end - 900 + at % 2 * 900));
+    assertThat(ask("sum(delta(meter_kwh[1d] anchored))")).isEqualTo("180000");
+  }
+
+  @Test
+  void aSeriesFromBeforeAndAfterTheReplicaLabelIsRefusedAsInAnyQuery() throws Exception {
+    write(1, _ -> line("pair,replica=a", 1, end - 7200));
+    cluster.client().post("/admin/replica-label?interval=1h&name=replica");
+    write(1, _ -> line("pair,replica=a", 3, end));
+    assertThatIOException()
+        .isThrownBy(() -> ask("sum(delta(pair_kwh{replica='a'}[1d] anchored))"))
+        .withMessageContaining("both before and after replica became the replica label");
   }
 
   private static String meter(int number) {
@@ -39,8 +65,7 @@ class OldAnchorsTest {
     return series + " kwh=" + kwh + " " + seconds + "000000000\n";
   }
 
-  private static void write(LocalCluster cluster, int count, IntFunction<String> line)
-      throws Exception {
+  private static void write(int count, IntFunction<String> line) throws Exception {
     for (int from = 0; from < count; from += 40_000) {
       String lines =
           IntStream.range(from, Math.min(count, from + 40_000)).mapToObj(line).collect(joining());
@@ -48,7 +73,7 @@ class OldAnchorsTest {
     }
   }
 
-  private String ask(LocalCluster cluster, String query) throws IOException {
+  private String ask(String query) throws IOException {
     return cluster
         .client()
         .get("/api/v1/query?time=" + end + "&query=" + StoreClient.escape(query))

@@ -201,12 +201,7 @@ class PairCopiesTest {
       cluster.client().post("/admin/flush");
     }
     String ofA = name + "_v{replica='a'}";
-    for (String query :
-        List.of(
-            ofA,
-            "sum(" + ofA + ")",
-            "sum(count_over_time(" + ofA + "[1m]))",
-            "sum(delta(" + ofA + "[1m] anchored))")) {
+    for (String query : List.of(ofA, "sum(" + ofA + ")", "sum(count_over_time(" + ofA + "[1m]))")) {
       assertThatIOException()
           .isThrownBy(() -> steps(query, 20, 20))
           .withMessageContaining("both before and after replica became the replica label");

@@ -40,7 +40,7 @@ final class RollupOptions {
     var inBackup = new RolledUpTimes(scan.backup().settings());
     List<Selection> old =
         asked.stream()
-            .filter(each -> !each.namesReplica() && !inBackup.within(each).isEmpty())
+            .filter(each -> !inBackup.within(each).isEmpty())
             .map(
                 each ->
                     each.between(each.minNanos(), Math.min(each.maxNanos(), inBackup.latestNanos()))
