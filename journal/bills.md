@@ -53,7 +53,7 @@ A node of 0.8.0 skips the new field, and would look back less far than its neigh
 
 ### Measured
 
-A month's bills for 30,000 meters with 14 months of history took 0.29 to 0.35 CPU-seconds, against 0.97 to 1.24 for 0.8.0's recipe with 400 days. Both were right.
+With the first version, a month's bills for 30,000 meters with 14 months of history took 0.29 to 0.35 CPU-seconds, against 0.97 to 1.24 for 0.8.0's recipe with 400 days. Both were right.
 0.8.0's default took 0.12 to 0.22, and got 29,700 bills wrong. So being right costs about twice that, with one meter in 50 read again. These are five runs each, in turn, on a machine that was too busy for wall times to say much. [The manual](../docs/benchmarks.md#bills) has the method.
 
 ## A fall

@@ -31,3 +31,34 @@ These ran once each on real processes, at 1adf35a2 and after the fixes.
 | `otlp_deltas_of_one_step_overwrite` | As strict: a refusal must name the remedy, what got 200 must add up, and the control must store both |
 | `otlp_infinite_bound_reported_lost`, `delta_histogram_named_as_counter` | They only gained an instance id |
 | `otlp_resource_multiplies_into_413` | Stricter. It now sends a default batch, and again past a token's limit |
+
+## Bills, flattened rollups and woken nodes
+
+A calculation from local dates was compared with real processes. It had 90 meters and about 110,000 readings, with gaps of up to 400 days, estimates, restarts of the register, changes of site and HA pairs.
+Ten expressions were asked by month, and by day around both of Berlin's changes of the clocks, with the cache and without. The crossings ran after the fixes to the anchors' search.
+
+| Tried | Result |
+| --- | --- |
+| Those bills after late points far back, a move, a split, deletes, a store outage, rollups, expiry and a whole restore | 149,450 values, all right. The first run differed after the expiry, since the calculation took the cutoff for a full hour. In the outage the nodes had their files |
+| A node-by-node upgrade from the real 0.8.0, in Santiago's time | The same answers from both gateways at each of eight steps, with `smoothed` refused. 17,094 values were right after the finalize |
+| A dense series before a gap; a fleet of new meters; a series from before and after the replica label | **Three bugs**, all [fixed](bills.md#the-reading-that-a-bill-starts-from). Many dead meters were not tried, but by reading a series with no point in the scan is never sought |
+| A register that wraps, and a meter that moves, under the plain recipe | **Wrong, with no error:** −99,690 and 270 kWh for 310. A [known issue](bills.md#a-register-that-starts-again) |
+| `increase(…[1d] anchored)` of a counter that restarts, and of a skewed pair | Answered, and the same from rollups. The only such query in 0.8.0's manual is the bill |
+| `smoothed` over cut buckets, at three steps | The windows add up to the register's rise, and the answer warns |
+| Exports in each format, inside a bucket, and after the period was lengthened | Refused |
+| `restore --match` with a matcher on the replica label | **It flattened rollups with no error.** [Fixed](flattened-rollups.md) |
+| URLs of 1 MiB, dripped and whole | [Bounded](long-variables.md). 240 queries that each listed 40,000 sites got 200 |
+| Writes beside a slow store | Their 503s are [no regression](woken-storage-nodes.md#writes-beside-a-slow-store). No suspension was staged again |
+
+| Changed test | Verdict |
+| --- | --- |
+| `RollupModelTest` | Its anchor may be of any age, as intended. The comparison is the same |
+| `AnswersTest` | It follows the rounding of durations, and now checks both sides of half a millisecond |
+| `LimitRequests`, `LimitsTest` | They follow the URL's new limit and `smoothed`, and gained cases |
+| `RollupsTest`, `LocalCluster.export`, `restore_match_refused_beside_rollups` | They ask for last points, which is what they got before. `FlattenedRollupsTest` has the default |
+| `CachedReadsTest` | Its cluster moved to `PairedCluster`, with the same seeds, panels and threshold |
+| `SuspensionTest` | It only gained cases. This check then removed the two for nodes that tell no clock, with their branch, since every node of 0.8.0 tells it |
+| `bill_adds_whole_register`, `monthly_bills_lose_energy_in_gap`, `previous_month_is_not_a_month` | Stricter: a warning no longer excuses a wrong figure |
+| `moved_meter_loses_energy` | The same figure, from the new recipe. Its case under the plain recipe is now in `plain_bill_misses_changed_meter` |
+| `copy_flattens_rollups` | It takes a refusal, as intended, if that names the remedy and leaves nothing. It now judges the restore too |
+| `chained_variable_gets_414`, `stable_promql_refused` | Unchanged, and they hold with and without `--control` |
