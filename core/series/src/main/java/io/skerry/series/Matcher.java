@@ -2,6 +2,7 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.format.Feature;
 import io.skerry.series.regex.Regex;
 import io.skerry.series.regex.RequiredTexts;
 import java.util.List;
@@ -37,6 +38,17 @@ public final class Matcher {
    * all.
    */
   public static final Matcher COPIES_FOR_IMPORT = new Matcher(Type.REGEX, "", ".*").asOnReplica();
+
+  /**
+   * The same for an import at format level 6, where each key stands alone. Every copy keeps its
+   * voids, and that of points with no mark comes last, so that it also wins below that level.
+   */
+  public static final Matcher COPIES_AS_STORED = new Matcher(Type.REGEX, "", "(.*)").asOnReplica();
+
+  /** The one of those two that suits an import at a format level. */
+  public static Matcher copiesFor(int formatLevel) {
+    return Feature.FIXED_RANK.isOnAt(formatLevel) ? COPIES_AS_STORED : COPIES_FOR_IMPORT;
+  }
 
   private final Type type;
   private final String name;

@@ -1,6 +1,7 @@
 package io.skerry.ingest;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.Feature;
 import io.skerry.ingest.body.Input;
 import io.skerry.ingest.json.BucketRows;
 import io.skerry.ingest.json.JsonLinesParser;
@@ -35,6 +36,7 @@ public final class WriteParser {
   private final OtlpParser otlp;
   private @Nullable KnownLabels knownLabels;
 
+  private boolean ranksCopies;
   private int repeatingRowsBytes = Limits.ROWS_BYTES;
 
   public WriteParser(Partitioner partitioner) {
@@ -63,6 +65,11 @@ public final class WriteParser {
   /** From now on a label of this name, unless that is empty, becomes a replica's mark. */
   public void setReplicaLabel(String name) {
     output.setReplicaLabel(name);
+  }
+
+  /** Says whether the cluster has {@link Feature#FIXED_RANK}. At first it has not. */
+  public void setRanksCopies(boolean ranks) {
+    ranksCopies = ranks;
   }
 
   /** From now on, remote write's labels that this table knows are parsed only if a key is read. */
@@ -116,7 +123,7 @@ public final class WriteParser {
       @Nullable BucketRows buckets) {
     load(body, gzip, labels);
     output.allowRows(repeatingRowsBytes);
-    return JsonLinesParser.parse(input, output, precision, buckets);
+    return JsonLinesParser.parse(input, output, precision, ranksCopies, buckets);
   }
 
   /** Parses OpenTelemetry's metrics. What the result counts as rejected are data points. */

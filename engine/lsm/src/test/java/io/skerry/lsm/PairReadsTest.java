@@ -498,6 +498,24 @@ final class PairReadsTest {
     }
   }
 
+  /** An import below format level 6 would otherwise have the replica replace the correction. */
+  @Test
+  void copiesAsStoredEndWithTheCorrections() throws IOException {
+    withClaims = false;
+    write("", 0, 1);
+    write("a", 15, 2);
+    write("b", 15, 3);
+    flush();
+    List<Double> values = new ArrayList<>();
+    Selection copies = Selection.of(Matcher.COPIES_AS_STORED, Matcher.metric("kw"));
+    try (SeriesCursor cursor = view().open(copies, ScanGuard.NONE)) {
+      while (cursor.next()) {
+        values.add(cursor.points().number(0));
+      }
+    }
+    assertThat(values).containsExactly(2.0, 3.0, 1.0);
+  }
+
   /** Writes of one time, where a dash has no mark, under every pattern of flushes and merges. */
   @ParameterizedTest
   @CsvSource({

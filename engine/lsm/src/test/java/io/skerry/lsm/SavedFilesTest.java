@@ -91,7 +91,7 @@ final class SavedFilesTest {
     return sums;
   }
 
-  private static FileInfo listed(byte[] content, long points) {
+  static FileInfo listed(byte[] content, long points) {
     return new OldFileInfo(
             "saved",
             content.length,

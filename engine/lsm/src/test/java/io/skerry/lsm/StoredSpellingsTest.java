@@ -21,6 +21,8 @@ import io.skerry.series.retention.Cutoffs;
 import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.Selector;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -136,6 +138,10 @@ final class StoredSpellingsTest {
     write(Schema.ofLineAtLevel4("a_b", List.of("c")), "first");
     write(Schema.ofLineAtLevel4("a", List.of("b_c")), "renamed");
     restart();
+    // The same two rows as level 4 flushed them, with no spellings.
+    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/names-of-level-4.data"));
+    fixtures.objects.put("saved", Slice.of(saved));
+    files.set(0, SavedFilesTest.listed(saved, 2));
     for (String site : List.of("first", "renamed", "new")) {
       write(SHORT, site);
     }

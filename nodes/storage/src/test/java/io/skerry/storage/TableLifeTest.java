@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.logclient.Baseline;
+import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.LogMessage;
+import io.skerry.logclient.RegionState;
 import io.skerry.logclient.Waiver;
 import io.skerry.series.Selection;
 import io.skerry.storage.data.LoggedPoints;
 import io.skerry.storage.region.Leader;
 import io.skerry.storage.services.StorageSettings;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,7 +48,7 @@ class TableLifeTest {
   @MethodSource("entries")
   void oneOrTwoLostEntriesCostOnlyWhatTheyNamed(long first) throws IOException {
     for (long second = first; second <= LAST; second++) {
-      Life life = new Life(List.of(first, second));
+      Life life = Life.lived(List.of(first, second));
       life.check(life.export());
       life.recover();
       life.check(life.shown());
@@ -58,7 +63,7 @@ class TableLifeTest {
   @MethodSource("entries")
   void aReplayThatFlushesAndFailsOverLosesNoMore(long lost) throws IOException {
     for (long next = lost + 2; next <= LAST; next++) {
-      Life life = new Life(List.of(lost));
+      Life life = Life.lived(List.of(lost));
       life.holdReplayAt(next);
       life.recover();
       life.rig.askToFlush(0);
@@ -66,6 +71,22 @@ class TableLifeTest {
       life.holdReplayAt(0);
       life.failOver();
       life.check(life.shown());
+    }
+  }
+
+  /**
+   * Such a log does not state the numbers of provisional keys, nor name its table twice. So it is
+   * shorter, and the last cases lose nothing.
+   */
+  @ParameterizedTest
+  @MethodSource("entries")
+  void aLogOfLevel4GivesNoWrongPoint(long first) throws IOException {
+    Set<String> written = Life.lived(List.of()).needs.keySet();
+    for (long second = first; second <= LAST; second++) {
+      Life life = Life.savedAtLevel4(List.of(first, second));
+      boolean isWhole = first > life.last();
+      life.recover();
+      assertThat(life.shown()).isSubsetOf(written).containsAll(isWhole ? written : Set.of());
     }
   }
 
@@ -86,10 +107,42 @@ class TableLifeTest {
     private long nanos;
     private long heldAt;
 
-    Life(List<Long> lost) {
-
+    private Life(List<Long> lost) {
       this.lost = lost;
+    }
 
+    static Life lived(List<Long> lost) {
+      Life life = new Life(lost);
+      life.live();
+      return life;
+    }
+
+    /**
+     * What 0.8.0's code left of the same life at format level 4. Each line has an object's key or
+     * the word "entry", and then the bytes in base 64.
+     */
+    static Life savedAtLevel4(List<Long> lost) throws IOException {
+      Life life = new Life(lost);
+      Rig rig = life.rig;
+      rig.host("s1").kill();
+      List<Slice> entries = new ArrayList<>();
+      for (String line : Files.readAllLines(Path.of("src/test/resources/log-of-level-4.txt"))) {
+        String[] words = line.split(" ", 2);
+        Slice bytes = Slice.of(Base64.getDecoder().decode(words[1]));
+        if (words[0].equals("entry")) {
+          entries.add(bytes);
+        } else {
+          rig.world.store().put(words[0], bytes);
+        }
+      }
+      var stored = new Checkpoint(1, 1, "manifests/0/0/2-3-1-1.manifest#424227760-0-0");
+      rig.log.load(
+          0, new RegionState(6, rig.log.state(0).owner(), entries.size() + 1, stored), entries);
+      rig.log.setLost(0, lost);
+      return life;
+    }
+
+    private void live() {
       write(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
       rig.flush(0);
       rig.world.store().failPuts(key -> key.startsWith("regions/"));

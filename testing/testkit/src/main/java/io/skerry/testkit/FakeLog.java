@@ -56,6 +56,13 @@ public final class FakeLog {
     return List.copyOf(region(region).entries);
   }
 
+  /** Gives a region a saved history in place of its own. */
+  public void load(int region, RegionState state, List<Slice> entries) {
+    region(region).entries.clear();
+    region(region).entries.addAll(entries);
+    change(region, state);
+  }
+
   /** Appends and checkpoints refused for their epoch. */
   public long fencedRecords() {
     return fencedRecords;

@@ -96,7 +96,9 @@ final class ExportEndpoint {
     lines.explain(replicas.label(), false);
     if (!replicas.isNamedBy(filters)) {
       // A pair's joined series could not be judged for skew again, so an import gets its copies.
-      var stored = new ReadTask.StreamPoints(ReplicaFilters.forImport(filters), false, false, true);
+      var stored =
+          new ReadTask.StreamPoints(
+              ReplicaFilters.forImport(filters, request.knownFormatLevel()), false, false, true);
       stream(request, exact ? stored : all, lines, out);
       return;
     }
@@ -106,7 +108,10 @@ final class ExportEndpoint {
     List<ReadTask.Filter> rest = hasOlder ? replicas.whereOrdinary(false, filters) : filters;
     var copies =
         new ReadTask.StreamPoints(
-            exact ? ReplicaFilters.forImport(rest) : rest, false, false, exact);
+            exact ? ReplicaFilters.forImport(rest, request.knownFormatLevel()) : rest,
+            false,
+            false,
+            exact);
     if (exact || !hasOlder || !SeriesStoredTwice.mayBeIn(all, request)) {
       if (hasOlder) {
         stream(request, older, lines, out);

@@ -256,6 +256,11 @@ final class Request implements AutoCloseable {
     return fetchAsItIs(replicas.translate(task));
   }
 
+  /** It needs no store, and has every finalize that was answered. */
+  int knownFormatLevel() {
+    return context.formats().level();
+  }
+
   ReplicaFilters replicas() {
     return replicas;
   }

@@ -6,9 +6,11 @@ import io.skerry.api.read.Lookback;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.ClusterSettings;
+import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
+import io.skerry.base.format.Feature;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.gateway.GatewayNode;
@@ -78,6 +80,7 @@ public final class WriteApi {
   private final KnownLabels knownLabels;
 
   private final GatewayLink link;
+  private final FormatLevel formats;
   private final ClusterExpiry expiry;
   private final Outcomes outcomes;
   private final Metrics.Counter rejectedLines;
@@ -93,6 +96,7 @@ public final class WriteApi {
     clusterId = context.cluster().id();
     this.limiter = limiter;
     link = gateway.controlLink();
+    formats = context.formats();
     Handover handover = new Handover(gateway.settings().memoryBytes() / 4);
     mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
@@ -346,6 +350,7 @@ public final class WriteApi {
       String takenOff = replicaLabel;
       parser.setExpiry(expiry.current(takenOff));
       parser.setReplicaLabel(takenOff);
+      parser.setRanksCopies(formats.has(Feature.FIXED_RANK));
       parser.setKnownLabels(countsSeries(exchange.caller().name()) ? null : knownLabels);
       parser.setRepeatingRowsBytes(repeatingRowsBytes);
 

@@ -3,6 +3,7 @@ package io.skerry.ingest.json;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.format.Feature;
 import io.skerry.ingest.body.Input;
 import io.skerry.ingest.body.JsonDialect;
 import io.skerry.ingest.body.Words;
@@ -39,12 +40,15 @@ public final class JsonLinesParser {
   private static final int MALFORMED_LINES_MAX = 10_000;
 
   private static final String NO_BUCKET = "a value is no bucket";
+  private static final String UNRANKED =
+      Feature.FIXED_RANK.refusal("an overwritten value that is no replica's");
   private static final Set<String> NEEDED = Set.of("metric", "values", "timestamps");
 
   private final PointWriter points;
   private final JsonSchemas schemas;
   private final String clustersReplicaLabel;
   private final Precision precision;
+  private final boolean ranksCopies;
   private final @Nullable BucketRows buckets;
   private final Map<String, String> labels = new HashMap<>();
   private final ByteWriter values = new ByteWriter();
@@ -61,7 +65,9 @@ public final class JsonLinesParser {
       PointWriter points,
       Precision precision,
       String clustersReplicaLabel,
+      boolean ranksCopies,
       @Nullable BucketRows buckets) {
+    this.ranksCopies = ranksCopies;
     this.buckets = buckets;
     this.clustersReplicaLabel = clustersReplicaLabel;
     this.points = points;
@@ -71,14 +77,18 @@ public final class JsonLinesParser {
 
   /** With a reader of buckets, the lines may be a restore's. */
   public static Parsed parse(
-      Input input, Output output, Precision precision, @Nullable BucketRows buckets) {
+      Input input,
+      Output output,
+      Precision precision,
+      boolean ranksCopies,
+      @Nullable BucketRows buckets) {
     output.allowCauses(Limits.NAMED_JSON_LINES);
     // Each line may name its own replica label, so the marks are made here.
     String replicaLabel = output.replicaLabel();
     output.setReplicaLabel("");
     try {
       var points = new PointWriter(output, input.requestLabels());
-      new JsonLinesParser(points, precision, replicaLabel, buckets).readLines(input);
+      new JsonLinesParser(points, precision, replicaLabel, ranksCopies, buckets).readLines(input);
     } finally {
       output.setReplicaLabel(replicaLabel);
     }
@@ -282,7 +292,7 @@ public final class JsonLinesParser {
       boolean isVoid = tag == Values.DOUBLE && JsonValues.isOverwritten(reader.number());
       long nanos = Bytes.getLong(timestamps.array(), index * Long.BYTES);
       try {
-        expect(isCopy || !isVoid, "only a replica's value can be marked as overwritten");
+        expect(isCopy || !isVoid || ranksCopies, UNRANKED);
         points.checkIsTimely(metric, key, nanos);
         if (hasBuckets) {
           expect(tag == Values.STRING && !isCopy, NO_BUCKET);

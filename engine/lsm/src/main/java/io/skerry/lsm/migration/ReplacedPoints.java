@@ -21,22 +21,28 @@ import java.util.stream.LongStream;
 
 /**
  * What the points of a delete by replica have replaced, in their {@link WriteContests}, in the
- * copies that it spares. Left in place, such a value would show again, and a void would keep its
- * series' labels stored.
+ * copies that it spares. Left in place, such a value would show again. A void would keep its
+ * series' labels stored, and go on hiding the other replica's sample of its scrape. Voids outlast
+ * the settlement, and imports bring them too, so ranked files are searched as well.
  */
 public final class ReplacedPoints {
   private final List<Selection> deleted;
   private final PointsBeneath found;
+  private final boolean ordered;
 
-  private ReplacedPoints(List<Selection> deleted, PointsBeneath found) {
+  private ReplacedPoints(List<Selection> deleted, PointsBeneath found, boolean ordered) {
+    this.ordered = ordered;
     this.deleted = deleted;
     this.found = found;
   }
 
-  /** Adds those of one of a delete's selectors. Sources that are not ordered have none. Blocks. */
+  /**
+   * Adds those of one of a delete's selectors. If any source is ordered, only those count. Blocks.
+   */
   public static void find(
       Deletion deletion, Selection selector, List<Supplier<Source>> sources, PointsBeneath found) {
-    var search = new ReplacedPoints(deletion.compile(), found);
+    boolean ordered = sources.stream().map(Supplier::get).anyMatch(Source::isOrdered);
+    var search = new ReplacedPoints(deletion.compile(), found, ordered);
     var points =
         new Selection(
             selector.matchers(),
@@ -47,8 +53,9 @@ public final class ReplacedPoints {
         sources,
         CopiesApart.ofAllCopies(points),
         (series, copies) -> {
-          search.search(series, copies.ordered());
-          return found.noteHolders(series, copies.ordered());
+          Copies searched = ordered ? copies.ordered() : copies;
+          search.search(series, searched);
+          return found.noteHolders(series, searched);
         });
   }
 
@@ -79,7 +86,7 @@ public final class ReplacedPoints {
       boolean takesVoids = takesUnmarked || (takesAny && !leavesPoint);
       // A late sample reads as a void, but would show without the correction or what it corrected.
       boolean isCorrected = !here.getFirst().isMarked && !here.getFirst().isAtVoid();
-      boolean takesLate = isCorrected && (takesUnmarked || !leavesVoid);
+      boolean takesLate = ordered && isCorrected && (takesUnmarked || !leavesVoid);
       for (Walk copy : here) {
         copy.pass(!copy.isDeleted && (copy.isAtVoid() ? takesVoids : takesLate && copy.isMarked));
       }

@@ -7,6 +7,7 @@ import io.skerry.series.Matcher;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * on the replica} asks for. Each is a series of its own, with the label that it was sent with.
  */
 public final class CopiesApart {
+  private final boolean asStored;
   private final boolean forImport;
   private final Selection onReplica;
   private final byte[] label;
@@ -27,7 +29,8 @@ public final class CopiesApart {
   private boolean withOverwritten;
 
   private CopiesApart(List<Matcher> matchers) {
-    forImport = matchers.contains(Matcher.COPIES_FOR_IMPORT);
+    asStored = matchers.contains(Matcher.COPIES_AS_STORED);
+    forImport = asStored || matchers.contains(Matcher.COPIES_FOR_IMPORT);
     onReplica = Selection.of().withMatchers(matchers);
     label = matchers.getFirst().nameBytes();
   }
@@ -58,7 +61,11 @@ public final class CopiesApart {
     marks =
         whole
             ? List.of(Slice.EMPTY).iterator()
-            : all.stream().filter(mark -> !ReplicaMarks.isClaim(mark)).toList().iterator();
+            : all.stream()
+                .filter(mark -> !ReplicaMarks.isClaim(mark))
+                .sorted(Comparator.comparing(mark -> asStored && mark.length() == 0))
+                .toList()
+                .iterator();
   }
 
   /** Whether the series has no copies to tell apart, or has the label as an ordinary one. */
@@ -87,6 +94,11 @@ public final class CopiesApart {
     return label.length == 0
         ? StoredKey.of(key.set(metric, series, 0, series.length), mark).key().toArray()
         : LabelKeys.with(series, label, ReplicaMarks.replicaOf(mark).toArray());
+  }
+
+  /** See {@link Matcher#COPIES_AS_STORED}. */
+  boolean areAsStored() {
+    return asStored;
   }
 
   boolean isForImport() {

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +120,7 @@ final class JoiningCursor implements SeriesCursor {
     Copies copies = walk.copies();
     boolean keepsVoids = wanted.keepsOverwritten();
     if (mark.length() > 0) {
-      List<Stretch> copy = copies.ofReplica(mark, keepsVoids);
+      List<Stretch> copy = copies.ofReplica(mark, keepsVoids && !wanted.areAsStored());
       if (keepsVoids && !givesNotes()) {
         // Whoever gets a bucket's last point without its notes would see that scrape twice.
         copy = Voids.at(copy, join.hiddenByBuckets(copies, asked));
@@ -134,19 +135,31 @@ final class JoiningCursor implements SeriesCursor {
           .keySet()
           .removeIf(each -> !joinsClaims || !ReplicaMarks.isClaim(each));
     }
+    if (keepsVoids
+        && wanted.areAsStored()
+        && raw.keySet().stream().noneMatch(ReplicaMarks::isClaim)) {
+      // With the value that shows in place of a void, an import would store that as a correction.
+      return load(copies, times -> join.alone(raw.firstEntry().getValue(), times, true));
+    }
     return load(copies, raw, keepsVoids);
+  }
+
+  /** Raw points, which a function gives for a range, and any rollups. */
+  private boolean load(Copies copies, Function<Selection, Parts> raw) {
+    return begin(
+        copies.rollups().isEmpty()
+            ? raw.apply(asked)
+            : join.withRollups(
+                givesNotes() ? copies.rollups(true) : copies.rollups(),
+                raw,
+                asked,
+                StoredRollups.neededBy(asked.use())));
   }
 
   private boolean load(
       Copies copies, NavigableMap<Slice, List<Stretch>> raw, boolean onlyUnmarked) {
-    if (!copies.rollups().isEmpty()) {
-      return begin(
-          join.withRollups(
-              givesNotes() ? copies.rollups(true) : copies.rollups(),
-              times -> join.joined(raw, times, onlyUnmarked),
-              asked,
-              StoredRollups.neededBy(asked.use())));
-    } else if (raw.size() > 1
+    if (copies.rollups().isEmpty()
+        && raw.size() > 1
         && asked.use().isOfCounters()
         && guard.partPoints() == Integer.MAX_VALUE) {
       // Skew takes many neighbours to judge, and bears only on a change of replica.
@@ -156,7 +169,7 @@ final class JoiningCursor implements SeriesCursor {
         return points.size() > 0;
       }
     }
-    return begin(join.joined(raw, asked, onlyUnmarked));
+    return load(copies, times -> join.joined(raw, times, onlyUnmarked));
   }
 
   private boolean begin(Parts ofSeries) {

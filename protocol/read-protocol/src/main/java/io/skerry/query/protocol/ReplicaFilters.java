@@ -69,9 +69,9 @@ public record ReplicaFilters(String label) {
     return translated.stream().map(filter -> and(filter, more, filter.need())).toList();
   }
 
-  /** Adds {@link Matcher#COPIES_FOR_IMPORT} to translated filters. */
-  public static List<Filter> forImport(List<Filter> translated) {
-    Condition more = Condition.of(Matcher.COPIES_FOR_IMPORT);
+  /** Adds {@link Matcher#copiesFor} the cluster's format level to translated filters. */
+  public static List<Filter> forImport(List<Filter> translated, int formatLevel) {
+    Condition more = Condition.of(Matcher.copiesFor(formatLevel));
     return translated.stream().map(filter -> and(filter, more, filter.need())).toList();
   }
 

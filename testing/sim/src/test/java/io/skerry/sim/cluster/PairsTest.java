@@ -252,6 +252,23 @@ final class PairsTest {
     assertThat(labels()).isEmpty();
   }
 
+  @Test
+  void whatACorrectionReplacedBeforeTheFinalizeHidesNothingOnceThatIsDeleted() {
+    startUnfinalized(1);
+    call(AdminRequest.Configure.of(ReplicaMarks.LABEL, "replica"));
+    call(new AdminRequest.Split(0));
+    IntStream.range(0, 4).forEach(scrape -> write("a", 10 * scrape, 1, 1));
+    IntStream.range(0, 4).forEach(scrape -> write("b", 10 * scrape + 1, 3, 1));
+    write("", 10, 2, 1);
+    world.hosts().forEach(SimHost::finalizeUpgrade);
+    world.runFor(PATIENCE);
+    write("a", 20, 4, 1);
+    write("", 20, 5, 1);
+    assertThat(read().values()).containsExactly(List.of(1, 2, 5, 1));
+    deleteCopy("", 0, 30);
+    assertThat(read().values()).containsExactly(List.of(1, 3, 4, 1));
+  }
+
   private static Selector copy(String replica) {
     return Selector.of(List.of(new Matcher(Matcher.Type.EQUAL, "replica", replica).asOnReplica()));
   }

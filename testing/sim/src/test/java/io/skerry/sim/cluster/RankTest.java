@@ -69,7 +69,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * matcher and joined. Three seeds in four begin below format level 6, and are finalized midway.
  */
 final class RankTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final long STEP_NANOS = Duration.ofHours(3).toNanos();
   private static final int TIMES = 4;
@@ -281,7 +281,7 @@ final class RankTest {
     restored.finalizeUpgrade();
     rows.forEach(row -> restored.write(row.place, row.replica, row.value));
     assertThat(restored.shown()).isEqualTo(model.shown());
-    List.of("a", "b").forEach(each -> assertThat(restored.copy(each)).isEqualTo(model.copy(each)));
+    RankModel.BY_RANK.forEach(each -> assertThat(restored.copy(each)).isEqualTo(model.copy(each)));
     backedUp = rows;
   }
 
