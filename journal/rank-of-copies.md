@@ -61,12 +61,27 @@ The code moved to `lsm.migration`, about 1,150 lines with the reader of claims a
 | `WriteContests`, `Overruling`, `ReplacedPoints`, `ContestSettlement` | While stores and backups of level 5 are read. A restore that settled first would take them out of reads |
 | `Overwritten`, `Unlisted` | Also for 0.6.0's claims, which a correction must still overrule in merges |
 
-At level 6 a flush codes its file once, a merge only looks whether a key is a claim, and a delete by replica is a plain tombstone that waits for no file.
+At level 6 a flush codes its file once, and a merge only looks whether a key is a claim.
 
 ### What differs after the settlement
 
-- A delete by replica used to take the voids beneath its points. Now they stay, and still stand for their scrape, so the other replica's sample beside one stays hidden. If voids are all that is left of a series, they are dropped before the next merge or purge. The first version forgot that, and the labels outlived a purge.
-- A sample that came late to a correction becomes a void, as a matcher always read it. If it was a stale marker, it then counts as a scrape in judging the interval.
+A sample that came late to a correction becomes a void, as a matcher always read it. If it was a stale marker, it then counts as a scrape in judging the interval.
+
+### What an independent test found
+
+The answers lasted through the upgrade. The four faults lay in what came after it, and three of them in voids, which the model had no use for.
+
+| Fault | Fix | Not chosen |
+| --- | --- | --- |
+| A leader takes writes without the lease on the settings. If it had not heard of the finalize, a resend after the answer undid a correction. Three tries with a paused process missed that, and the simulator showed it | The gateway, which needs the lease, says in each frame that its parts are ranked | A lease for the leader's writes would be a new way to stall them |
+| An exact export gave a replica's value in place of the void that it had left without the label. Level 5 had the replica's line replace it again, but level 6 kept it as a correction, which outlived the replica's delete | For level 6 each key is given as it is stored, and an import takes that void | Without the void, the sample can be taken for the twin of an unlabelled neighbour |
+| The copies of level 6, imported at level 5, showed the replica's sample and lost the correction | The line without the label comes last, and `restore --match` is refused | A field that level 5 refuses would stop all exports of pairs to an older cluster |
+| A delete by replica had become a plain tombstone. It left the voids beneath its points, so deleting an old correction left a gap where the other replica had a sample | It searches the files in its range for voids again, and so waits for a damaged one, as in 0.8.0 | A mark on regions that ever had voids would spare the others that wait. It is a stored field, and imports would have to set it |
+
+The second fix had a fault of its own, which `RankTest` caught: before the settlement, an imported void over a correction uncovered the sample that had come late to it.
+
+An imported void is a write to its key, so it also takes a value that was written there after the backup. Keeping that value would need a rule within one key other than the last write, in every buffer and merge. The manual states it.
+An export from level 5 keeps the old form, since 0.8.0 refuses the new one.
 
 ## What a scan costs
 
