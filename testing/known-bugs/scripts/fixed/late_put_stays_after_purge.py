@@ -30,7 +30,9 @@ if CONTROL:
     release.set()
     time.sleep(2)
 assert c.delete(f'{{customer="{customer}"}}')[0] == 204
-purged = c.post('/api/v1/admin/tsdb/clean_tombstones')[0] == 204
+status, text = c.post('/api/v1/admin/tsdb/clean_tombstones')
+purged = status == 204
+assert purged or (status == 503 and 'may yet apply' in text), (status, text)
 release.set()
 back = bool(until(stored, 8, .02))
 verdict(purged and back, f'purged: {purged}; the customer is then in the store: {back}')

@@ -61,6 +61,8 @@ class LaterDeletesTest {
     try (var cluster = LocalCluster.start(dir, SHAPE)) {
       fill(cluster, live);
       deleteSome(cluster, random, live);
+      // No restore may apply those deletes, or their repeats, to what is written after them.
+      writeReadings(cluster, List.of("plain", "paired,replica=a", "paired,replica=b"), live);
       skerry("backup", "--url=" + cluster.url(), "--to=" + dir.resolve("backups"));
       deleteSome(cluster, random, live);
       cluster.client().post("/admin/regions/0/split");
@@ -161,18 +163,8 @@ class LaterDeletesTest {
   private static void fill(LocalCluster cluster, Set<Cell> live) throws Exception {
     cluster.client().post("/admin/replica-interval?period=1h");
     cluster.client().post("/admin/replica-label?name=replica");
-    StringBuilder lines = new StringBuilder();
-    for (int site = 0; site < SITES; site++) {
-      for (int minute = 1; minute < HOURS * 60; minute += 2) {
-        long nanos = OLD.plus(Duration.ofMinutes(minute)).getEpochSecond() * 1_000_000_000;
-        for (String series : List.of("plain", "rolled", "paired,replica=a", "paired,replica=b")) {
-          long skew = series.endsWith("=b") ? 1_000_000_000 : 0;
-          lines.append("%s,site=%d v=1 %d\n".formatted(series, site, nanos + skew));
-          live.add(new Cell(series.split(",", -1)[0], site, minute / 60));
-        }
-      }
-    }
-    write(cluster, lines.toString());
+    writeReadings(
+        cluster, List.of("plain", "rolled", "paired,replica=a", "paired,replica=b"), live);
     cluster.client().post("/admin/flush");
     cluster
         .client()
@@ -182,6 +174,22 @@ class LaterDeletesTest {
         () ->
             cluster.client().post("/admin/deletes/dry-run?match=rolled_v").path("points").asInt()
                 == SITES * HOURS);
+  }
+
+  private static void writeReadings(LocalCluster cluster, List<String> ofEachSite, Set<Cell> live)
+      throws InterruptedException {
+    StringBuilder lines = new StringBuilder();
+    for (int site = 0; site < SITES; site++) {
+      for (int minute = 1; minute < HOURS * 60; minute += 2) {
+        long nanos = OLD.plus(Duration.ofMinutes(minute)).getEpochSecond() * 1_000_000_000;
+        for (String series : ofEachSite) {
+          long skew = series.endsWith("=b") ? 1_000_000_000 : 0;
+          lines.append("%s,site=%d v=1 %d\n".formatted(series, site, nanos + skew));
+          live.add(new Cell(series.split(",", -1)[0], site, minute / 60));
+        }
+      }
+    }
+    write(cluster, lines.toString());
   }
 
   /** Each delete is sent twice, as by a client that has not heard the first answer. */
