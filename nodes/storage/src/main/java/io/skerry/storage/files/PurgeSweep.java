@@ -8,7 +8,6 @@ import io.skerry.storage.services.Services;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +38,13 @@ public final class PurgeSweep {
   /** The volumes that may have labels which the files no longer do. */
   private final List<Volume> outdated;
 
-  /** What the first listing showed to be garbage, and each since has too. */
+  /** The garbage that it still waits for. Whatever becomes garbage later is not its concern. */
   private @Nullable List<String> left;
 
   private boolean listing;
+
+  /** Whether the last listing left any of the region's own garbage. */
+  private boolean hadOwn;
 
   public PurgeSweep(
       Checkpointer region, Services services, FileWorkers workers, long throughId, Scope scope) {
@@ -93,10 +95,17 @@ public final class PurgeSweep {
         scope == Scope.ALL
             ? found.ofAncestors().toPurge(this::isPurged)
             : found.ofAncestors().notKnownToBeNamed();
-    List<String> garbage =
-        Stream.concat(found.own().stream().filter(this::inScope), ofAncestors.stream()).toList();
-    Set<String> earlier = new HashSet<>(left == null ? garbage : left);
-    left = garbage.stream().filter(earlier::contains).toList();
+    List<String> own = stillLeft(found.own().stream().filter(this::inScope).toList());
+    // A manifest that landed late hides the ancestors' files that it names. So those are counted
+    // anew until this region's garbage has gone, and the last heir to get there sees them all.
+    left =
+        Stream.concat(own.stream(), (hadOwn ? ofAncestors : stillLeft(ofAncestors)).stream())
+            .toList();
+    hadOwn = !own.isEmpty();
+  }
+
+  private List<String> stillLeft(List<String> garbage) {
+    return left == null ? garbage : garbage.stream().filter(new HashSet<>(left)::contains).toList();
   }
 
   /** For a relative by splits, which the same deletes reach. */

@@ -17,7 +17,6 @@ import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,21 +54,21 @@ final class LateUploadsTest {
 
   @ParameterizedTest
   @EnumSource
-  void anUploadThatTimedOutIsWaitedFor(Event event) throws IOException {
+  void anUploadThatTimedOutIsWaitedFor(Event event) {
     start(1);
     checkUploadsThatLandLast(true, List.of(event));
   }
 
   @ParameterizedTest
   @EnumSource(names = {"CRASH", "CRASH_AND_FORGET"})
-  void soIsWhateverACrashedNodeMayHaveSent(Event event) throws IOException {
+  void soIsWhateverACrashedNodeMayHaveSent(Event event) {
     start(1);
     checkUploadsThatLandLast(false, List.of(event));
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void whateverFollowsIt(long seed) throws IOException {
+  void whateverFollowsIt(long seed) {
     start(seed);
     List<Event> events = List.of(Event.values());
     checkUploadsThatLandLast(true, List.of(world.pick(events), world.pick(events)));
@@ -103,24 +102,26 @@ final class LateUploadsTest {
     assertThat(isPurged()).isTrue();
   }
 
-  /** The store applies all of a flush's uploads again, just before their time is up. */
-  private void checkUploadsThatLandLast(boolean timesOut, List<Event> events) throws IOException {
+  /** The store applies all the uploads again, just before their time is up. */
+  private void checkUploadsThatLandLast(boolean timesOut, List<Event> events) {
     write(CUSTOMER);
     write("another");
     world.store().setRepeatedPuts(_ -> timesOut);
     long lastNanos = world.nowNanos() + WINDOW.toNanos();
     operator.flush(PATIENCE);
-    world.store().setRepeatedPuts(_ -> false);
     SimStore sent = world.store().copy();
     events.forEach(this::cause);
+    // A child's first manifests name its parent's files.
+    if (timesOut) {
+      copyUploads(world.store(), sent);
+    }
+    world.store().setRepeatedPuts(_ -> false);
     erase();
     assertThat(call(new AdminRequest.Purge())).asString().contains("may yet apply");
 
     world.runFor(Duration.ofNanos(lastNanos - world.nowNanos()).minusSeconds(1));
     assertThat(isPurged()).as("after %s", events).isFalse();
-    for (String key : ObjectKeys.list(sent, world.cluster(), 0)) {
-      world.store().put(key, Slice.of(sent.get(key).orElseThrow()));
-    }
+    copyUploads(sent, world.store());
     assertThat(cluster.placesThatHold(CUSTOMER)).isNotEmpty();
     operator.await(
         new AdminRequest.ListDeletes(),
@@ -129,6 +130,12 @@ final class LateUploadsTest {
     assertThat(cluster.placesThatHold(CUSTOMER))
         .allMatch(place -> forgotten.stream().anyMatch(node -> place.startsWith(node + "/")));
     assertThat(cluster.placesThatHold("another")).anyMatch(ObjectKeys::isData);
+  }
+
+  private static void copyUploads(SimStore from, SimStore to) {
+    for (String folder : List.of("regions/", "manifests/")) {
+      from.list(folder).forEach(key -> to.put(key, Slice.of(from.get(key).orElseThrow())));
+    }
   }
 
   private void cause(Event event) {
