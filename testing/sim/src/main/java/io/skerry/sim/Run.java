@@ -109,6 +109,9 @@ public final class Run {
     cluster = new SimCluster(seed, shape, scenario.log());
     if (scenario == Scenario.DEEP_LOG) {
       cluster.setFlushAge(DeepLog.FLUSH_AGE);
+    } else if (scenario == Scenario.STORE_OUTAGE) {
+      // With the usual room on their disks, nodes would outlast the outage and refuse nothing.
+      cluster.setSpillBytes(Long.bitCount(seed) % 2 == 0 ? 0 : shape.writeBufferBytes() / 4);
     }
     world = cluster.world();
     world.network().addFilter((from, to, message) -> oneLeader.allow(from, to, message));

@@ -19,7 +19,7 @@ public enum Scenario {
   FROZEN_LEADER,
   /** A move's target, the controller or a log node dies at a random step: 10 s at most. */
   DEATH_MID_MOVE,
-  /** The object store fails for longer than any deadline: refusals, but no write in doubt. */
+  /** The object store fails until memory and spills are full: refusals, but no write in doubt. */
   STORE_OUTAGE,
   /** A leader loses only the gateways, one way or both: writes resume within 10 s. */
   CUT_FROM_GATEWAYS,

@@ -17,7 +17,9 @@ import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -253,9 +255,11 @@ class NewTopicTest {
       world.runFor(Duration.ofMillis(world.random().nextInt(1000, 2000)));
 
       // Slow disks let the controller hear of the leader before it serves.
-      world
-          .hosts(Role.LOG)
-          .forEach(host -> host.disk().setWriteCost(Duration.ofMillis(world.random().nextInt(60))));
+      Map<String, Integer> costs = new HashMap<>();
+      for (SimHost host : world.hosts(Role.LOG)) {
+        costs.put(host.id(), world.random().nextInt(60));
+        host.disk().setWriteCost(Duration.ofMillis(costs.get(host.id())));
+      }
       Operator operator = new Operator(cluster);
       List<Problem> problems = new ArrayList<>();
       operator.splitAnyRegion();
@@ -266,7 +270,16 @@ class NewTopicTest {
         world.runFor(Duration.ofMillis(10));
       }
       assertThat(operator.finishedSplits()).isOne();
+      problems.removeIf(problem -> namesASlowDisk(problem, costs));
       assertThat(problems).as("seed %d", seed).isEmpty();
     }
+  }
+
+  /** One disk may have drawn four times the cost of the others, and is then rightly set aside. */
+  private static boolean namesASlowDisk(Problem problem, Map<String, Integer> costs) {
+    int usual = costs.values().stream().sorted().toList().get(1);
+    return costs.keySet().stream()
+        .filter(node -> costs.get(node) >= 4 * usual)
+        .anyMatch(node -> problem.why().startsWith(node + " is slow: a write to its disk"));
   }
 }

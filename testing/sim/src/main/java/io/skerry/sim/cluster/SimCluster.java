@@ -102,6 +102,11 @@ public final class SimCluster {
     storageSettings = storageSettings.withFlushAge(age);
   }
 
+  /** Takes effect on the storage nodes that start from now on. */
+  public void setSpillBytes(long bytes) {
+    storageSettings = storageSettings.withSpillBytes(bytes);
+  }
+
   /** For the storage nodes that start from now on, the first day never ends. */
   void settleNothing() {
     setDay(Duration.ofDays(70 * 365));

@@ -280,11 +280,12 @@ final class SeriesLimitTest {
     assertCharged(110);
   }
 
+  /** Each gateway counts such rows for itself, so all go through one. */
   @Test
   void readsOfOldFilesThatFailedQuicklyFreeNoRowsDuringTheNext() {
     storeABacklogAndMove();
     world.store().setErrorChance(1);
-    List<Sent> sent = IntStream.range(0, 8).mapToObj(n -> send(n % 2, TOKEN, 0, 50)).toList();
+    List<Sent> sent = IntStream.range(0, 8).mapToObj(_ -> send(0, TOKEN, 0, 50)).toList();
     assertThat(sent.stream().map(this::ending)).containsOnly("Stored");
     assertThat(write(TOKEN, 50, 90)).isEqualTo("Stored");
     world.store().setErrorChance(0);
