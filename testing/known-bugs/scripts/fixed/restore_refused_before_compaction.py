@@ -17,7 +17,7 @@ status, text = c.delete('m_kwh', first, last)
 if status == 400:
     first, last = re.search(r'from (\S+Z) to (\S+Z)', text).groups()
     status, text = c.delete('m_kwh', first, last)
-assert status == 204 and sum(map(len, c.export('m_kwh')[1].values())) < 120, text
+assert status == 204 and sum(map(len, c.export('m_kwh', rollups='last')[1].values())) < 120, text
 status, said = c.run('restore', '--from', DATA + '/backups', '--match=m_kwh', f'--start={first}', f'--end={last}', '--url', c.url())
-count = sum(map(len, c.export('m_kwh')[1].values()))
+count = sum(map(len, c.export('m_kwh', rollups='last')[1].values()))
 verdict(count != 120, f'{count} of 120 points show; the restore exits with {status}: {said[:200]!r}')
