@@ -43,7 +43,7 @@ class OldAnchorsTest {
 
   @Test
   void aFleetOfNewMetersFitsInMemory() throws Exception {
-    write(2 * 180_000, at -> line(meter(at / 2), at % 2, end - 900 + at % 2 * 900));
+    write(2 * 180_000, at -> line(meter(at / 2), at % 2, end - 900 + at % 2 * 900L));
     assertThat(ask("sum(delta(meter_kwh[1d] anchored))")).isEqualTo("180000");
   }
 
