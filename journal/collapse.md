@@ -1,0 +1,77 @@
+# The day that fell behind and stayed there
+
+## The problem
+
+On 150 nodes and one machine of 32 cores, a cold start with a few cores missing left senders 45 s behind for good. The cluster took 3.6M points/s of 5M, with about seven cores idle.
+
+`STEAL_CORES=4 tools/bench/day bin/skerry full --cold --in-flight 2500` shows it. Three setups gave the figures below, **each from one run** unless it says otherwise.
+
+- **The full shape,** on a machine that ran nothing else.
+- **The slice:** one gateway with a third or a quarter of the day, 12,000 regions, 40 storage nodes and six log nodes, on 12 cores of a very busy machine. Trust only its large differences.
+- **Models** in the simulator, which are the tests.
+
+A temporary build counted why each write waited, and timed its stages. Beside it we read each thread's time on a core and in the queue for one.
+
+## The causes
+
+**1. A gateway parsed writes only to refuse them.** Its loop was the narrowest place: it ran for a quarter of the time, and waited for a core for over half. That is why cores stood idle.
+Parsers stopped only for memory, so they ran seconds ahead. On the slice 150 to 400 large writes were admitted a second, and 1,000 to 2,400 were refused after parsing, and sent again.
+Their parsing took two cores from the loop, and the collector copied them meanwhile. Rows that are packed early also miss the numbers that their keys get later, so the loop had to number them itself.
+
+Parsers now stay two full ticks ahead of the loop at most, and the backlog waits unparsed (5e453815). With a core stolen, the slice caught up with its cold start after 30 s, against 85 to 90.
+This is the rule of [the earlier overrun](http-batching.md#when-overrun), which had only met a full memory.
+
+**2. Catching up spread the log's leaders.** They spread at 16 MiB/s a node, which any backlog passes. At the full shape that brought 36 hand-overs, and batches rose from 3,700 a second to over 12,000. It lasted, since the ordinary day is over half that mark.
+They now spread only when a link is full or a loop half busy. Our first wait for that, 20 s, was still met by a cold start, so it is a minute, and does not run while most nodes lack CPU (f69be227).
+An earlier trial on a slice had the log at 0.62 cores with two leaders, and 0.92 with six. The price is that a leader on a weak link keeps its topics for that minute, and that a new controller tries gathering again.
+
+**3. A stall of all storage nodes failed them over to each other.** They were given up one by one, and the regions of each went to those that were as silent. On the slice a stall of 10 s made 11,752 failovers and 3,300 moves to mend them, and waits were normal after 20 s.
+Failover already waited while all were *down*. It now waits while none is *heard* (678b5dd4). The same stall then made no failover, and waits were normal after 10 s.
+
+**4. Long reads did not give way.** A long read has left its window, and 150 nodes' scans at nice 10 outweigh the threads that take writes. They took 3 to 4 cores while writes were refused.
+A gateway that refuses live writes now refuses 15 in 16 of dashboards' long reads, if CPU is short (f69be227). Long scans then took about 2 cores, and the fleet's rules, which go on, are in that. The two runs differed in other ways too.
+Holding all wide panels back whenever writes queue was weighed, and not built: a sender that writes flat out would then slow every board of a small cluster.
+
+Four smaller loops were found on the way. The first three were measured only together, on the slice, in the last seconds of a stall.
+
+| Loop | Change | Gain |
+| --- | --- | --- |
+| In a stall every retry was parsed and shed, since lagging nodes stop admission before memory is full | Parsers also stop when no node has room | HTTP threads and parsers took 1.2 cores, against 4.4 |
+| A tick that sent nothing was followed by another at each message, and each looked at 6,000 waiting writes | Ticks stay spaced while many wait | The loop took 0.6 cores, against 0.9 |
+| A loop with turns of 400 ms asked about parts whose receipts it had not read. A node that is asked answers for every part itself for 3 s | Patience grows with the loop's own lateness | In a cold start, no inquiry against 2,000 to 17,000 in 5 s |
+| Beside an idle witness, a busy node's probe of the store is slow for want of a core, so it is sick, and its heirs become as busy | A slow probe does not count while most nodes lack CPU | Only a model shows it |
+
+The last is our guess at a run in which three saturated nodes with 6,000 regions made 17,000 moves. We ran that twice on three cores, once with two of them stolen, and no storm came, even without the change.
+
+## Suspects that were cleared
+
+| Suspect | Evidence |
+| --- | --- |
+| [A log that never catches up](overloaded-log.md#on-real-processes-it-is-only-better) | In a whole cluster, admission stops while it recovers. With all six log nodes on one core, the slice was back 20 s after their stall. At the full shape topics were in batches again within 10 s. That record's clients, which never slow down, were not run again |
+| Gateways' numbers of keys, whose limit shrinks with the backlog | Their memory only grew, to 265 MB, and bytes a point fell to their usual 9 |
+| Resends, and tables that restart | 10 to 30 regions were resent a second, which moves explain. Restarts would have shown in the bytes a point |
+| Moves, which close a region to every shuffled write | Almost no write waited for one. Nearly all waited for room in a tick |
+| Retries | They are the fuel of the first cause, but a body that is refused unparsed is cheap |
+
+## Priorities did not help
+
+In a trace of the slice, the gateway's loop lost its core 270 times a second, mostly to threads that it had just woken, and another core was idle for two thirds of its wait.
+So at the full shape, with six cores stolen and a standing backlog, we changed priorities from outside every 10 s. Each has two spans.
+
+| | The loop runs; waits, % | M points/s |
+| --- | --- | --- |
+| As they are | 28, 31; 46, 47 | 5.9, 5.4 |
+| Storage nodes at nice 8 | 38, 33; 41, 49 | 6.5, 5.3 |
+| And gateways' other threads at nice 5, with `SCHED_BATCH` | 26, 29; 46, 42 | 5.1, 5.4 |
+| Storage nodes kept off eight cores | 31, 32; 41, 43 | 5.5, 5.4 |
+| Gateways' and the log's loops at nice −20, which needs root | 35, 40; 16, 17 | 5.8, 5.9 |
+
+Once nothing is parsed in vain the machine is simply full, and a quicker loop only moves the queue. None was built.
+
+RESULTS
+
+## Wrong guesses
+
+- **That the numbers of keys would be it.** Reading the code, their shrinking limit looked like the perfect loop.
+- **That a loop which waits for a core needs a priority.** It needed the work beside it to stop.
+- **That 20 s tell a burst from a load.** A cold start lasts longer.
