@@ -96,6 +96,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Closing the door before the log's disks are full](full-log-disks.md)
 - [A log that is short of bandwidth](starved-log.md)
 - [An overloaded log is not a faulty one](overloaded-log.md)
+- [The day that fell behind and stayed there](collapse.md)
 - [Pruning a topic's members](pruning-members.md)
 
 ## Regions

@@ -68,7 +68,33 @@ So at the full shape, with six cores stolen and a standing backlog, we changed p
 
 Once nothing is parsed in vain the machine is simply full, and a quicker loop only moves the queue. None was built.
 
-RESULTS
+## At the full shape
+
+`STEAL_CORES=4 tools/bench/day LAUNCHER full --cold --in-flight 2500 --warmup 100s --duration 30s`, in turns. f69be227 has other work in it too.
+
+| | 0.8.0 | f69be227 |
+| --- | --- | --- |
+| Caught up by second | Not by 130 | 55, 55, 55 |
+| From second 100: Telegraf's median; p99, s | 12.1; 15.7 | 0.26, 0.20, 0.24; 1.0 in each |
+| Prometheus', s | 1.6; 4.0 | 0.54, 0.47, 0.52; 1.4, 1.4, 1.3 |
+| A site's rule, p99, s | 1.4 | 0.8, 0.7, 0.8 |
+| In the whole run, writes refused; failed | 23,960; 85,418 | 17,514, 15,124, 13,893; 15, 0, 0 |
+| Log nodes that lead | 6 | 2 |
+| Regions failed over | 0 | 80, 80, 0 |
+
+0.8.0 ran three times, but in two the generator ran out of open files and gave no figures. The checker doubted one `rate` in the third run of f69be227, and one in the run below. It was then found to round a tie in `rate` otherwise than Prometheus does. These runs were not repeated with that mended.
+
+In one more run, on a busier host, the cold start took 110 s to catch up. Then the log, the storage nodes and all nodes each stalled for 10 s. Writes' median was under a quarter of a second again after 30, 25 and 20 s, and no region failed over.
+
+## What is left
+
+- **The day is kept up with, and not served.** With four cores gone, waits are ten times the aim, and the first 50 s refuse writes. The store takes 21 cores and the generator four, so only a cheaper day can mend that.
+- One node's regions failed over in two runs of three. Their logs were not kept, so we do not know whether it died or was only late.
+- While the log stalls, gateways ask about 3M parts in 10 s, and storage loops take 6.6 cores. On the slice half of that was the review of memory at every notice.
+- Under a backlog most of a gateway's young generation survives. On the slice it paused for 40 to 200 ms every 0.7 s, and once for a full collection.
+- An answer waits for the witness file, and so for one more turn of a loop that is behind: 100 to 400 ms.
+- The balancer goes on under overload, and made 340 to 650 moves in those runs.
+- A small cluster's top rate with the shorter lead was measured only beside other work, where one build's runs differed by a factor of 1.8.
 
 ## Wrong guesses
 

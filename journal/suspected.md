@@ -6,7 +6,7 @@ These were found by reading, in the simulator or in a few runs, and have no scri
 - Indexes that a scan holds after eviction, and frozen buffers' label indexes are charged to no budget. Nor is a merge's list of the series in which an HA pair and a sender without the label overwrote each other. With millions of those in one region, a delete by replica takes minutes.
 - If a second log node fails within seconds of a zone's loss, writes wait nearly 4 s, after which a gateway may refuse them.
 - An export fails if slow reads on its storage node together hold more flushed data than `--write-buffer`.
-- A log with 150 clients and little CPU to spare [has not caught up](overloaded-log.md#on-real-processes-it-is-only-better) after a stall, under a load that never slowed down.
+- A log with 150 clients and little CPU to spare [has not caught up](overloaded-log.md#on-real-processes-it-is-only-better) after a stall, under a load that never slowed down. In [a whole cluster](collapse.md#suspects-that-were-cleared) it does.
 - An export from a follower that lags by more than `--deletion-delay` breaks off if it meets a deleted file in the middle of a region.
 - In the simulator, a dozen regions that begin to fail their flushes at once, on a store that takes 2 s a call, have [held up a healthy one's](bugs/small_flushes_keep_busy_region_waiting.md) for 56 s.
 - The first look-ups of names after thousands of erasures hold up other reads for [about a second](neighbours-warm.md#every-run).

@@ -118,7 +118,7 @@ Noise is as large as any of these steps. Spreading cut the busiest log node's se
 machine, by then losing half as much, led two topics without that collapse. It did not clearly cut waits: over all requests, the 90 s before had a p50 of 87 ms and a
 p99 of 332, and the calm minutes after had 82 and 333. We had first read a gain of 40 ms from the means of two half minutes.
 
-Since 1542e6f1 the controller spreads leaders when log nodes journal over 16 MiB/s on average, and gathers them again below 8. They
+From 1542e6f1 until [a later rule](collapse.md#the-causes), the controller spread leaders when log nodes journal over 16 MiB/s on average, and gathered them again below 8. They
 journalled 23 here and 12 at Tidewire's load on six. Bytes that reach storage nodes were the first signal tried, but remote write
 sends seven times as many of those for each point, and logs few of them. The switch itself has run only against a model of the log.
 
