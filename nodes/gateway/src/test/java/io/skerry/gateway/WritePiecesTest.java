@@ -28,7 +28,7 @@ class WritePiecesTest {
   private static final int WINDOWS_OF_ROWS = (24 << 20) / ROW_BYTES;
 
   /** With this little memory, the gateway lets go of what it can of a slow write. */
-  private final Rig rig = new Rig(1, GatewaySettings.defaults().withMemoryBytes(16 << 20));
+  private Rig rig = new Rig(1, GatewaySettings.defaults().withMemoryBytes(16 << 20));
 
   private final List<WriteResult> results = new ArrayList<>();
 
@@ -136,6 +136,40 @@ class WritePiecesTest {
     Rig.Sent after = rig.write(0, 1, 2);
     rig.await(after);
     assertThat(after.result).isInstanceOf(WriteResult.Stored.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void smallWritesThatFollowHeldBackPiecesNeverPassThem(int seed) {
+    var random = new Random(seed);
+    // With room everywhere, the small writes are admitted beside the large one.
+    rig = new Rig(seed, GatewaySettings.defaults(), node -> node.setRoom(1 << 30));
+    rig.nodes.forEach(node -> node.logStalls = true);
+    RoutedRows rows = write(WINDOWS_OF_ROWS, 0, WINDOWS_OF_ROWS);
+    rig.world.await("the first piece", Duration.ofSeconds(5), () -> storedIn(0) > 0);
+    List<Rig.Sent> small = new ArrayList<>();
+    for (int step = 0; step < 30; step++) {
+      int region = 2 * random.nextInt(2);
+      switch (random.nextInt(5)) {
+        case 0 -> rig.move(region, random.nextInt(2));
+        case 1 -> rig.announce(region);
+        case 2 -> rig.regions.get(region).opening = random.nextBoolean();
+        case 3 -> rig.nodes.get(random.nextInt(2)).logStalls = random.nextBoolean();
+        default -> small.add(rig.write(0, 2));
+      }
+      rig.world.runFor(Duration.ofMillis(random.nextInt(40)));
+    }
+    rig.regions.forEach(region -> region.opening = false);
+    rig.nodes.forEach(node -> node.logStalls = false);
+
+    assertThat(awaitResult()).isInstanceOf(WriteResult.Stored.class);
+    small.forEach(sent -> assertThat(rig.await(sent)).isInstanceOf(WriteResult.Stored.class));
+    for (int region : List.of(0, 2)) {
+      List<Long> stored = rig.regions.get(region).timestamps;
+      assertThat(stored.subList(0, WINDOWS_OF_ROWS)).isEqualTo(timesOf(rows, region));
+      assertThat(stored.subList(WINDOWS_OF_ROWS, stored.size()))
+          .containsExactlyInAnyOrderElementsOf(small.stream().map(sent -> sent.number).toList());
+    }
   }
 
   private int storedIn(int region) {

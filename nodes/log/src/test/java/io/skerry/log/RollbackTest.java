@@ -254,6 +254,25 @@ class RollbackTest {
     assertThat(client.takeOver(0).committed).isEqualTo(12);
   }
 
+  @Test
+  void aRemovedReplicaStopsAskingForAMarkThatItCouldNotRead() {
+    client.write(lease, 5, 10);
+    List<String> asked = new ArrayList<>();
+    world.store().failGets(key -> key.equals(ProgressNote.key(0)) && asked.add(key));
+    List<String> followers = cluster.followers(0);
+    cluster.restart(followers.getFirst());
+    cluster.add("l4");
+    cluster.reconfigure(0, List.of(cluster.leader(0), followers.getLast(), "l4"));
+    cluster.await("the removal", () -> cluster.node(followers.getFirst()).topics().isEmpty());
+    cluster.host("l4").kill();
+    assertThat(asked).isNotEmpty();
+
+    world.runFor(Duration.ofSeconds(1));
+    asked.clear();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(asked).isEmpty();
+  }
+
   /** The start of a manifest of 0.3.0. */
   record OldManifest(int region, long sequence) {}
 

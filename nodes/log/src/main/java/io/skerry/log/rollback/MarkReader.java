@@ -119,6 +119,9 @@ final class MarkReader {
   }
 
   private void attempt() {
+    if (replica.closed()) {
+      return;
+    }
     NodeContext context = replica.host().context();
     int topic = replica.log().topic();
     boolean born = replica.stored() != null;

@@ -1,5 +1,7 @@
 package io.skerry.storage.files;
 
+import io.skerry.logclient.Checkpoint;
+import io.skerry.logclient.ManifestKey;
 import io.skerry.lsm.Tombstones;
 import io.skerry.lsm.Volume;
 import io.skerry.storage.manifest.Holds;
@@ -8,6 +10,7 @@ import io.skerry.storage.services.Services;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ public final class PurgeSweep {
   private final long throughId;
   private final Scope scope;
   private final long beganNanos;
+  private final Checkpoint beganAt;
 
   /** The volumes that may have labels which the files no longer do. */
   private final List<Volume> outdated;
@@ -54,6 +58,7 @@ public final class PurgeSweep {
     this.throughId = throughId;
     this.scope = scope;
     beganNanos = services.loop().nowNanos();
+    beganAt = region.data().checkpoint();
     outdated = new Indexer(services).indexing(region).outdated();
   }
 
@@ -105,7 +110,20 @@ public final class PurgeSweep {
   }
 
   private List<String> stillLeft(List<String> garbage) {
-    return left == null ? garbage : garbage.stream().filter(new HashSet<>(left)::contains).toList();
+    Set<String> earlier = new HashSet<>(left == null ? garbage : left);
+    return garbage.stream().filter(key -> earlier.contains(key) || isEarlierManifest(key)).toList();
+  }
+
+  /**
+   * One whose put had failed may land after the first listing. It still has the delete's tombstone,
+   * so until it is gone, no relative can tell that the files which they share are clean.
+   */
+  private boolean isEarlierManifest(String key) {
+    return !key.equals(beganAt.key())
+        && ManifestKey.parse(key)
+            .filter(found -> found.region() == region.region())
+            .filter(found -> found.version() <= beganAt.version())
+            .isPresent();
   }
 
   /** For a relative by splits, which the same deletes reach. */
