@@ -62,3 +62,33 @@ Ten expressions were asked by month, and by day around both of Berlin's changes 
 | `moved_meter_loses_energy` | The same figure, from the new recipe. Its case under the plain recipe is now in `plain_bill_misses_changed_meter` |
 | `copy_flattens_rollups` | It takes a refusal, as intended, if that names the remedy and leaves nothing. It now judges the restore too |
 | `chained_variable_gets_414`, `stable_promql_refused` | Unchanged, and they hold with and without `--control` |
+
+## The upgrade and the rank
+
+A script had real processes fill 25 series of three fields with random pairs, corrections and deletes, by replica too. Their timestamps were equal, 2 s apart, across midnight, or days apart. It compared about 800 series of exports and PromQL at each stage.
+After the finalize a model of its own judged each copy, and the joined series wherever timestamps alone cannot hide a sample.
+
+| Stage | Runs | Result |
+| --- | --: | --- |
+| Mixed releases, writes to them through moves, going back by a crash, all nodes new | 3 | The same |
+| The finalize with no fault, or with a storage node or the controller killed. Two of these, and the writes after them, were made while the store took no files | 3 | The same, and as the model has it |
+| From 0.7.0, and then deletes, purges and rollups; the backup of 0.8.0 restored whole, finalized and settled | 1 | The same |
+| `restore --match` of four stages' backups into a new cluster | 1 | The same, after the fixes |
+| Exact exports of those stages into a new cluster | 1 | The same from the finalize on. Earlier ones [gain points without the label](../docs/known-issues.md#lost-data-and-wrong-answers) |
+
+The first two runs ended early, by mistakes in the script. None killed a gateway in the finalize, had followers, or split a region after it. `RankTest` has the last two, and passed seeds 0 to 40 after the fixes.
+Reading the code and directed cases found [four faults](rank-of-copies.md#what-an-independent-test-found), which are fixed. An upgraded cluster with a label and no interval keeps its hour, and needs an interval for another label.
+
+| Changed test | Verdict |
+| --- | --- |
+| `TableLifeTest`'s log of level 4, removed | **Weaker,** since such logs must still open. It is back, on a log that 0.8.0's code wrote at that level |
+| `StoredSpellingsTest` | **Weaker:** its file of level 4 had gained spellings. It now reads a saved one |
+| `RankTest`'s restore | It left out the copy without the label, and so missed the second fault. It now compares all three |
+| `TableTest`'s second copy | As strict. Its successor loses the single copy, and needs no write |
+| `SavedClusterTest` | Follows the intended changes, and has three more clusters. Pairs are read from a plain export, so their spellings go unchecked. The finalize that died halfway is tried on another request |
+| The ten scripts `*_before_finalize` | Only their words changed. They start from 0.8.0, so they no longer reach level 4. Three new ones cover what that level stored |
+| Cases removed from `ExactLinesTest`, `GatewayNodeTest`, `SeriesCensusTest`, `JsonLinesTest`, `LineProtocolTest` and `PairReadsTest` | Each tested a writer or a peer of level 4, which is gone |
+| `PairReadsTest`, `PairsTest`, `ExportOrderTest` | The cases of the old order run at level 5, with their assertions unchanged |
+| `PairToolsTest`, `PairCopiesTest`, `BackupScanTest`, `RestoredDeletesTest`, and the tests that gained an interval | Follow the intended changes, and are as strict |
+| `late_replica_cannot_rewrite`, `pair_correction_never_shows`, `pair_rare_polls_counted_twice` | Follow the rank and the refusal. The last no longer passes on a warning |
+| `pair_skew_lowers_raw_counter` | It no longer forbids a fall in a plain export, which is a stated limit. Its bound on the rate is tighter |
