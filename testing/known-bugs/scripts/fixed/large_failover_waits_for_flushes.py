@@ -19,6 +19,8 @@ assert c.export('meter_v')[0] == 200
 for node in 's1', 's2':
     c.kill(node)
     assert until(lambda: node not in [r['leader'] for r in c.regions()])
+    # A second death within 5 s of a replay would have the regions held, which is second_death_holds_regions.
+    time.sleep(8 if node == 's1' else 0)
 began = time.monotonic()
 answered = until(lambda: c.export('meter_v')[0] == 200, 25)
 waited = time.monotonic() - began
