@@ -94,3 +94,5 @@ A rate is stretched to the window's edge unless that is 1.1 gaps away. The check
 The difference is then a hundredth of one reading's growth, so 0.2587 fits a counter that grows by 26 of the possible 1 to 60. The checker now admits both at a tie.
 
 That does not prove the cause. One missing point at the window's edge would give a difference of the same size, and the run's series were not kept. The first guess, a gap of exactly 1 s, was wrong: both round that alike.
+
+A second report, from before that fix, supports it. A busy site's rate over five minutes was 720.26261 for 720.22662. There a tie is worth 0.002 of a reading's growth, which gives 17.995, and every counter's growth is a whole number.
