@@ -1,6 +1,9 @@
 package io.skerry.sim.faults;
 
 import io.skerry.base.cluster.Role;
+import io.skerry.control.admin.AdminReply;
+import io.skerry.control.admin.AdminRequest;
+import io.skerry.sim.cluster.Operator;
 import io.skerry.sim.cluster.SimCluster;
 import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
@@ -46,6 +49,22 @@ public final class SpillFaults {
     active = false;
     mendStore();
     world.hosts(Role.STORAGE).forEach(this::restart);
+    world.after(Duration.ofSeconds(2), this::liftHolds);
+  }
+
+  /** A region whose leaders lost power in a row is held, for minutes if one did so in its trial. */
+  private void liftHolds() {
+    var operator = new Operator(cluster);
+    operator.call(
+        new AdminRequest.ListRegions(),
+        reply -> {
+          if (reply instanceof AdminReply.Regions(var regions)) {
+            regions.stream()
+                .filter(region -> region.state().equals("held"))
+                .map(region -> new AdminRequest.Move(region.id(), region.leader()))
+                .forEach(lift -> operator.call(lift, _ -> {}));
+          }
+        });
   }
 
   private void holdUp() {
