@@ -92,3 +92,33 @@ Reading the code and directed cases found [four faults](rank-of-copies.md#what-a
 | `PairToolsTest`, `PairCopiesTest`, `BackupScanTest`, `RestoredDeletesTest`, and the tests that gained an interval | Follow the intended changes, and are as strict |
 | `late_replica_cannot_rewrite`, `pair_correction_never_shows`, `pair_rare_polls_counted_twice` | Follow the rank and the refusal. The last no longer passes on a warning |
 | `pair_skew_lowers_raw_counter` | It no longer forbids a fall in a plain export, which is a stated limit. Its bound on the rate is tighter |
+
+## Spilled files
+
+These ran on real processes at 1454ea01 or 212bcc59, once each, with MinIO behind a proxy that refuses, slows or misreports uploads. Every value was the id of its write. No point was lost, and no answer was wrong.
+
+| Tried | Result |
+| --- | --- |
+| Four random runs of 13 rounds in all: corrections, pairs, two spellings and new tables, through moves, kills, SIGTERM, frozen leaders, splits, deletes, and files that were removed, altered or swapped | Every read of a leader was right. Twice a follower was over 1.5 s behind after a file was harmed. In a run of its own, one never went back or showed a gap |
+| Purges after a crash, after a move, and under a follower's slow export | The value was on no storage node's disk. **Two bugs, both fixed:** a purge cut the reads of regions that its delete never reached, and, by reading, it spared a follower's file from both sides of the delete's checkpoint |
+| Beside 0.8.0, going back with files on the disk, and a finalize while files waited | Right. 0.8.0 read the merged files, and deleted what was left on the disk |
+| A backup and `/admin/flush` that wait for uploads while a file is lost, and a restore | Neither answered early, and the restored cluster had every point |
+| Retention with a rollup rule, and a longer period with back-fill | Right. No bucket was written in so short a run, so only the simulator crosses those |
+| `--spill 2MiB`; a disk of 4 MiB | Writes got 503, and were taken again within 4 s of the store's return. The 503 blames the region's share of memory, and `/admin/problems` names neither the store nor the disk |
+| 400 files in one region, 240 MB | An export took 0.24 s, the first after a failover 6.1 s, and the upload 3.7 s |
+| Rest | Write memory and spilled bytes returned to 0, and open files to within a dozen. A restarted node keeps its old files until it first uses or sweeps its cache |
+| A calm minute | 168 PUTs of regions' objects and manifests, against 165 in 0.8.0, with 43 data files each. With the rest, 207 against 215 |
+
+A disk that lost files twice within a minute got none for the next minute, as designed. With uploads failing too, that refused writes, and one read waited 55 s.
+
+Of over 680 new seeds of `SPILLS`, one failed. Its power cuts had a region [held](../docs/controller.md#held-regions) for two minutes, rightly, and the run waited for one. The scenario now lifts holds when its faults end. Both planted bugs were caught, within 14 runs.
+
+| Changed test | Verdict |
+| --- | --- |
+| `MemoryTest`, `FloodNeighboursTest`, two cases of `MoveTest`, `AlertsFireTest`, `PromiseCheck`, `light_writers_first_request_refused` | They get no or a small `--spill`, so that memory still fills. Their checks are the same |
+| `MemoryBoundTest` | The same, with an even load. Its bounds are the same, but it no longer has an uneven one |
+| `OutageScenarios` | As strict in the suite's own clusters. With the default `--spill`, as after an upgrade, it ends at 16 MiB of files and meets no refusal |
+| `Rig`, `Sender` | `assertWhole` counts local files with the buffers, and padding no longer compresses. As strict |
+| `TableTest`, `LargeEntryTest`, `PurgeTest`, `TableMemoryTest`, `HungCacheDiskTest`, `LateFetchTest`, six planted bugs | They follow new signatures, by reading |
+| Three scripts on shuffled writes | They wait 15 s and not 90 if no write was refused. `closed_region_refuses_shuffled_writes` still fails on 0.8.0, and holds now |
+| The planted `damaged-spill-uploaded`, removed | With that bug, two cases of `SpillTest` fail |
