@@ -23,10 +23,11 @@ class StoreKeysDocumentedTest {
   private static final Pattern KEY = Pattern.compile("\"([a-z][a-z-]*/[a-z/-]*)");
 
   /**
-   * Media types, Java packages, the names of settings, and a folder that is named within another.
+   * Media types, Java packages, the names of settings, a folder that is named within another, and
+   * the names of local files.
    */
   private static final Pattern NO_KEY =
-      Pattern.compile("(application|text|java|jdk|sun|picocli|limit|catalogs)/.*");
+      Pattern.compile("(application|text|java|jdk|sun|picocli|limit|catalogs|local)/.*");
 
   @Test
   void everyKeyInTheCodeIsInTheTableAndItsFolderInThePolicy() throws IOException {
