@@ -36,11 +36,19 @@ The 15 minutes are how long S3 accepts a signature. A store that applies an uplo
 | It is forgotten | Until 15 minutes after it went down | A new controller does not know when that was, and counts from its takeover |
 
 An unhurried purge takes 100 minutes anyway. `--purge` answers 503 at once if more than 20 s of doubt are left, with the time.
-On MinIO, in one run each, a purge took 2.1 s with no fault and 1.5 s just after a SIGTERM and restart. With an upload held back it got 503 after 6.2 s, and was still `purging` when that landed. The end of the 15 minutes has only been simulated.
+On MinIO, in one run each, a purge took 2.1 s with no fault and 1.5 s just after a SIGTERM and restart. With an upload held back it got 503 after 6.2 s, and was still `purging` when that landed.
 
 **A wrong guess.** We first meant to start the doubt when a region opens after a failure. That misses a node that moves its region away and then stops, and it makes every start of a stopped cluster wait.
 
+## Late manifests
+
+The first run of the real 15 minutes left six objects of a split region in the bucket. A child's first manifest names its parent's files, and both had landed late.
+The last sweep took the files for shared ones, deleted the manifest, and ended, since it waited only for what its first listing had shown.
+
+It now counts the ancestors' garbage anew until its own has gone. The heir that finishes last thus lists them with no late manifest left, and no region waits for another.
+To wait for heirs' manifests without the tombstone, as the first sweep does, would not do: one from before the delete looks like one that the delete never reached.
+
 ## Tests
 
-`LateUploadsTest` has the store apply a whole flush again one second before its time is up, after seeded moves, splits, crashes, stops, takeovers and forgotten nodes. It also checks that a purge with no doubt takes under 5 s.
+`LateUploadsTest` has the store apply a whole flush, and what splits and moves uploaded, again one second before its time is up, after seeded moves, splits, crashes, stops, takeovers and forgotten nodes. It also checks that a purge with no doubt takes under 5 s.
 In every other simulated run the window is 3 s, which is how late the simulated store applies a failed call.

@@ -118,12 +118,25 @@ record DeleteApi(
         exchange,
         false,
         points -> {
-          if (points.storedValues(filters, Labels.METRIC_NAME, 1).isEmpty()) {
+          if (isStillEmpty(filters, points)) {
             controller.accept(new AdminRequest.AuditDelete(repeat), exchange);
           } else {
             exchange.fail(409, refusal);
           }
         });
+  }
+
+  private static boolean isStillEmpty(List<ReadTask.Filter> filters, StoredPoints points)
+      throws IOException {
+    try {
+      return points.storedValues(filters, Labels.METRIC_NAME, 1).isEmpty();
+    } catch (QueryException failure) {
+      throw new QueryException(
+          failure.kind(),
+          ("this delete has run before and has taken effect, but it is unknown whether points have"
+                  + " been written since: %s. With a new request_id it runs again, and takes those")
+              .formatted(failure.getMessage()));
+    }
   }
 
   /**
