@@ -2,6 +2,10 @@
 
 These were found by reading, in the simulator or in a few runs, and have no script. The [bug notes](bugs/README.md) have each fix's leftovers too.
 
+- On 150 nodes with four cores stolen, two of three cold starts [failed one node's regions over](collapse.md#at-the-full-shape). The logs were not kept, so it may be a crash or a false verdict.
+- When `--spill` or its disk is full, the 503 blames the region's share of memory, and `/admin/problems` names neither the store nor the disk.
+- A node that restarts keeps its old spilled files until it first uses or sweeps its cache.
+- A hot region whose every upload takes over a second may not be split until `--spill` is full.
 - With `--small`, a gateway's budgets add up to more than its heap. No test has filled it.
 - Indexes that a scan holds after eviction, and frozen buffers' label indexes are charged to no budget. Nor is a merge's list of the series in which an HA pair and a sender without the label overwrote each other. With millions of those in one region, a delete by replica takes minutes.
 - If a second log node fails within seconds of a zone's loss, writes wait nearly 4 s, after which a gateway may refuse them.
