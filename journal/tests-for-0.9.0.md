@@ -79,6 +79,8 @@ After the finalize a model of its own judged each copy, and the joined series wh
 The first two runs ended early, by mistakes in the script. None killed a gateway in the finalize, had followers, or split a region after it. `RankTest` has the last two, and passed seeds 0 to 40 after the fixes.
 Reading the code and directed cases found [four faults](rank-of-copies.md#what-an-independent-test-found), which are fixed. An upgraded cluster with a label and no interval keeps its hour, and needs an interval for another label.
 
+`UpgradedAnswersTest` ran once, with seed 2 and a planted bug: the settlement voided only what had surely lost. It passed every stage before the finalize, and failed at the first check after it.
+
 | Changed test | Verdict |
 | --- | --- |
 | `TableLifeTest`'s log of level 4, removed | **Weaker,** since such logs must still open. It is back, on a log that 0.8.0's code wrote at that level |
@@ -122,3 +124,34 @@ Of over 680 new seeds of `SPILLS`, one failed. Its power cuts had a region [held
 | `TableTest`, `LargeEntryTest`, `PurgeTest`, `TableMemoryTest`, `HungCacheDiskTest`, `LateFetchTest`, six planted bugs | They follow new signatures, by reading |
 | Three scripts on shuffled writes | They wait 15 s and not 90 if no write was refused. `closed_region_refuses_shuffled_writes` still fails on 0.8.0, and holds now |
 | The planted `damaged-spill-uploaded`, removed | With that bug, two cases of `SpillTest` fail |
+
+## Deletes, purges and restores
+
+Each ran once on real processes.
+
+| Tried | Result |
+| --- | --- |
+| The real 15 minutes on MinIO. A proxy answered 285 uploads with a bare 502 while files spilled, and delivered each 880 s later. A move, a split and takeovers came between | `purged` came 902 s after the last doubt, with clean disks. **Six of the parent's objects were back in the bucket.** [Fixed](uploads-in-doubt.md#late-manifests), and none was left in a run with a window of 80 s |
+| A second restore with `--erasures-from` a cluster that `--keep-deletes` had made | **Found by reading, and seen in a unit test:** the deletes that it had inherited were passed over, so their points came back with no question. Fixed |
+| `--keep-deletes` with `--undo-erasure`, in the same way | **The undone delete stayed in the new audit,** where the next purge would make an erasure of it. Fixed |
+| 126 seeded steps against a model: new and repeated deletes of plain, paired, rolled-up, text and twice-spelled series, through two gateways, with rewrites, moves, splits and kills | Every status and every point was right, and no refusal was needless |
+| Its three backups restored whole, and one with `--match --keep-deletes`. Points had been written after deletes, and after repeats that had left the settings' list | Right, before and after a purge |
+| 96 such steps with a purge, unfinalized, with two log nodes and a storage node of 0.8.0, and a backup and request ids from 0.8.0 | Right. InfluxDB's deletes got the documented 503 |
+| Deletes while a region's file is missing | One by name gets 503 after 15 s, and its remedy works. Other regions are not held up. A repeat got 503 **without saying that the first had taken effect,** and now names that and a remedy |
+
+An upload of the settings can land late too, with a delete's selectors. No purge waits for that, but the controller deletes replaced versions every 10 s.
+
+| Changed test | Verdict |
+| --- | --- |
+| `LateUploadsTest`, for the polling in `PurgeTest`, `ErasureTest` and `ErasedLabelTest` | Follows the design, but **weaker:** it looked only at data files and manifests, and replayed no child's upload. It now checks every place but a forgotten node's disk. Of its 24 cases, 11 fail without the wait, 2 without the sweep of a leader's own epoch, 6 if a crash counts as clean, and 5 if a forgotten node is not awaited |
+| `ErasureBacklogTest` | Intended. Fifteen bytes is the most that the coding can take, a key of 10 and an hour of 3 with two tags, so the bound has no slack and the first was a slip. All else keeps its 40 kB. The old claim that nothing grows is gone: the settings gain up to 1 MB, which a node also reads each second while topic 0 cannot confirm them. That was not timed |
+| `S3FaultsTest` | Intended, since a service that has answered applies nothing later. Proxies' pages of HTML and text are now tested too |
+| `LateChangesTest`, `RequestIdsTest`, `RemovalLimitsTest`, `PairsTest`, and the simulator's `Remover` | They follow the 409. The first is stricter, as it covers a silent connection |
+| `PairToolsTest`, `PairCopiesTest`, `BackupCareTest`, `MatchRestoreTest`, `RollupsTest` | They give an id, `--undo-deletes` or whole buckets, and check the same |
+| `DeleteRefusalsTest` | All five cases fail with the three refusals taken out |
+| `LaterDeletesTest` | It wrote nothing after a delete, so it could not see a restore take too much. Now it does. Both cases fail with the keeping and the stop on doubts taken out |
+| `late_put_stays_after_purge` | **Weaker:** any failure of the purge passed. It must now name the upload |
+| `restore_undoes_later_delete` | It moved from `--match`, where undoing is the purpose, to a whole restore, and checks both options |
+| The other adapted scripts | They follow a refusal's remedy or name an option. `delete_misses_rolled_up_bucket` is stricter |
+
+Four planted bugs no longer applied. They are renewed, and were caught with five others on deletes and purges, each within 28 runs.
