@@ -155,3 +155,33 @@ An upload of the settings can land late too, with a delete's selectors. No purge
 | The other adapted scripts | They follow a refusal's remedy or name an option. `delete_misses_rolled_up_bucket` is stricter |
 
 Four planted bugs no longer applied. They are renewed, and were caught with five others on deletes and purges, each within 28 runs.
+
+## Failures of the first full run
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `ErasureTest.aDeleteNeitherFlushesNorWaitsForASibling` | **A bug.** A child's manifest landed after the sweep's first listing, and so was not hastened. Its tombstone kept both children waiting for a shared file until the deletion delay was over | The sweep now takes in such manifests, and the test is unchanged. From reading, one that lands after its own region's sweep has ended can still hold up a sibling's |
+| `SeriesLimitTest.readsOfOldFilesThatFailedQuicklyFreeNoRowsDuringTheNext` | The limit is as in 0.8.0: each gateway counts doubtful series for itself. The test needed the first gateway to win a race, and passed 6 of 20 seeds. Bisection ends at 2aee1d7c or 9352d0c3, and neither touches the limit | Its eight writes go through one gateway, with the same checks. It passes those 20 seeds, and fails if doubtful series take no room |
+| `RunTest.aStoreOutageRefusesWritesButLeavesNoneInDoubt` | Spills outlast the outage, so nothing was refused | `STORE_OUTAGE` has no room for spills, or a quarter of the buffer. Of 16 seeds 8 refuse writes, 3 of them with spills, and none leaves one in doubt |
+| `NewTopicTest.itsFirstElectionIsNoOutage` | It had begun to demand no problem at all, but its random disks can rightly be called slow | It excepts only that verdict, of a disk with four times the median cost. It fails if a starting topic raises an alarm |
+| `StoreKeysDocumentedTest` | Two keys in use had left the manual's table, and `local/` is no key | The rows are back, and that name is excepted |
+
+Our first guess for the limit was the new local files. They came later than the failure.
+
+### Two reviews
+
+**Paced pieces and abridged keys: no lost, doubled or reordered row was found.** We read them, and ran 120 new cases of moves, stalls and losses against fake nodes.
+In 24 simulated clusters, a write of 40 MB whose last rows correct its first met a move, a split or a power loss after 1 to 23 frames, and was whole.
+
+- `WritePiecesTest` did not notice when we let a resend send later writes past pieces that were held back, which loses rows. Its new `smallWritesThatFollowHeldBackPiecesNeverPassThem` does.
+- From reading: a region that is slow to open can take its node's whole window, and so delay other regions' pieces and the writes behind them. And an inquiry about a part that is held back draws a resend, so a closed region is still sent a window now and then.
+
+**The split of `RollbackGuard`: one change was not meant.** Retries had come from the replica's ticks, and now come from a timer. So a replica that was removed while its reading failed went on asking the store every 2 s. That is fixed, and `RollbackTest` has the case.
+A cancelled reading also no longer sets or clears the note of a failure, which is harmless. `ROLLED_BACK_LOG`, `BRIEF_ROLLBACK`, `UNDONE_ROLLBACK`, `DISK_FROM_BEFORE_FORCE` and `DELETE_MID_SPLIT` each passed 30 new seeds, from 771,000.
+
+| Changed test, judged by reading | Verdict |
+| --- | --- |
+| `large_failover_waits_for_flushes` | Its new pause avoids another bug. That is fair only because the old timing stays as `second_death_holds_regions`, and the new one still fails on 0.8.0. Its limit is the same |
+| `CopyBesideOthersTest` | As strict: it still compares the whole value, which now has the rank |
+| `LateWritesTest`, `ConsoleQueryTest` | One gives its precision, and the other waits for its list to be in view. Their checks are the same |
+| The day's `SeriesModel` | It admits a range only at exactly 1.1 gaps, which it finds in whole numbers. Elsewhere it has one answer, as before |
