@@ -3,8 +3,7 @@
 Promised (docs/rollups.md): an export gives each bucket's last point, and a delete that cuts a bucket is refused with a range that takes it whole.
 The control uses the midnight of a day earlier.
 """
-import calendar, re
-import time
+import calendar, re, time
 from lib import CONTROL, Cluster, until, verdict
 
 HOUR = 3_600_000
@@ -13,8 +12,10 @@ end = calendar.timegm((*time.gmtime(time.time() - 5 * 86400)[:2], 1, 0, 0, 0)) *
 assert c.write('\n'.join(f'm,site=s1 v=1 {end - i * 60_000}' for i in range(180)))[0] == 204
 assert c.post('/admin/flush')[0] == 200
 assert c.post('/admin/retention?period=3d&rollup=1h:2y&grace=1s&confirm=true')[0] == 200
-assert until(lambda: sum(map(len, c.export('m_v', rollups='last')[1].values())) < 20, 100, 1), 'nothing was rolled up'
-exported = sum(map(len, c.export('m_v', rollups='last')[1].values()))
+points = lambda: sum(map(len, c.export('m_v', rollups='last')[1].values()))
+assert until(lambda: points() < 20, 100, 1), 'nothing was rolled up'
+until(lambda: points() == 3, 5)  # The two months' files are rolled up one after the other.
+exported = points()
 status, text = c.delete('m_v', end // 1000 - 1800, end // 1000 - 1800)
 assert status == 400, text
 assert c.delete('m_v', *re.search(r'from (\S+Z) to (\S+Z)', text).groups())[0] == 204
