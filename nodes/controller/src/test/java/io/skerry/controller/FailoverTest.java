@@ -142,6 +142,39 @@ class FailoverTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {700, 1_500, 10_000})
+  void replacesANodeThatDiesWhileTheOthersAreFrozen(int millis) {
+    var cluster = ModelCluster.running(3, 12, 3, STILL);
+    eachStorageNodeInTurn(cluster, SimHost::pause);
+    cluster.run(millis);
+    cluster.world.host("s1").kill();
+    cluster.run(100);
+    cluster.world.host("s2").resume();
+    cluster.world.host("s3").resume();
+    cluster.awaitServed(4_000);
+    assertThat(cluster.counts()).containsExactlyInAnyOrder(0, 6, 6);
+  }
+
+  /** The survivor is never given up, but nor is it heard for a whole second together. */
+  @Test
+  void replacesADeadNodeThoughTheOnlyOtherKeepsStalling() {
+    var cluster = ModelCluster.running(3, 12, 2, STILL);
+    SimHost survivor = cluster.world.host("s2");
+    cluster.world.host("s1").pause();
+    for (int stall = 0; stall < 5; stall++) {
+      survivor.pause();
+      cluster.run(700);
+      if (stall == 0) {
+        cluster.world.host("s1").kill();
+      }
+      cluster.run(50);
+      survivor.resume();
+      cluster.run(200);
+    }
+    assertThat(cluster.ledBy("s2")).hasSize(12);
+  }
+
   private static void eachStorageNodeInTurn(ModelCluster cluster, Consumer<SimHost> action) {
     for (SimHost host : cluster.world.hosts(Role.STORAGE)) {
       action.accept(host);

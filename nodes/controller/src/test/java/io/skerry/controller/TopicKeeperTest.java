@@ -136,10 +136,12 @@ class TopicKeeperTest {
     int settled = steps;
     cluster.restartControllers();
     bytesPerSecond = 20_000_000;
-    cluster.run(60_000);
+    loopMillisPerSecond = 600;
+    cluster.run(130_000);
     assertThat(steps).isEqualTo(settled);
 
     bytesPerSecond = 0;
+    loopMillisPerSecond = 0;
     swapLeaders(1, 4);
     cluster.run(60_000);
     assertThat(topics)

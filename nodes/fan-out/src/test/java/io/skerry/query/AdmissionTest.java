@@ -114,6 +114,22 @@ class AdmissionTest {
     assertAllAnswered(burst(FLEET, BOARDS, 0, 5));
   }
 
+  /** A window that no read has used since still says what it said then. */
+  @Test
+  void aLackOfCpuThatIsLongOverRefusesNoDashboard() {
+    for (int turn = 0; turn < 30; turn++) {
+      test.world.after(ofMillis(155L * turn), () -> test.gateway().work(ofMillis(150)));
+    }
+    steadily(ONE, BOARDS, ofMillis(100), ofSeconds(4));
+    steadily(FLEET, BOARDS, ofSeconds(10), ofSeconds(600));
+    test.world.runFor(ofSeconds(600));
+
+    test.reader.giveWayTo(() -> true);
+    List<Outcome> large = steadily(FLEET, BOARDS, ofSeconds(1), ofSeconds(32));
+    test.world.runFor(ofSeconds(32));
+    assertAllAnswered(large);
+  }
+
   private void keepBusy(SimHost host) {
     host.work(ofMillis(150));
     test.world.after(ofMillis(155), () -> keepBusy(host));

@@ -69,7 +69,8 @@ final class Handover {
         || bytes >= maxBytes / 4 * 3;
   }
 
+  /** Queued rows are no bar, or back-fill would lose its share for as long as an overload lasts. */
   boolean takesBackFill() {
-    return saturation.equals(Saturation.NONE) && bytes < maxBytes / 8;
+    return saturation.unwanted() == Unwanted.NONE && bytes < maxBytes / 8;
   }
 }

@@ -19,6 +19,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ParsersTest {
@@ -179,8 +181,11 @@ class ParsersTest {
     assertThat(backFill.getFirst().get()).isEqualTo("short");
   }
 
-  @Test
-  void queuedBackFillGetsOneTurnInNine() throws Exception {
+  /** Under a lasting overload the loop always has some rows queued. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, Saturation.ENOUGH_ROWS / 2})
+  void queuedBackFillGetsOneTurnInNine(long queuedRows) throws Exception {
+    handover.setSaturation(new Saturation(Unwanted.NONE, queuedRows));
     var queue = new ParseQueue(1 << 20, handover);
     long arrived = System.nanoTime() + Duration.ofHours(1).toNanos();
     for (int request = 0; request < 200; request++) {

@@ -59,8 +59,17 @@ public final class RegionKeeper {
 
   private int ticksWithANodeUp;
 
-  /** After all the nodes that are up have been quiet, they have until then to be heard again. */
-  private long hushEndsAt;
+  /** Whether all the nodes that are up have been quiet at once during this gathering. */
+  private boolean hushed;
+
+  /**
+   * The others then have a second to be heard again, in which only ticks with a node heard count. A
+   * new hush does not start it again, or a node that keeps stalling would hold up failover for
+   * ever.
+   */
+  private int ticksHeardSinceHush;
+
+  private boolean anyHeard;
 
   public RegionKeeper(
       Surroundings around, Roster roster, RegionMap regions, Moves moves, IntSupplier followers) {
@@ -83,6 +92,7 @@ public final class RegionKeeper {
 
   public void tick() {
     ticksWithANodeUp = Math.min(ticksWithANodeUp + 1, JOINING_TICKS);
+    ticksHeardSinceHush = hushed ? ticksHeardSinceHush + (anyHeard ? 1 : 0) : 0;
     reviewGathering();
     recovery.tick();
     if (followersKept != followersWanted.getAsInt()) {
@@ -94,7 +104,7 @@ public final class RegionKeeper {
   /** Looks at the storage nodes as a whole. Failover waits for this, so call it when one joins. */
   public void reviewGathering() {
     boolean anyUp = false;
-    boolean anyHeard = false;
+    anyHeard = false;
     boolean allUp = true;
     boolean anyJoining = false;
     for (Member node : roster.withRole(Role.STORAGE)) {
@@ -107,15 +117,17 @@ public final class RegionKeeper {
     boolean joined = !anyJoining || ticksWithANodeUp == JOINING_TICKS;
     long lull = Math.max(GATHERING_LULL_TICKS, Founding.lullTicks(around.cluster()));
     boolean noMoreAreComing =
-        around.liveness().ticksSinceStorageArrived() > lull && around.ticks().now() >= hushEndsAt;
+        around.liveness().ticksSinceStorageArrived() > lull
+            && (!hushed || ticksHeardSinceHush >= JOINING_TICKS);
     if (!anyUp) {
       ticksWithANodeUp = 0;
       gathering = true;
     } else if (!anyHeard) {
-      hushEndsAt = around.ticks().now() + JOINING_TICKS;
+      hushed = true;
       gathering = true;
     } else if (gathering && joined && (allUp || noMoreAreComing)) {
       gathering = false;
+      hushed = false;
       for (Member node : roster.withRole(Role.STORAGE)) {
         if (!node.up()) {
           node.leads.forEach(id -> regions.keepHome(regions.get(id), node));

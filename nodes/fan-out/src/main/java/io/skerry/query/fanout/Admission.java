@@ -46,6 +46,7 @@ final class Admission {
 
   private static final Duration TICK = Duration.ofMillis(20);
   private static final long SECOND_NANOS = 1_000_000_000;
+  private static final long LATELY_NANOS = 5 * SECOND_NANOS;
 
   /** A read's stay in a window, for the scans that it starts together. */
   final class Turn {
@@ -114,7 +115,9 @@ final class Admission {
     }
 
     void leave() {
-      begun.remove(this);
+      if (begun.remove(this) && window.isDelayed()) {
+        delayedNanos = loop.nowNanos();
+      }
       place.leave();
     }
 
@@ -151,12 +154,17 @@ final class Admission {
 
   private BooleanSupplier refusesWrites = () -> false;
   private long longReadsInOverload;
+
+  /** When a read last met a delay. A window that no read uses keeps its word for ever. */
+  private long delayedNanos;
+
   private boolean ticking;
   private long secondBeganNanos;
 
   Admission(NodeContext context) {
     loop = context.loop();
     secondBeganNanos = loop.nowNanos();
+    delayedNanos = loop.nowNanos() - LATELY_NANOS;
     widthGauge =
         context
             .metrics()
@@ -187,6 +195,7 @@ final class Admission {
     return !rank.isUrgent()
         && refusesWrites.getAsBoolean()
         && (wide.isSaturated() || narrow.isSaturated())
+        && loop.nowNanos() - delayedNanos < LATELY_NANOS
         && ++longReadsInOverload % LONG_READS_PER_ONE_SPARED != 0;
   }
 

@@ -92,7 +92,11 @@ final class AdmissionWindow {
     }
   }
 
+  boolean isDelayed() {
+    return delayMicros > TARGET_DELAY_MICROS;
+  }
+
   boolean isSaturated() {
-    return delayMicros > TARGET_DELAY_MICROS || width < usual;
+    return isDelayed() || width < usual;
   }
 }
