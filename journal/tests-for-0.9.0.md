@@ -185,3 +185,31 @@ A cancelled reading also no longer sets or clears the note of a failure, which i
 | `CopyBesideOthersTest` | As strict: it still compares the whole value, which now has the rank |
 | `LateWritesTest`, `ConsoleQueryTest` | One gives its precision, and the other waits for its list to be in view. Their checks are the same |
 | The day's `SeriesModel` | It admits a range only at exactly 1.1 gaps, which it finds in whole numbers. Elsewhere it has one answer, as before |
+
+## Overload
+
+[The changes that ended the collapse](collapse.md) were read, and tried in the simulator and in unit tests. Nothing ran on real processes, and the full shape was not measured again after these fixes.
+
+| Tried | Result |
+| --- | --- |
+| Back-fill while the loop has rows queued | **It got no turn, instead of one in nine.** Fixed: only the gateway's own word on back-fill bars it, as in 0.8.0 |
+| A storage node that dies while the rest are frozen for 0.7, 1.5 or 10 s | Its regions were shared evenly within 4 s of the thaw |
+| The same with one survivor, which stalls for 750 ms in each second | **No failover in 57 s,** since each stall started the wait again. Fixed: it comes within five stalls |
+| Boards while writes are refused, ten minutes after a lack of CPU | **30 of 32 were refused,** on the word of a window that no read had used since. A read must now have met a delay in the last 5 s. [Some of it is left](suspected.md) |
+| A parser or a write that waits for ever, by reading | None found. A queued body leaves after 2 s whatever the loop says, and the loop's word is renewed at least at each sweep |
+| A closed region, by reading | Its writes do not count as queued, so parsers go on and no panel is refused |
+| One flooding sender, or a lost zone, by reading | [Either can fail other people's long panels](suspected.md), if CPU is short too |
+| Log nodes of 0.8.0, by reading | Their `loopPercent` reads as 0, so until they are upgraded only a full link spreads leaders |
+
+| Fix taken out | Tests that then failed |
+| --- | --- |
+| Parsers' limit on rows, and the loop's count of them | `aBacklogStaysUnparsedWhileTheLoopHasRowsForTwoTicks`, `tellsItsParsersOfRowsThatWaitOnlyForTheirTick` |
+| Spreading by a short link or loop, with the rate alone put back | `leadersThatCopeStayGatheredHoweverHeavyTheWriting`, `leadersStayGatheredWhileAllLackCpu` |
+| Long reads' giving way, and the parsers' word to them | `whileLiveWritesAreRefusedForCpuLongDashboardsAreToo`, `readsHearOfRefusedLiveWritesButNotOfBackFill` |
+
+Each of those tests one half. None has the parsers with a real loop, or with the reads.
+
+| Changed test | Verdict |
+| --- | --- |
+| `spreadsLeadersWhileWritingIsHeavy`, now three tests | As strict. The same rates give the same spread, stay and gathering, for a link and for a loop, and only the first wait is longer, as intended |
+| `leadsEachTopicInItsRegionsZone` | **Weaker, though unchanged:** its rate alone no longer spread leaders, so it passed with a spread plan that ignored zones. It now keeps a loop busy, and fails with that plan |
