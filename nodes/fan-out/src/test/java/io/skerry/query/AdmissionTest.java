@@ -121,8 +121,8 @@ class AdmissionTest {
       test.world.after(ofMillis(155L * turn), () -> test.gateway().work(ofMillis(150)));
     }
     steadily(ONE, BOARDS, ofMillis(100), ofSeconds(4));
-    steadily(FLEET, BOARDS, ofSeconds(10), ofSeconds(600));
-    test.world.runFor(ofSeconds(600));
+    steadily(FLEET, BOARDS, ofSeconds(10), Duration.ofMinutes(10));
+    test.world.runFor(Duration.ofMinutes(10));
 
     test.reader.giveWayTo(() -> true);
     List<Outcome> large = steadily(FLEET, BOARDS, ofSeconds(1), ofSeconds(32));
