@@ -213,3 +213,29 @@ Each of those tests one half. None has the parsers with a real loop, or with the
 | --- | --- |
 | `spreadsLeadersWhileWritingIsHeavy`, now three tests | As strict. The same rates give the same spread, stay and gathering, for a link and for a loop, and only the first wait is longer, as intended |
 | `leadsEachTopicInItsRegionsZone` | **Weaker, though unchanged:** its rate alone no longer spread leaders, so it passed with a spread plan that ignored zones. It now keeps a loop busy, and fails with that plan |
+
+## The scripts of earlier fixes
+
+The 296 scripts of bugs that earlier releases fixed were tried at 3ff8f5a5, five to ten at a time on twelve cores. None showed a regression.
+
+| Result | Scripts |
+| --- | --- |
+| Held | 248. Of these, ten ran as newly adapted copies, and two with other flags for Debian's `vmctl` |
+| Held in the CI at aeb01eb4, as adapted copies | 37 |
+| No verdict, since Debian's `vmalert` lacks its flags | 1 |
+| Not run, since they need 0.4.0, 0.6.0 or an SDK | 10 |
+
+Only 47 were also run with `--control`, and those held.
+
+| Adapted copy | Verdict |
+| --- | --- |
+| 32 that gained a replica interval of 1m | As strict. Anything under an hour counts as an hour, which is what they had. Of these, `rollup_ends_pair_early` broke for want of `rollups=last`, and has it now |
+| `purge_leaves_labels`, `match_restore_omits_points_in_grace`, `restore_rerun_breaks_later_split` | As strict. `rollups=last` and `--undo-deletes` ask for what was the default |
+| `delete_misses_rolled_up_bucket` | Stricter. The refusal must take nothing, and the range that it names must take the whole day |
+| `deleted_bucket_keeps_labels` | As strict, by the range that the refusal names. Like its original, it would pass if the delete took nothing |
+| `replica_delete_skips_damaged_file` | As strict, but only before the finalize, when a replica can still replace a point. A variant that finalizes while the file is missing held too |
+
+The new copies have had no independent check. Eight gained only `rollups=last` or an interval. Two more run OTLP's scripts under Prometheus' names as well, where their bugs were.
+
+`months_last_bucket_is_split` follows the refusal of a cut bucket, and at first exported four points for three buckets. That looked like a regression, but the two months' files are rolled up one after the other.
+Polling showed the fourth point for 26 ms, and for 72 ms in 0.8.0, and both points had been written. The bug's fourth point stayed for good, so the copy now waits up to 5 s.
