@@ -2,6 +2,19 @@
 
 Each section is by a test that had no part in the code. The stated limits have [their own verdicts](limits-without-a-fix.md#an-independent-check).
 
+## The simulator's spills
+
+`SpillFaults` now lifts holds when its faults end, as an operator would. Seed 7111102 had cut the power of four leaders of one region in a row, which rightly held it for two minutes.
+Someone who did not write the change read it. The faults, the limits and every check of safety are the same. It is weaker in one way: this scenario no longer shows that a held region comes back by itself.
+
+The same reader judged the changes to `SeriesLimitTest`, `NewTopicTest` and the scenario `STORE_OUTAGE`. Each gets its premise back, and keeps its assertions.
+
+## Two system tests
+
+`RollupsTest` failed once, in a run from 04:58 to 05:01. All 62 steps that differed lay in the one hour that passed from buckets of 15 minutes to hourly ones at 05:00. So the test assumes that it does not cross an hour. It is unchanged, and needs periods that it counts from its own start.
+
+`ConsoleTest` fills a region while the store is away, and waits until it is called hot. Its text was one letter repeated, which now shrinks to nothing in a local file, so the text is random. Nobody else has checked that change.
+
 ## Writes and OTLP
 
 These ran once each on real processes, at 1adf35a2 and after the fixes.

@@ -20,6 +20,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -197,14 +198,19 @@ class ConsoleTest {
     Path away = Files.move(store, store.resolveSibling("away"));
     Files.createFile(store);
     // One region takes every write, and can flush none of them.
-    String padding = "x".repeat(1000);
+    // Text that packs well would shrink to nothing in its local files.
+    Random random = new Random(1);
+    byte[] padding = new byte[500];
     long[] row = {0};
     Await.until(
         "the region is hot",
         () -> {
           StringBuilder lines = new StringBuilder();
           for (int i = 0; i < 500; i++) {
-            lines.append("log,site=b line=\"%s%d\" %d\n".formatted(padding, row[0], row[0]++));
+            random.nextBytes(padding);
+            lines.append(
+                "log,site=b line=\"%s\" %d\n"
+                    .formatted(HexFormat.of().formatHex(padding), row[0]++));
           }
           cluster.write(lines.toString());
           return cluster.client().get("/admin/problems").toString().contains("hot region");
