@@ -13,7 +13,7 @@ The same reader judged the changes to `SeriesLimitTest`, `NewTopicTest` and the 
 
 `RollupsTest` failed once, in a run from 04:58 to 05:01. All 62 steps that differed lay in the one hour that passed from buckets of 15 minutes to hourly ones at 05:00. So the test assumes that it does not cross an hour. It is unchanged, and needs periods that it counts from its own start.
 
-`ConsoleTest` fills a region while the store is away, and waits until it is called hot. Its text was one letter repeated, which now shrinks to nothing in a local file, so the text is random. Nobody else has checked that change.
+`ConsoleTest` fills a region while the store is away, and waits until it is called hot. Its text was one letter repeated, which now shrinks to nothing in a local file, so the text is random. That was not enough: a region is slowed at 40% of the buffer, and called hot only at 50%. One request of 12 MB now takes it there. Nobody else has checked that change.
 
 ## Writes and OTLP
 

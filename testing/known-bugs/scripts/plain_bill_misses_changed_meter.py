@@ -2,7 +2,7 @@
 
 Each used 310 kWh in January. A bill must be right or refused. In the control the register does not wrap, and the meter stays.
 """
-from lib import *
+from lib import CONTROL, Cluster, verdict
 
 DAY = 86_400_000
 c = Cluster(n=(3, 1, 1, 1), regions=2, init=['--partition-by', 'site'])

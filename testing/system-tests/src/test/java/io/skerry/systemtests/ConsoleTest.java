@@ -20,7 +20,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HexFormat;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -198,19 +198,20 @@ class ConsoleTest {
     Path away = Files.move(store, store.resolveSibling("away"));
     Files.createFile(store);
     // One region takes every write, and can flush none of them.
+    // A region is slowed before it is hot, so one request must take it past half of the buffer.
     // Text that packs well would shrink to nothing in its local files.
     Random random = new Random(1);
-    byte[] padding = new byte[500];
+    byte[] padding = new byte[750];
     long[] row = {0};
     Await.until(
         "the region is hot",
         () -> {
           StringBuilder lines = new StringBuilder();
-          for (int i = 0; i < 500; i++) {
+          for (int i = 0; i < 12_000; i++) {
             random.nextBytes(padding);
             lines.append(
                 "log,site=b line=\"%s\" %d\n"
-                    .formatted(HexFormat.of().formatHex(padding), row[0]++));
+                    .formatted(Base64.getEncoder().encodeToString(padding), row[0]++));
           }
           cluster.write(lines.toString());
           return cluster.client().get("/admin/problems").toString().contains("hot region");
