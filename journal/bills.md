@@ -73,11 +73,19 @@ An estimate of over twice the register, such as one with an extra digit, still c
 
 ## A register that starts again
 
-`delta` bills a register that wraps from 99,990 to 0 at −99,690 kWh for 310, where `increase` gave 300. That is still open, and nothing below was built:
+`delta` bills a register that wraps from 99,990 to 0 at −99,690 kWh for 310, where `increase` gave 300. It also bills a meter that changed site at 270, since the new series starts from its own first reading. So the recipe that mended estimates was silently wrong twice more.
 
-- Refusing such a fall in `delta` would fail every gauge that halves. In a large fleet some meter is replaced every day, and would stop all bills.
-- A recipe that withholds such meters needs `resets`, which rollups cannot answer.
-- A function of its own could take a small fall for a correction and a large one for a new register. It would still guess for a young meter, and a bucket does not keep where a fall ended.
+| Option | Verdict |
+| --- | --- |
+| Refuse such a fall in `delta` | It would fail every gauge that halves. In a large fleet some meter is replaced every day, and would stop all bills |
+| A recipe that withholds such meters | It needs `resets`, which rollups cannot answer, and reads everything twice |
+| A function that takes a small fall for a correction, and withholds the bill at a large one | It would guess for a young meter and a refurbished one. A bucket does not keep where a fall ended, so rollups would answer otherwise |
+| **A function that withholds the bill at any fall, and without a reading from before** | Built, as `consumption` |
+
+The first three were argued, and not built. `consumption` gives NaN for that series and step alone, so the rest of the fleet is billed, and a sum over it shows the doubt. A bucket knows whether it holds a fall, so rollups give the same answer.
+The price is that a high estimate, which `delta` bills correctly, now needs a look too, until a revision corrects it. So does each meter's first month.
+
+Two cases are in no single series' readings: a new register that stands higher, and labels that change and change back. The manual names both.
 
 ## The month before
 

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -24,9 +25,10 @@ import org.junit.jupiter.api.io.TempDir;
 class BillingPageTest {
   private static final ZoneId BERLIN = ZoneId.of("Europe/Berlin");
   private static final LocalDate NEW_YEAR = LocalDate.parse("2026-01-01");
+  private static final int WRAP = 48_700;
   private static final Pattern COMMANDS = Pattern.compile("(?s)```sh\n(.*?)```");
   private static final Pattern ROW =
-      Pattern.compile("\"\"meter\"\":\"\"(\\w+).*,(\\d+),([-.\\d]+),");
+      Pattern.compile("\"\"meter\"\":\"\"(\\w+).*,(\\d+),([-.\\dNa]+),");
 
   @TempDir Path dir;
 
@@ -48,7 +50,7 @@ class BillingPageTest {
 
       Map<String, Double> expected = new TreeMap<>();
       for (int month = 1; month <= 12; month++) {
-        for (String meter : new String[] {"steady", "estimated", "silent", "moved"}) {
+        for (String meter : new String[] {"steady", "estimated", "silent", "moved", "wrapped"}) {
           expected.put(meter + " " + month, 10.0 * YearMonth.of(2026, month).lengthOfMonth());
         }
       }
@@ -59,18 +61,22 @@ class BillingPageTest {
       // It is away from the end of 28 June until the end of 3 July.
       expected.put("moved 6", 280.0);
       expected.put("moved 7", 330.0);
+      expected.put("wrapped 3", 310.0 - WRAP);
       assertThat(rows("by-meter.csv", 0)).isEqualTo(expected);
 
       expected.put("moved 7", 280.0);
+      assertThat(rows("unchecked.csv", 0)).isEqualTo(expected);
+      assertThat(rows("falls.csv", 0)).isEqualTo(Map.of("estimated 1", 1.0, "wrapped 3", 1.0));
+
+      List.of("estimated 1", "wrapped 3", "moved 7").forEach(key -> expected.put(key, Double.NaN));
       assertThat(rows("bills.csv", 0)).isEqualTo(expected);
-      assertThat(rows("falls.csv", 0)).isEqualTo(Map.of("estimated 1", 1.0));
 
       Map<String, Double> before = rows("before.csv", 1);
       // December 2025 has only the reading that ends it.
       assertThat(
               before
                   .entrySet()
-                  .removeIf(row -> row.getKey().endsWith(" 12") && row.getValue() == 0))
+                  .removeIf(row -> row.getKey().endsWith(" 12") && row.getValue().isNaN()))
           .isTrue();
       expected.keySet().removeIf(key -> key.endsWith(" 12"));
       assertThat(before).isEqualTo(expected);
@@ -90,6 +96,7 @@ class BillingPageTest {
       int kwh = 48_000 + 10 * day;
       lines.append(line.formatted("steady", "s1", kwh));
       lines.append(line.formatted("estimated", "s2", day == 14 ? kwh + 11 : kwh));
+      lines.append(line.formatted("wrapped", "s1", kwh % WRAP));
       lines.append(day > 79 && day < 250 ? "" : line.formatted("silent", "s3", kwh));
       lines.append(
           day > 179 && day < 184 ? "" : line.formatted("moved", day < 184 ? "s4" : "s5", kwh));

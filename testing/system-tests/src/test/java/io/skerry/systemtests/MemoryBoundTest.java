@@ -8,11 +8,13 @@ import io.skerry.systemtests.harness.Await;
 import io.skerry.systemtests.harness.Load;
 import io.skerry.systemtests.harness.LocalCluster;
 import io.skerry.systemtests.harness.NodeProcess;
+import io.skerry.systemtests.harness.NodeProcess.Scrape;
 import io.skerry.systemtests.harness.Scale;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,12 +54,10 @@ class MemoryBoundTest {
           "writes have stopped",
           () -> storage.metric("skerry_storage_spilled_bytes") > 0 && hasStopped(bench, storage));
       // A gateway that is short of CPU refuses writes too, long before the buffer is full.
-      Await.until(
-          "the node holds writes back",
-          () -> regions(storage, "slowed") + regions(storage, "closed") > 0);
+      Await.until("the node holds writes back", () -> holdsBack(storage.scrape()));
       long earlier = refusals(bench);
       Await.until("a write is refused", () -> refusals(bench) > earlier);
-      double used = storage.metric("skerry_storage_memory_bytes");
+      double used = bytesWhileHoldingBack(storage);
       assertThat(used).isBetween(0.6 * BUFFER_MIB * MIB, 1.0 * BUFFER_MIB * MIB);
 
       long pointsAtEnd = bench.tally().points();
@@ -83,13 +83,29 @@ class MemoryBoundTest {
                   .formatted(series, series));
       Report report = bench.write();
       assertThat(storage.metric("skerry_storage_flushes_total"))
-          .isGreaterThan(regions(storage, "leading"));
+          .isGreaterThan(regions(storage.scrape(), "leading"));
       assertBoundedAndIntact("new series", bench, report);
     }
   }
 
-  private static double regions(NodeProcess storage, String state) throws IOException {
-    return storage.metric("skerry_storage_regions{state=\"" + state + "\"");
+  private static double regions(Scrape scrape, String state) {
+    return scrape.sum("skerry_storage_regions{state=\"" + state + "\"");
+  }
+
+  /** Both come from one scrape, since a flush can shrink a buffer even while the store is away. */
+  private static double bytesWhileHoldingBack(NodeProcess storage) throws InterruptedException {
+    var scrape = new AtomicReference<Scrape>();
+    Await.until(
+        "the node still holds writes back",
+        () -> {
+          scrape.set(storage.scrape());
+          return holdsBack(scrape.get());
+        });
+    return scrape.get().sum("skerry_storage_memory_bytes");
+  }
+
+  private static boolean holdsBack(Scrape scrape) {
+    return regions(scrape, "slowed") + regions(scrape, "closed") > 0;
   }
 
   /** Whether two seconds pass with no point taken and no buffer flushed. */
@@ -100,7 +116,7 @@ class MemoryBoundTest {
     Thread.sleep(2_000);
     return bench.tally().points() == points
         && storage.metric("skerry_storage_flush_seconds_count") == flushes
-        && regions(storage, "slowed") + regions(storage, "closed") > 0;
+        && holdsBack(storage.scrape());
   }
 
   private static long refusals(Bench bench) {

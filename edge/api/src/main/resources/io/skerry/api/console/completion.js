@@ -6,7 +6,7 @@ import { call } from "./client.js";
 const MAX_NAMES = 10000;
 const KEYWORDS = "by without on ignoring group_left group_right and or unless offset bool".split(" ");
 const FUNCTIONS = `abs absent absent_over_time acos acosh asin asinh atan atanh avg avg_over_time bottomk ceil changes
-  clamp clamp_max clamp_min cos cosh count count_over_time count_values day_of_month day_of_week
+  clamp clamp_max clamp_min consumption cos cosh count count_over_time count_values day_of_month day_of_week
   day_of_year days_in_month default_rollup deg delta deriv double_exponential_smoothing exp first_over_time floor
   group histogram_fraction histogram_quantile hour idelta increase irate label_join label_replace
   last_over_time limitk ln log10 log2 mad_over_time max max_over_time min min_over_time minute month

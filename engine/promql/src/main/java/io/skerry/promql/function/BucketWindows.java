@@ -41,6 +41,7 @@ public final class BucketWindows {
               RATE,
               INCREASE,
               DELTA,
+              CONSUMPTION,
               SUM_OVER_TIME,
               AVG_OVER_TIME,
               MIN_OVER_TIME,
@@ -82,6 +83,7 @@ public final class BucketWindows {
       Window tally,
       ScanGuard guard) {
     call.prepare(window);
+    boolean mindsFalls = window.doubtsFalls || call.function() == RangeFunction.CONSUMPTION;
     int from = 0;
     int to = 0;
     for (int step = 0; step < out.length && from < buckets.size(); step++) {
@@ -117,12 +119,17 @@ public final class BucketWindows {
         keepLast();
       }
       gather(call.function(), raw, buckets.subList(from, to), lastExcluded, lastIncluded);
-      for (int at = from; window.doubtsFalls && at < to; at++) {
-        if (buckets.get(at).lastNanos() > lastExcluded) {
-          DoubtfulFall.check(buckets.get(at));
+      out[step] = points == 0 && !smoothed ? Row.ABSENT : apply(call, step);
+      for (int at = from; mindsFalls && at < to; at++) {
+        Bucket bucket = buckets.get(at);
+        if (bucket.lastNanos() <= lastExcluded) {
+          continue;
+        } else if (window.doubtsFalls) {
+          DoubtfulFall.check(bucket);
+        } else if (bucket.falls() != 0 && points > 0) {
+          out[step] = Double.NaN;
         }
       }
-      out[step] = points == 0 && !smoothed ? Row.ABSENT : apply(call, step);
       tally.work += size;
       if (size > LARGE_WINDOW) {
         guard.check();
@@ -268,7 +275,7 @@ public final class BucketWindows {
     }
     return switch (function) {
       case RATE, INCREASE, IRATE -> bucket.first() + fraction(bucket, place) * riseOf(bucket);
-      case DELTA, IDELTA, DERIV, PREDICT_LINEAR ->
+      case DELTA, CONSUMPTION, IDELTA, DERIV, PREDICT_LINEAR ->
           bucket.first() + fraction(bucket, place) * (bucket.last() - bucket.first());
       default -> bucket.first();
     };

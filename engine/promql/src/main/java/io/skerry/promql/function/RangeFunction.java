@@ -39,7 +39,9 @@ public enum RangeFunction {
   TS_OF_MIN_OVER_TIME,
   TS_OF_MAX_OVER_TIME,
   TS_OF_FIRST_OVER_TIME,
-  TS_OF_LAST_OVER_TIME;
+  TS_OF_LAST_OVER_TIME,
+  /** What a register rose by, or NaN where its readings cannot tell. It is always anchored. */
+  CONSUMPTION;
 
   private static final Map<String, RangeFunction> BY_NAME =
       Stream.of(values())
@@ -57,7 +59,7 @@ public enum RangeFunction {
   public Selection.Use use() {
     return switch (this) {
       case LATEST, LATEST_TIMESTAMP -> Selection.Use.INSTANTS;
-      case RATE, INCREASE, IRATE, RESETS -> Selection.Use.COUNTERS;
+      case RATE, INCREASE, IRATE, RESETS, CONSUMPTION -> Selection.Use.COUNTERS;
       case SUM_OVER_TIME, AVG_OVER_TIME, COUNT_OVER_TIME, PRESENT_OVER_TIME -> Selection.Use.SUMS;
       case MIN_OVER_TIME, TS_OF_MIN_OVER_TIME -> Selection.Use.MINIMA;
       case MAX_OVER_TIME, TS_OF_MAX_OVER_TIME -> Selection.Use.MAXIMA;
@@ -85,6 +87,7 @@ public enum RangeFunction {
       case RATE -> Trends.extrapolatedChange(window, true, window.rangeMillis / 1e3);
       case INCREASE -> Trends.extrapolatedChange(window, true, 1);
       case DELTA -> Trends.extrapolatedChange(window, false, 1);
+      case CONSUMPTION -> Trends.consumption(window);
       case IRATE -> Trends.lastChange(window, true);
       case IDELTA -> Trends.lastChange(window, false);
       case DERIV -> Trends.regression(window, false);

@@ -32,6 +32,19 @@ final class Trends {
     return window.extrapolation.apply(window, change, counter, divisor);
   }
 
+  /**
+   * Without a reading before the window, the register may have run under other labels. One that
+   * fell may have been corrected, replaced or have wrapped around, and each has another bill.
+   */
+  static double consumption(Window window) {
+    boolean known =
+        window.nanos[window.from] <= Grid.lastNano(window.endMillis - window.rangeMillis);
+    for (int i = window.from + 1; known && i < window.to; i++) {
+      known = window.values[i] >= window.values[i - 1];
+    }
+    return known ? window.last() - window.first() : Double.NaN;
+  }
+
   static double lastChange(Window window, boolean counterRate) {
     if (window.count() < 2) {
       return Row.ABSENT;

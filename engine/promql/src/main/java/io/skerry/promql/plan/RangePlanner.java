@@ -47,6 +47,9 @@ final class RangePlanner {
 
   VectorPlan call(
       RangeFunction function, Expr range, ScalarPlan first, ScalarPlan second, Grid times) {
+    if (function == RangeFunction.CONSUMPTION) {
+      return consumption(range, times);
+    }
     if (range instanceof Expr.Subquery subquery) {
       Grid ends = subquery.shift().apply(times);
       Grid inner = innerTimes(subquery, ends);
@@ -69,8 +72,8 @@ final class RangePlanner {
     warnOfDeltas(function, selector.selector());
     Grid ends = selector.selector().shift().apply(times);
     if (selector.edges() != Expr.Edges.PLAIN) {
-      var pipeline = Pipeline.of(withEdges(function, selector, times, ends));
-      return new VectorPlan.Pushed(new Fragment(selector.selector().matchers(), pipeline));
+      checkEdges(function, selector.edges());
+      return withEdges(function, selector, times);
     }
     BiFunction<Scalars, Scalars, RangeCall> bind =
         (a, b) -> new RangeCall(function, times, ends, selector.rangeMillis(), a, b);
@@ -98,24 +101,40 @@ final class RangePlanner {
         });
   }
 
+  private VectorPlan consumption(Expr range, Grid times) {
+    if (!planner.pushDown().anchorsAnywhere()) {
+      throw QueryException.badRequest(Feature.ANCHORS_ANYWHERE.refusal("consumption"));
+    }
+    if (!(range instanceof Expr.RangeSelector selector)
+        || selector.edges() == Expr.Edges.SMOOTHED) {
+      throw QueryException.badRequest(
+          "consumption takes a selector with a range that is not smoothed, as in"
+              + " consumption(meter_kwh[1d])");
+    }
+    return withEdges(RangeFunction.CONSUMPTION, selector, times);
+  }
+
+  private static void checkEdges(RangeFunction function, Expr.Edges edges) {
+    List<String> allowed = edges == Expr.Edges.SMOOTHED ? SMOOTHED_FUNCTIONS : ANCHORED_FUNCTIONS;
+    if (!allowed.contains(nameOf(function))) {
+      throw QueryException.badRequest(
+          "%s modifier can only be used with: %s - not with %s"
+              .formatted(edges.keyword(), String.join(", ", allowed), nameOf(function)));
+    }
+  }
+
   /**
    * Amounts must add up over any gap, and so must all that is asked of a day or more. The rest
    * keeps Prometheus' lookback, which spares short rates a search of history for each new series.
    */
-  private RangeCall withEdges(
-      RangeFunction function, Expr.RangeSelector range, Grid times, Grid ends) {
+  private VectorPlan withEdges(RangeFunction function, Expr.RangeSelector range, Grid times) {
     boolean smoothed = range.edges() == Expr.Edges.SMOOTHED;
-    List<String> allowed = smoothed ? SMOOTHED_FUNCTIONS : ANCHORED_FUNCTIONS;
-    if (!allowed.contains(nameOf(function))) {
-      throw QueryException.badRequest(
-          "%s modifier can only be used with: %s - not with %s"
-              .formatted(range.edges().keyword(), String.join(", ", allowed), nameOf(function)));
-    }
     long rangeMillis = range.rangeMillis();
     boolean anywhere =
         planner.pushDown().anchorsAnywhere()
             && (function == RangeFunction.INCREASE
                 || function == RangeFunction.DELTA
+                || function == RangeFunction.CONSUMPTION
                 || rangeMillis >= RangeCall.DAY_MILLIS_MIN);
     long anchorMillis =
         anywhere
@@ -127,8 +146,11 @@ final class RangePlanner {
       aheadMillis = Math.max(2 * aheadMillis, METERS_REACH_MILLIS);
     }
     Scalars none = Scalars.UNUSED;
-    return new RangeCall(
-        function, times, ends, rangeMillis, none, none, anchorMillis, anywhere, aheadMillis);
+    Grid ends = range.selector().shift().apply(times);
+    var source =
+        new RangeCall(
+            function, times, ends, rangeMillis, none, none, anchorMillis, anywhere, aheadMillis);
+    return new VectorPlan.Pushed(new Fragment(range.selector().matchers(), Pipeline.of(source)));
   }
 
   VectorPlan smoothed(Expr.Selector selector, Grid times) {

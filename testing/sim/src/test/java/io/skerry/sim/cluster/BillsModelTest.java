@@ -225,6 +225,7 @@ final class BillsModelTest {
       panels.add(() -> checkDelta("[step()] anchored offset step()", steps, 1, 1));
       panels.add(() -> checkDelta("[3 * step()] anchored offset -step()", steps, -1, 3));
       panels.add(() -> compare(BY_METER, steps, bills(join(Place::meter), steps, 0, 1)));
+      panels.add(() -> checkConsumption(steps));
       panels.add(() -> checkTotal(steps));
       panels.add(() -> checkSmoothed(steps));
     }
@@ -239,6 +240,24 @@ final class BillsModelTest {
 
   private void checkDelta(String range, Calendar steps, int back, int length) {
     compare("delta(kwh" + range + ")", steps, bills(series(), steps, back, length));
+  }
+
+  /** A bill is withheld if its register fell, or has no reading from before. */
+  private void checkConsumption(Calendar steps) {
+    Map<String, Double> bills = bills(series(), steps, 0, 1);
+    for (LocalDate step = steps.first; !step.isAfter(steps.last); step = step.plus(steps.period)) {
+      for (var register : series().entrySet()) {
+        var readings = register.getValue();
+        long after = midnight(step.minus(steps.period));
+        for (var each : readings.subMap(after, false, midnight(step), true).entrySet()) {
+          var before = readings.lowerEntry(each.getKey());
+          if (before == null || each.getValue() < before.getValue()) {
+            bills.put(register.getKey() + " " + midnight(step), Double.NaN);
+          }
+        }
+      }
+    }
+    compare("consumption(kwh[step()])", steps, bills);
   }
 
   /** Gives the model a reading at each midnight that lies in a gap of up to half an hour. */
@@ -342,7 +361,7 @@ final class BillsModelTest {
   }
 
   private static Map<String, Double> rounded(Map<String, Double> bills) {
-    bills.replaceAll((_, bill) -> Math.round(bill * 1e4) / 1e4);
+    bills.replaceAll((_, bill) -> Math.rint(bill * 1e4) / 1e4 + 0.0);
     return bills;
   }
 

@@ -171,15 +171,26 @@ public final class NodeProcess {
     Programs.run("mv", dir + ".old", dir.toString());
   }
 
-  /** Returns the sum of the samples on {@code /metrics} whose lines start with {@code prefix}. */
-  public double metric(String prefix) throws IOException {
-    try (InputStream body = client.open("GET", "/metrics")) {
-      return new String(body.readAllBytes(), UTF_8)
-          .lines()
+  /** One answer of {@code /metrics}. */
+  public record Scrape(String text) {
+    /** Adds up the samples whose lines start with {@code prefix}. */
+    public double sum(String prefix) {
+      return text.lines()
           .filter(line -> line.startsWith(prefix))
           .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
           .sum();
     }
+  }
+
+  public Scrape scrape() throws IOException {
+    try (InputStream body = client.open("GET", "/metrics")) {
+      return new Scrape(new String(body.readAllBytes(), UTF_8));
+    }
+  }
+
+  /** Returns the {@linkplain Scrape#sum sum} of some samples of a new scrape. */
+  public double metric(String prefix) throws IOException {
+    return scrape().sum(prefix);
   }
 
   @Override

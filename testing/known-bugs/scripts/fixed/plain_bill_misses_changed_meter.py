@@ -1,6 +1,6 @@
 """The first recipe of docs/billing.md bills too little, with no error, for a register that wraps around and for a meter that changes site.
 
-Each used 310 kWh in January. A bill must be right or refused. In the control the register does not wrap, and the meter stays.
+Each used 310 kWh in January. A bill must be right, refused or withheld as NaN. In the control the register does not wrap, and the meter stays.
 """
 from lib import CONTROL, Cluster, verdict
 
@@ -11,7 +11,8 @@ lines = [f'meter,meter=wrapped,site=s1 kwh={((1000 if CONTROL else 99_900) + 10 
 lines += [f'meter,meter=moved,site={"s1" if d <= 10 or CONTROL else "s2"} kwh={1000 + 10 * d} {start + d * DAY}' for d in range(32) if not 10 < d < 14]
 assert c.write('\n'.join(lines))[0] == 204
 end = '2026-02-01T00:00:00+01:00'
-status, answer = c.query('sum by (meter) (delta(meter_kwh[step()] anchored))', start=end, end=end, step='1mo', timezone='Europe/Berlin')
+status, answer = c.query('sum by (meter) (consumption(meter_kwh[step()]))', start=end, end=end, step='1mo', timezone='Europe/Berlin')
 assert status in (200, 422), answer
 bills = {row['metric']['meter']: row['values'][0][1] for row in answer['data']['result']} if status == 200 else answer
-verdict(status == 200 and bills != dict(wrapped='310', moved='310'), f'each meter used 310 kWh, and the bills are {bills}')
+right = '310' if CONTROL else 'NaN'
+verdict(bills != dict(wrapped=right, moved=right), f'each meter used 310 kWh, and the bills are {bills}')
