@@ -168,6 +168,13 @@ groups:
         annotations:
           summary: "Flushed files pile up on {{ $labels.instance }}, since its uploads lag or fail"
 
+      - alert: SkerryStoreOutageMarginLow
+        expr: min(skerry_store_outage_seconds_left) < 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Without the object store, writes would last {{ $value | humanizeDuration }}"
+
       - alert: SkerryObjectStoreFailing
         expr: sum by (instance) (rate(skerry_store_failures_total[2m])) > 0
         for: 5m

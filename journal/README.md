@@ -113,6 +113,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Followers' memory while the store is down](followers-in-an-outage.md)
 - [Who waits for a hot region](hot-regions.md)
 - [Flushed files wait on the node's disk](spilled-files.md)
+- [Whom a hot region holds back, and how long an outage may last](whom-to-hold-back.md)
 - [What flushes cost with 12,000 regions](cost-of-flushes.md)
 - [A flood that light writers do not notice](floods.md)
 - [Floods, new leaders, and a link that carries one object at a time](floods-and-new-leaders.md)

@@ -52,6 +52,8 @@ storage:
   replicas: 3
   cpu: 1
   memory: 2496Mi
+  # Asked of the machine's own disk, for the default --cache and --spill.
+  disk: 9Gi
 controller:
   replicas: 2
   cpu: 250m

@@ -102,7 +102,12 @@ spec:
             timeoutSeconds: 10
             failureThreshold: 6
           resources:
-            requests: {cpu: {{ quote $own.cpu }}, memory: {{ quote $own.memory }}}
+            requests:
+              cpu: {{ quote $own.cpu }}
+              memory: {{ quote $own.memory }}
+              {{- if eq $role "storage" }}
+              ephemeral-storage: {{ quote $own.disk }}
+              {{- end }}
             limits: {memory: {{ quote $own.memory }}}
           volumeMounts:
             - {name: data, mountPath: /var/lib/skerry}

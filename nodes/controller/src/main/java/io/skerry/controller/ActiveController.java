@@ -277,10 +277,12 @@ final class ActiveController implements ControllerNode.Duty {
               List<String> logsAside,
               boolean saturated,
               boolean storeless,
-              int loopPercent) -> {
+              int loopPercent,
+              long secondsLeft) -> {
         process.replicas = replicas;
         node.journalBytesPerSecond = bytesPerSecond;
         node.loopPercent = loopPercent;
+        node.logSecondsLeft = secondsLeft;
         if (lowOnDisk && !node.lowOnDisk) {
           node.lowOnDiskSince = around.ticks().now();
         }

@@ -8,6 +8,8 @@ import io.skerry.control.admin.AdminReply.TopicView;
 import io.skerry.control.admin.Problem;
 import io.skerry.controller.admin.Problems;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,9 +32,17 @@ final class ProblemsTest {
   /** The nodes given replace those of a cluster that is well. */
   private static List<String> told(
       List<TopicView> topics, List<RegionView> regions, NodeView... nodes) {
+    return told(topics, regions, Map.of(), nodes);
+  }
+
+  private static List<String> told(
+      List<TopicView> topics,
+      List<RegionView> regions,
+      Map<String, List<Integer>> slowed,
+      NodeView... nodes) {
     Stream<NodeView> well =
         Stream.of("l1", "l2", "l3", "l4", "s1", "s2").map(id -> node(id, "up", 0, ""));
-    return new Problems(Stream.concat(well, Stream.of(nodes)).toList(), topics)
+    return new Problems(Stream.concat(well, Stream.of(nodes)).toList(), topics, Set.of(), slowed)
         .all(regions).stream().map(Problem::text).toList();
   }
 
@@ -87,7 +97,8 @@ final class ProblemsTest {
     List<String> told =
         told(
             List.of(WELL),
-            List.of(region(7, "active", 60)),
+            List.of(region(7, "active", 30)),
+            Map.of("s1", List.of(7)),
             node("s1", "up", 95, ""),
             node("s2", "sick", 95, "disk full"));
     assertThat(told).hasSize(3);

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * sender's to their partition key, and the sender's to the whole region. Requests that are mostly
  * for this region count apart from those that merely touch it, and in the second flow so do those
  * of very different sizes. A flow that passes the limit's rate is heavy until that rate rises, or
- * the region has no limit any more. Back-fill counts apart from live writes.
+ * the verdict expires. Back-fill counts apart from live writes.
+ *
+ * <p>A request waits whole, so holding back one that is mostly for other regions stops far more
+ * than it saves. Its flows may have several times the rate, and so are held back last.
  *
  * <p>A flood over many keys makes the second flow heavy, with any light writer that is in it. But
  * while the flood is held back it seldom has the same keys twice, and such a writer always does. So
@@ -32,11 +35,27 @@ final class RegionLimit {
   /** A little more than most agents' periods. */
   private static final long RETURN_NANOS = 16_000_000_000L;
 
+  /** A request with at most one in so many of its rows for the region only passes by. */
+  private static final int PASSING_DIVISOR = 16;
+
+  private static final int PASSING_TIMES_RATE = 4;
+
+  /** After this a heavy flow is judged afresh, which lets in one more burst of it. */
+  private static final long VERDICT_NANOS = 30_000_000_000L;
+
+  /** How much of a request is for the region. */
+  private enum Aim {
+    MOST,
+    SOME,
+    PASSING
+  }
+
   /** What one request has for the region. */
   static final class Share {
     private final Map<Integer, Long> bytesByPartition = new LinkedHashMap<>();
     private final Write write;
     private long bytes;
+    private int rows;
     private boolean returns;
 
     Share(Write write) {
@@ -46,21 +65,23 @@ final class RegionLimit {
     void add(int partition, long rowBytes) {
       bytesByPartition.merge(partition, rowBytes, Long::sum);
       bytes += rowBytes;
+      rows++;
     }
 
     private FlowKey flow(long partition) {
       int sizeClass = partition < 0 ? Long.numberOfLeadingZeros(bytes) / 2 : 0;
-      return new FlowKey(
-          write.listener.sender(),
-          write.backFill,
-          2 * bytes > write.rows.bytes(),
-          sizeClass,
-          partition);
+      return new FlowKey(write.listener.sender(), write.backFill, aim(), sizeClass, partition);
+    }
+
+    private Aim aim() {
+      if (2L * rows > write.rows.count()) {
+        return Aim.MOST;
+      }
+      return (long) PASSING_DIVISOR * rows > write.rows.count() ? Aim.SOME : Aim.PASSING;
     }
   }
 
-  private record FlowKey(
-      int sender, boolean backFill, boolean aimed, int sizeClass, long partition) {}
+  private record FlowKey(int sender, boolean backFill, Aim aim, int sizeClass, long partition) {}
 
   private record Keys(FlowKey flow, int count, int hash) {}
 
@@ -73,6 +94,7 @@ final class RegionLimit {
     long filledNanos;
     long arrivedNanos;
     boolean heavy;
+    long judgedNanos;
   }
 
   /** A region that has had a limit for this long is flooded, and not just taking a burst. */
@@ -147,15 +169,16 @@ final class RegionLimit {
 
   /** Whether a request waits while heavy flows do. */
   boolean holdsBack(Share share) {
+    long now = share.write.arrivedNanos;
     if (share.bytesByPartition.keySet().stream()
-        .anyMatch(partition -> isHeavy(share.flow(Integer.toUnsignedLong(partition))))) {
+        .anyMatch(partition -> isHeavy(share.flow(Integer.toUnsignedLong(partition)), now))) {
       return true;
     }
-    if (!isHeavy(share.flow(WHOLE_REGION))) {
+    if (!isHeavy(share.flow(WHOLE_REGION), now)) {
       return false;
     }
     share.returns = limit.creditBytes() <= 0 && returns(share);
-    return !share.returns || isHeavy(share.flow(RETURNING));
+    return !share.returns || isHeavy(share.flow(RETURNING), now);
   }
 
   private boolean returns(Share share) {
@@ -174,8 +197,11 @@ final class RegionLimit {
     return last.returned;
   }
 
-  private boolean isHeavy(FlowKey key) {
+  private boolean isHeavy(FlowKey key, long nowNanos) {
     Flow flow = flows.get(key);
+    if (flow != null && flow.heavy && nowNanos - flow.judgedNanos > VERDICT_NANOS) {
+      flow.heavy = false;
+    }
     return flow != null && flow.heavy;
   }
 
@@ -184,7 +210,7 @@ final class RegionLimit {
     if (sinceNanos.isEmpty()) {
       sinceNanos = OptionalLong.of(nowNanos);
     }
-    long rate = limit.heavyBytesPerSecond();
+    long rate = limit.heavyBytesPerSecond() * (share.aim() == Aim.PASSING ? PASSING_TIMES_RATE : 1);
     if (share.returns) {
       long burstBytes = limit.burstBytes();
       fill(flow(share.flow(RETURNING)), share.bytes, burstBytes, burstBytes, share.write, nowNanos);
@@ -228,7 +254,10 @@ final class RegionLimit {
               (write.arrivedNanos - flow.arrivedNanos) / 1e9 * waitingRate);
       flow.levelBytes = Math.max(0, flow.levelBytes - leakedBytes);
     }
-    flow.heavy |= flow.levelBytes > burstBytes;
+    if (flow.levelBytes > burstBytes) {
+      flow.heavy = true;
+      flow.judgedNanos = nowNanos;
+    }
     flow.levelBytes += bytes;
     flow.filledNanos = nowNanos;
     flow.arrivedNanos = write.arrivedNanos;

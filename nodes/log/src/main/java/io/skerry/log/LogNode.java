@@ -333,6 +333,11 @@ public final class LogNode implements Node {
     }
 
     @Override
+    public long roomBytes() {
+      return host == null ? Long.MAX_VALUE : host.store().room().forNewWrites();
+    }
+
+    @Override
     public boolean lowOnDisk() {
       return host != null && !takesWrites(host.store());
     }

@@ -329,6 +329,11 @@ public final class StorageNode implements Node {
     }
 
     @Override
+    public StorageLink.Backlog backlog() {
+      return governor.backlog();
+    }
+
+    @Override
     public StorageLink.Usage usage() {
       return new StorageLink.Usage(services.memory().used(), services.memory().limit());
     }

@@ -66,6 +66,30 @@ class SpillTest {
   }
 
   @Test
+  void theTimeLeftIsWhatAnOutageThenTakesToFillTheDisk() {
+    Rig rig = new Rig(6, 4, SETTINGS.withSpillBytes(6 * BUDGET));
+    int seconds = 0;
+    while (seconds < 200) {
+      writeForASecond(rig, seconds++);
+    }
+    long forecast = rig.node("s1").orders().backlog().secondsLeft();
+    rig.world.store().setErrorChance(1);
+    while (rig.node("s1").orders().backlog().secondsLeft() > 1) {
+      writeForASecond(rig, seconds++);
+    }
+
+    assertThat(forecast).isBetween((seconds - 200) * 3L / 4, (seconds - 200) * 3L / 2);
+    assertThat(rig.node("s1").orders().backlog().spilledBytes()).isGreaterThan(5 * BUDGET);
+    assertThat(rig.node("s1").orders().backlog().furthestBehind()).isEqualTo(2);
+  }
+
+  /** Region 2 gets half of it. */
+  private static void writeForASecond(Rig rig, int second) {
+    rig.write(second % 2 == 0 ? 2 : second / 2 % 4, 1, (int) (BUDGET / 50));
+    rig.runMillis(1_000);
+  }
+
+  @Test
   void aLongOutageLeavesFewFilesAndFewUploads() {
     Rig rig = new Rig(3, 1, SETTINGS);
     rig.world.store().setErrorChance(1);

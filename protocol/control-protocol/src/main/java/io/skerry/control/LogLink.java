@@ -26,6 +26,7 @@ public final class LogLink extends ControlLink {
   private final Network.Channel<RollCallMessage> rollCall;
   private boolean sendScheduled;
   private long windowNanos;
+  private final MeanRate meanRate = new MeanRate(context.loop().nowNanos());
   private long windowBytes;
   private long windowRanNanos;
   private int loopPercent;
@@ -50,6 +51,11 @@ public final class LogLink extends ControlLink {
 
     /** Whether the disk has too little room to admit new writes, or refuses them. */
     boolean lowOnDisk();
+
+    /** How much more the disk can take before it is {@linkplain #lowOnDisk low}. */
+    default long roomBytes() {
+      return Long.MAX_VALUE;
+    }
 
     /** The names of the logs of other histories that the disk keeps. */
     default List<String> logsAside() {
@@ -145,7 +151,10 @@ public final class LogLink extends ControlLink {
         listener.logsAside(),
         listener.saturated(),
         listener.storeless(),
-        loopPercent);
+        loopPercent,
+        NodeStatus.secondsLeft(
+            listener.roomBytes(),
+            meanRate.perSecond(listener.journalledBytes(), context.loop().nowNanos())));
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.skerry.control.wire.FeedCursor;
 import io.skerry.control.wire.NodeStatus;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.control.wire.RegionReport;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -80,6 +81,11 @@ public final class StorageLink extends ControlLink {
       return 0;
     }
 
+    /** Asked once a second. */
+    default Backlog backlog() {
+      return new Backlog(List.of(), 0, -1, 0);
+    }
+
     /** Whether work waits for a topic of which no leader answers. */
     default boolean missesLogLeader() {
       return false;
@@ -88,6 +94,10 @@ public final class StorageLink extends ControlLink {
 
   /** A node's memory. */
   public record Usage(long bufferBytes, long bufferLimit) {}
+
+  /** What waits for the object store. See {@link NodeStatus.Storage}. */
+  public record Backlog(
+      List<Integer> slowedRegions, long spilledBytes, int furthestBehind, long secondsLeft) {}
 
   /**
    * One region's memory and traffic.
@@ -140,6 +150,7 @@ public final class StorageLink extends ControlLink {
   @Override
   protected NodeStatus status() {
     Usage usage = listener.usage();
+    Backlog backlog = listener.backlog();
     return new NodeStatus.Storage(
         meter.bytesPerSecond(),
         usage.bufferBytes(),
@@ -151,7 +162,11 @@ public final class StorageLink extends ControlLink {
         meter.memoryBytes(),
         listener.nameKeptApart(),
         listener.lostFile(),
-        listener.followersWithoutRoom());
+        listener.followersWithoutRoom(),
+        backlog.slowedRegions(),
+        backlog.spilledBytes(),
+        backlog.furthestBehind(),
+        backlog.secondsLeft());
   }
 
   @Override

@@ -155,7 +155,11 @@ class AlertsFireTest {
         "SpillFilling",
         "StorageNodeSick",
         "TopicOverBudget",
-        "WriteBufferFull");
+        "WriteBufferFull",
+        "StoreOutageMarginLow");
+    assertThat(cluster.client().get("/admin/problems").toString())
+        .contains("flushed files wait on the disks of storage node s1", "is furthest behind")
+        .contains("under 2 minutes, until --spill or the disk of s1 is full");
   }
 
   @Test

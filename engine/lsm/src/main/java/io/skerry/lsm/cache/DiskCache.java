@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -194,10 +195,15 @@ public final class DiskCache {
   /**
    * Writes a file that is no part of the cache. It is named like one that is out of order, so that
    * the next process deletes it, whatever its release.
+   *
+   * @param onRoom hears how much more would fit afterwards
    */
-  void writeApart(String name, Slice content, long spareBytes) throws IOException {
+  void writeApart(String name, Slice content, long spareBytes, LongConsumer onRoom)
+      throws IOException {
     loadOnce();
-    if (calls.call(disk::freeBytes) < spareBytes + content.length()) {
+    long freeBytes = calls.call(disk::freeBytes);
+    onRoom.accept(freeBytes - spareBytes - content.length());
+    if (freeBytes < spareBytes + content.length()) {
       throw new IOException("the disk is nearly full");
     }
     apart.add(PREFIX + name);

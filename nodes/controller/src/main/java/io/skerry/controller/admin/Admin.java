@@ -154,8 +154,7 @@ public final class Admin {
       case AdminRequest.ListNodes() -> answer(id, views.listNodes());
       case AdminRequest.ListTopics() -> answer(id, views.listTopics());
       case AdminRequest.ListMoves() -> answer(id, new AdminReply.Moves(moves.views()));
-      case AdminRequest.ListProblems() ->
-          surveys.ask(views.withHotRegion(), () -> answer(id, views.listProblems()));
+      case AdminRequest.ListProblems() -> answer(id, views.listProblems());
       case AdminRequest.ListRegions() -> {
         regionListings.add(id);
         listRegions();

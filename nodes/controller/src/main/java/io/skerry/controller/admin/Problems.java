@@ -12,7 +12,6 @@ import io.skerry.control.admin.Problem;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,21 +33,22 @@ public final class Problems {
   private final Map<String, NodeView> nodes = new TreeMap<>();
   private final List<TopicView> topics;
   private final Set<String> lowOnDisk;
+  private final Map<String, List<Integer>> slowedByNode;
 
   public Problems(List<NodeView> nodes, List<TopicView> topics) {
-    this(nodes, topics, Set.of());
+    this(nodes, topics, Set.of(), Map.of());
   }
 
-  /** The same, with the live log nodes whose disks admit no new writes. */
-  Problems(List<NodeView> nodes, List<TopicView> topics, Set<String> lowOnDisk) {
+  /** The same, with the live log nodes whose disks admit no new writes, and the slowed regions. */
+  public Problems(
+      List<NodeView> nodes,
+      List<TopicView> topics,
+      Set<String> lowOnDisk,
+      Map<String, List<Integer>> slowedByNode) {
+    this.slowedByNode = slowedByNode;
     nodes.forEach(node -> this.nodes.put(node.id(), node));
     this.topics = topics;
     this.lowOnDisk = lowOnDisk;
-  }
-
-  /** Whether a region holds over half of its node's buffer. */
-  static boolean hot(long regionBytes, long bufferLimit) {
-    return bufferLimit > 0 && 2 * regionBytes > bufferLimit;
   }
 
   /** Every problem, the blocking ones first. */
@@ -59,7 +59,7 @@ public final class Problems {
     addSickNodes(found);
     addSickGateways(found);
     addSlowNodes(found);
-    addFullBuffers(regions, found);
+    addFullBuffers(found);
     addThinTopics(found);
     addDownNodes(found);
     found.sort(Comparator.comparing(problem -> !problem.blocking()));
@@ -260,7 +260,7 @@ public final class Problems {
               "The object store is failing for "
                   + named("node", sick.stream().map(NodeView::id).toList())
                   + ".",
-              "%s says: %s. Nothing is flushed there, so writes stop once the buffer is full."
+              "%s says: %s. Nothing is uploaded from there, so writes stop once the disks are full."
                   .formatted(sick.getFirst().id(), sick.getFirst().reason()),
               "Mend the store, or the nodes' network or credentials. Regions move by themselves to"
                   + " any node that is well."));
@@ -306,34 +306,25 @@ public final class Problems {
                 + " kept up for a while. Drain it if that keeps failing."));
   }
 
-  private void addFullBuffers(List<RegionView> regions, List<Problem> found) {
-    Map<String, RegionView> hotByNode = new HashMap<>();
-    List<Integer> hot = new ArrayList<>();
-    for (RegionView region : regions) {
-      NodeView leader = nodes.get(region.leader());
-      if (leader != null
-          && !region.state().equals("blocked")
-          && hot(region.bufferBytes(), leader.bufferLimit())) {
-        hotByNode.put(leader.id(), region);
-        hot.add(region.id());
-      }
-    }
-    if (!hot.isEmpty()) {
+  private void addFullBuffers(List<Problem> found) {
+    if (!slowedByNode.isEmpty()) {
+      List<Integer> hot = slowedByNode.values().stream().flatMap(List::stream).sorted().toList();
       found.add(
           new Problem(
               false,
               "Writes to hot " + named("region", hot) + " may be slowed or refused.",
-              "One region holds over half of the write buffer on "
-                  + names(hotByNode.keySet().stream().sorted().toList())
-                  + ".",
-              "Move it to a quieter node, slow its senders, or raise --write-buffer."));
+              "Points come faster than they can be flushed or replayed on "
+                  + names(List.copyOf(slowedByNode.keySet()))
+                  + ", so the heaviest senders are held back.",
+              "If this lasts, slow those senders, use a quieter node, or raise --write-buffer or"
+                  + " --spill."));
     }
     List<String> full =
         select(
             nodes.values(),
             node ->
                 node.bufferBytes() > FULL_SHARE * node.bufferLimit()
-                    && !hotByNode.containsKey(node.id()),
+                    && slowedByNode.getOrDefault(node.id(), List.of()).size() != 1,
             NodeView::id);
     if (!full.isEmpty()) {
       found.add(
@@ -441,7 +432,7 @@ public final class Problems {
   }
 
   /** Such as "region 3" or "regions 3, 4". */
-  private static String named(String noun, List<?> ids) {
+  static String named(String noun, List<?> ids) {
     return noun + (ids.size() == 1 ? " " : "s ") + names(ids);
   }
 

@@ -153,24 +153,19 @@ public final class Views {
     return new AdminReply.Topics(topicViews(topics()));
   }
 
-  /** The nodes with a hot region, which only a survey can name. */
-  List<Member> withHotRegion() {
-    return roster.withRole(Role.STORAGE).stream().filter(Views::hasHotRegion).toList();
-  }
-
-  private static boolean hasHotRegion(Member node) {
-    return node.up() && Problems.hot(node.storage.largestRegionBytes(), node.storage.bufferLimit());
+  private StoreBacklog backlog() {
+    return new StoreBacklog(
+        Stream.of(Role.STORAGE, Role.LOG)
+            .flatMap(role -> roster.withRole(role).stream())
+            .filter(Member::up)
+            .toList());
   }
 
   AdminReply listProblems() {
     Topics topics = topics();
     List<RegionView> suspects =
         regions.all().stream()
-            .filter(
-                region ->
-                    region.held
-                        || unserved.contains(region)
-                        || (region.holder != null && hasHotRegion(region.holder)))
+            .filter(region -> region.held || unserved.contains(region))
             .map(region -> view(region, topics))
             .toList();
     Set<String> lowOnDisk =
@@ -178,9 +173,14 @@ public final class Views {
             .filter(node -> node.up() && node.lowOnDisk)
             .map(Member::id)
             .collect(toSet());
+    Map<String, List<Integer>> slowed = new TreeMap<>();
+    roster.withRole(Role.STORAGE).stream()
+        .filter(node -> node.up() && !node.storage.slowedRegions().isEmpty())
+        .forEach(node -> slowed.put(node.id(), node.storage.slowedRegions()));
     List<Problem> problems =
         new ArrayList<>(
-            new Problems(nodeViews(topics), topicViews(topics), lowOnDisk).all(suspects));
+            new Problems(nodeViews(topics), topicViews(topics), lowOnDisk, slowed).all(suspects));
+    backlog().problem().ifPresent(problems::add);
     roster.withRole(Role.LOG).stream()
         .filter(node -> !node.logsAside.isEmpty())
         .forEach(node -> problems.add(Problems.ofLogsAside(node.id(), node.logsAside)));
@@ -331,6 +331,12 @@ public final class Views {
         "skerry_controller_topics_under_replicated",
         "Topics with fewer than three replicas in sync",
         thin);
+    around
+        .metrics()
+        .gauge(
+            "skerry_store_outage_seconds_left",
+            "How long writes would last without the object store; +Inf on a standby")
+        .set(active ? backlog().secondsLeft() : Double.POSITIVE_INFINITY);
     publishWaits(topics, scale);
   }
 

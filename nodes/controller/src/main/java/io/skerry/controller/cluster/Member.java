@@ -105,6 +105,9 @@ public final class Member {
   public boolean lowOnDisk;
   public long lowOnDiskSince;
 
+  /** See {@link NodeStatus#secondsLeft}. */
+  public long logSecondsLeft;
+
   /** Whether a log node cannot use the object store, and so can neither join nor change a topic. */
   public boolean storeless;
 

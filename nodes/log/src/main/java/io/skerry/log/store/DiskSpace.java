@@ -79,6 +79,11 @@ public record DiskSpace(long reserveBytes, long freeBytes, long uncommittedBytes
     return freeBytes - reserveBytes >= Math.max(1, reserveBytes);
   }
 
+  /** What is free above the point at which room stops being {@linkplain #plenty plenty}. */
+  public long forNewWrites() {
+    return Math.max(0, freeBytes - reserveBytes - reserveBytes);
+  }
+
   /**
    * How much may be admitted and not yet logged: half a reserve at the point where admission stops.
    * The news of that takes time, so only an eighth of the room above it is added.

@@ -144,7 +144,7 @@ public final class Flusher {
   private void onFlushed(RegionData region, Buffer buffer, FileInfo file) {
     var source = new LocalFile.Source(buffer.bytes(), buffer.snapshot().textCount());
     failuresInARow.remove(region);
-    region.onFlushed(buffer, services.spiller().add(file, source));
+    region.onFlushed(buffer, services.spiller().addFlushed(file, source));
     services.spiller().review();
     resume(region);
     mergeIfIdle(region);

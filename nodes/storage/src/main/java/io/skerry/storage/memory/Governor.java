@@ -1,5 +1,6 @@
 package io.skerry.storage.memory;
 
+import io.skerry.control.StorageLink;
 import io.skerry.storage.data.FrozenEntries;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.region.Leader;
@@ -60,6 +61,22 @@ public final class Governor {
    */
   public boolean calm() {
     return calm;
+  }
+
+  /** What the controller is told, for {@code status}. */
+  public StorageLink.Backlog backlog() {
+    long spilledBytes = services.spiller().diskBytes();
+    int furthestBehind =
+        spilledBytes == 0
+            ? -1
+            : regions.all().stream()
+                .max(
+                    Comparator.comparingLong(
+                        region -> region.data().buffers().frozenBufferBytesAfter(0)))
+                .map(Region::id)
+                .orElse(-1);
+    return new StorageLink.Backlog(
+        hotRegions.slowed(), spilledBytes, furthestBehind, services.spiller().secondsLeft());
   }
 
   public void review() {

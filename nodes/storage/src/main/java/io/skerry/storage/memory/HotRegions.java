@@ -44,6 +44,8 @@ final class HotRegions {
   /** A sender with less than one part in this many of a region's bytes is never heavy. */
   private static final int LIGHT_DIVISOR = 10;
 
+  private static final int SLOWED_TOLD = 16;
+
   /** A region that is slowed, or lately was. */
   private static final class Hot {
     long pacedUntilNanos;
@@ -110,6 +112,16 @@ final class HotRegions {
     }
     long now = loop.nowNanos();
     hot.values().removeIf(region -> region.pacedUntilNanos - now < 0);
+  }
+
+  /** Some of the regions that are slowed, or were a moment ago. */
+  List<Integer> slowed() {
+    return hot.keySet().stream()
+        .map(Leader::region)
+        .distinct()
+        .limit(SLOWED_TOLD)
+        .sorted()
+        .toList();
   }
 
   /** What a slowed region holds over its share. In an outage no flush could repay that. */

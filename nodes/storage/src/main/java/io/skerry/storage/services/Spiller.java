@@ -2,6 +2,8 @@ package io.skerry.storage.services;
 
 import io.skerry.base.Invariant;
 import io.skerry.base.env.Loop;
+import io.skerry.control.MeanRate;
+import io.skerry.control.wire.NodeStatus;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.FileStore;
 import io.skerry.lsm.cache.LocalFiles;
@@ -41,6 +43,7 @@ public final class Spiller {
   private final MemoryBudget memory;
   private final StorageMetrics metrics;
   private final long limitBytes;
+  private final MeanRate flushRate;
 
   /** Every file that has bytes anywhere, by name. */
   private final Map<String, LocalFile> files = new LinkedHashMap<>();
@@ -57,6 +60,7 @@ public final class Spiller {
   private long heapBytes;
   private long diskBytes;
   private long count;
+  private long flushedBytes;
   private long lossNanos;
   private int rests;
   private boolean failing;
@@ -69,6 +73,7 @@ public final class Spiller {
     this.memory = memory;
     this.metrics = metrics;
     this.limitBytes = limitBytes;
+    flushRate = new MeanRate(loop.nowNanos());
     metrics.spillLimitBytes.set((double) limitBytes);
     store.local().onLost(name -> loop.post(() -> onLost(name)));
   }
@@ -95,6 +100,25 @@ public final class Spiller {
       addToDisk(info.bytes());
     }
     return file;
+  }
+
+  /** The same for a flush's file, which is new data and not a merge of it. */
+  public LocalFile addFlushed(FileInfo info, LocalFile.Source source) {
+    flushedBytes += info.bytes();
+    return add(info, source);
+  }
+
+  public long diskBytes() {
+    return diskBytes;
+  }
+
+  /** See {@link NodeStatus#secondsLeft}. The disk's own room is known only while files spill. */
+  public long secondsLeft() {
+    long roomBytes = limitBytes - diskBytes - heapBytes;
+    if (diskBytes > 0 || isFull()) {
+      roomBytes = Math.min(roomBytes, store.local().roomBytes());
+    }
+    return NodeStatus.secondsLeft(roomBytes, flushRate.perSecond(flushedBytes, loop.nowNanos()));
   }
 
   /** Blocks. For any thread. */

@@ -5,6 +5,14 @@ import java.util.List;
 
 /** Measurements that ride on a heartbeat about once a second. */
 public sealed interface NodeStatus {
+  /**
+   * How long a disk's room would last if the object store freed none of it: at least 1, or 0 if
+   * nothing is written or the node does not say.
+   */
+  static long secondsLeft(long roomBytes, double bytesPerSecond) {
+    return bytesPerSecond < 1 ? 0 : Math.max(1, (long) (roomBytes / bytesPerSecond));
+  }
+
   /** Nothing new. */
   @Tag(1)
   record None() implements NodeStatus {}
@@ -18,6 +26,10 @@ public sealed interface NodeStatus {
    * @param nameKeptApart a metric name that it has lately made for a second spelling, or empty
    * @param lostFile a data file that it has lately found damaged or missing, or empty
    * @param followersWithoutRoom how many regions it cannot follow, since their tables do not fit
+   * @param slowedRegions some of the regions whose senders it holds back for their memory
+   * @param spilledBytes the files that wait for the object store on its disk
+   * @param furthestBehind if there are such files, the region that has the most to upload, or -1
+   * @param secondsLeft see {@link #secondsLeft}
    */
   @Tag(2)
   record Storage(
@@ -31,9 +43,14 @@ public sealed interface NodeStatus {
       long memoryBytes,
       String nameKeptApart,
       String lostFile,
-      int followersWithoutRoom)
+      int followersWithoutRoom,
+      List<Integer> slowedRegions,
+      long spilledBytes,
+      int furthestBehind,
+      long secondsLeft)
       implements NodeStatus {
-    public static final Storage NOTHING = new Storage(0, 0, 0, 0, false, false, 0, 0, "", "", 0);
+    public static final Storage NOTHING =
+        new Storage(0, 0, 0, 0, false, false, 0, 0, "", "", 0, List.of(), 0, -1, 0);
   }
 
   /**
@@ -44,6 +61,7 @@ public sealed interface NodeStatus {
    * @param saturated whether entries are queueing on any of its links
    * @param storeless whether it has for seconds tried in vain to use the object store
    * @param loopPercent the share of the time for which its loop has lately run; 0 from 0.8.0
+   * @param secondsLeft see {@link #secondsLeft}
    */
   @Tag(3)
   record Topics(
@@ -53,7 +71,8 @@ public sealed interface NodeStatus {
       List<String> logsAside,
       boolean saturated,
       boolean storeless,
-      int loopPercent)
+      int loopPercent,
+      long secondsLeft)
       implements NodeStatus {}
 
   /** Whether a gateway still lacks its {@link GatewayIdentity}. */
