@@ -5,6 +5,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * Distinct keys and schemas, numbered from 0 in order of arrival. One thread adds to it. Another
@@ -33,7 +34,9 @@ public final class NumberedTexts {
   private int checksum;
   private long spelledBytes;
   private long labelCount;
-  private volatile boolean anyMarked;
+
+  /** A bit for each key that has a mark, up to the last of them. */
+  private volatile long[] marked = {};
 
   /** The hasher must be that of the rows that are looked up in it. */
   public NumberedTexts(Digests hasher) {
@@ -62,7 +65,7 @@ public final class NumberedTexts {
   public long heapBytes() {
     return FIXED_BYTES
         + packed.heapBytes()
-        + (long) Long.BYTES * entries.length
+        + (long) Long.BYTES * (entries.length + marked.length)
         + (long) Integer.BYTES * slots.length;
   }
 
@@ -127,9 +130,15 @@ public final class NumberedTexts {
     return packed.hasLabels((int) entries[number]);
   }
 
-  /** False if no key is that of {@linkplain ReplicaMarks a replica's copy}. */
+  /** False if no key has {@linkplain ReplicaMarks a mark}. */
   public boolean mayHaveCopies() {
-    return anyMarked;
+    return marked.length > 0;
+  }
+
+  /** Tests, without a look at its text, whether a key that it has by now has a mark. */
+  public IntPredicate markedKeys() {
+    long[] bits = marked;
+    return number -> number >>> 6 < bits.length && (bits[number >>> 6] & 1L << number) != 0;
   }
 
   /** A range of the texts, for {@link PackedTexts#unpack}. */
@@ -182,7 +191,11 @@ public final class NumberedTexts {
     }
     entries[count] = (long) hash << Integer.SIZE | packed.append(text);
     if (mayBeKey(count) && ReplicaMarks.seriesOf(text).length() < text.length()) {
-      anyMarked = true;
+      int word = count >>> 6;
+      long[] bits = marked;
+      bits = word < bits.length ? bits : Arrays.copyOf(bits, word + 1 + word / 8);
+      bits[word] |= 1L << count;
+      marked = bits;
     }
     checksum = checksumWith(checksum, text);
     spelledBytes += text.length();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.rows.RevisionMarks;
 import java.util.Arrays;
 
 /**
@@ -76,7 +77,8 @@ public final class LabelKeys {
   public static long findReplica(byte[] key, int offset, int length) {
     if (length == 0
         || key[offset + length - 1] != (byte) 0xFF
-        || RollupMark.ends(key, offset, length)) {
+        || RollupMark.ends(key, offset, length)
+        || RevisionMarks.of(key, offset, length) != RevisionMarks.PLAIN) {
       return ABSENT;
     }
     return find(key, offset, length, NO_NAME) - 1;

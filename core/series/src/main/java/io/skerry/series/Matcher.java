@@ -50,6 +50,8 @@ public final class Matcher {
     return Feature.FIXED_RANK.isOnAt(formatLevel) ? COPIES_AS_STORED : COPIES_FOR_IMPORT;
   }
 
+  private static final String UP_TO_REVISION = "revision<=";
+
   private final Type type;
   private final String name;
   private final String value;
@@ -70,7 +72,24 @@ public final class Matcher {
 
   /** Compiles a matcher that the cluster has {@linkplain Regex#compileAccepted taken already}. */
   public static Matcher accepted(Type type, String name, String value) {
-    return new Matcher(type, name, value, patternOf(type, value, Regex::compileAccepted));
+    return name.isEmpty() && value.startsWith(UP_TO_REVISION)
+        ? upToRevision(Integer.parseInt(value.substring(UP_TO_REVISION.length())))
+        : new Matcher(type, name, value, patternOf(type, value, Regex::compileAccepted));
+  }
+
+  /**
+   * Passes over the keys of higher {@linkplain io.skerry.rows.RevisionMarks revisions}. It is an
+   * ordinary matcher on their mark, which no selector can name. So it reaches every index, second
+   * scan and cached result that a selector does.
+   */
+  public static Matcher upToRevision(int highest) {
+    return new Matcher(
+        Type.REGEX, "", UP_TO_REVISION + highest, new ValuePattern.UpToRevision(highest));
+  }
+
+  /** Whether it is one of {@link #upToRevision}. */
+  public boolean limitsRevision() {
+    return pattern instanceof ValuePattern.UpToRevision;
   }
 
   private static ValuePattern patternOf(Type type, String value, Function<String, Regex> compiler) {

@@ -145,6 +145,11 @@ public record Selection(
     return false;
   }
 
+  /** Whether it has a matcher {@link Matcher#upToRevision}. */
+  public boolean limitsRevision() {
+    return matchers.stream().anyMatch(Matcher::limitsRevision);
+  }
+
   /** The bytes in the name of its metric, or {@link #ANY_LENGTH} unless it names just one. */
   public int metricLength() {
     for (int i = 0; i < matchers.size(); i++) {

@@ -2,6 +2,7 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.rows.RevisionMarks;
 import io.skerry.series.regex.Regex;
 import io.skerry.series.regex.RequiredTexts;
 import java.util.ArrayList;
@@ -78,6 +79,14 @@ sealed interface ValuePattern {
     @Override
     public boolean matches(byte[] bytes, int from, int to) {
       return test.test(new String(bytes, from, to - from, UTF_8));
+    }
+  }
+
+  /** Any value of the label with no name, but for the marks of higher revisions. */
+  record UpToRevision(int highest) implements ValuePattern {
+    @Override
+    public boolean matches(byte[] bytes, int from, int to) {
+      return RevisionMarks.ofValue(bytes, from, to) <= highest;
     }
   }
 

@@ -11,6 +11,7 @@ import io.skerry.ingest.otlp.OtlpEncoding;
 import io.skerry.ingest.otlp.OtlpParser;
 import io.skerry.ingest.otlp.OtlpSettings;
 import io.skerry.ingest.output.Output;
+import io.skerry.ingest.output.RevisedKeys;
 import io.skerry.ingest.remote.KnownLabels;
 import io.skerry.ingest.remote.RemoteWriteParser;
 import io.skerry.ingest.request.BodyException;
@@ -20,6 +21,7 @@ import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.Precision;
 import io.skerry.ingest.request.RequestLabels;
 import io.skerry.rows.Partitioner;
+import io.skerry.rows.RevisionMarks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ public final class WriteParser {
   private @Nullable KnownLabels knownLabels;
 
   private boolean ranksCopies;
+  private int revision = RevisionMarks.PLAIN;
   private int repeatingRowsBytes = Limits.ROWS_BYTES;
 
   public WriteParser(Partitioner partitioner) {
@@ -67,9 +70,16 @@ public final class WriteParser {
     output.setReplicaLabel(name);
   }
 
-  /** Says whether the cluster has {@link Feature#FIXED_RANK}. At first it has not. */
+  /**
+   * Says whether the cluster has {@link Feature#FIXED_RANK}, and so revisions. At first it has not.
+   */
   public void setRanksCopies(boolean ranks) {
     ranksCopies = ranks;
+  }
+
+  /** From now on rows get this revision, and a JSON line may name no other. */
+  public void setRevision(int number) {
+    revision = number;
   }
 
   /** From now on, remote write's labels that this table knows are parsed only if a key is read. */
@@ -91,7 +101,7 @@ public final class WriteParser {
   public Parsed lineProtocol(
       Slice body, boolean gzip, Precision precision, RequestLabels labels, LineClock clock) {
     load(body, gzip, labels);
-    return lines.parse(precision, clock);
+    return revised(lines.parse(precision, clock));
   }
 
   /** The same, with a clock that stands still. */
@@ -106,7 +116,7 @@ public final class WriteParser {
     input.unsnappy(body);
     input.finish(labels);
     output.allowRows(repeatingRowsBytes);
-    return remoteWrite.parse(version2, knownLabels);
+    return revised(remoteWrite.parse(version2, knownLabels));
   }
 
   /** Parses the JSON lines of an export. */
@@ -123,7 +133,7 @@ public final class WriteParser {
       @Nullable BucketRows buckets) {
     load(body, gzip, labels);
     output.allowRows(repeatingRowsBytes);
-    return JsonLinesParser.parse(input, output, precision, ranksCopies, buckets);
+    return JsonLinesParser.parse(input, output, precision, ranksCopies, revision, buckets);
   }
 
   /** Parses OpenTelemetry's metrics. What the result counts as rejected are data points. */
@@ -135,7 +145,11 @@ public final class WriteParser {
       OtlpSettings settings) {
     load(body, gzip, labels);
     output.allowRows(repeatingRowsBytes);
-    return otlp.parse(encoding, settings);
+    return revised(otlp.parse(encoding, settings));
+  }
+
+  private Parsed revised(Parsed plain) {
+    return revision == RevisionMarks.PLAIN ? plain : RevisedKeys.of(plain, revision, output);
   }
 
   private void load(Slice body, boolean gzip, RequestLabels labels) {

@@ -41,8 +41,13 @@ final class Model {
 
   Model copy() {
     Model copy = new Model();
-    series.forEach((labels, points) -> copy.series.put(labels, new TreeMap<>(points)));
+    copy.putAll(this);
     return copy;
+  }
+
+  void putAll(Model later) {
+    later.series.forEach(
+        (labels, points) -> series.computeIfAbsent(labels, _ -> new TreeMap<>()).putAll(points));
   }
 
   void dropBefore(long nanos) {

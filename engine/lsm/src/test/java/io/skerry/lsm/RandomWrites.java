@@ -3,6 +3,7 @@ package io.skerry.lsm;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
+import io.skerry.rows.RevisionMarks;
 import io.skerry.rows.Schema;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;
@@ -55,6 +56,11 @@ final class RandomWrites {
 
   /** Makes a batch and applies it to the model. */
   Slice batch(Model model) {
+    return batch(model, RevisionMarks.PLAIN);
+  }
+
+  /** The same, in a revision, whose own model this is. */
+  Slice batch(Model model, int revision) {
     BatchBuilder batch = new BatchBuilder();
     for (int rows = random.nextInt(1, rowsMax + 1); rows > 0; rows--) {
       int device = random.nextInt(random.nextInt(devices) + 1);
@@ -62,7 +68,9 @@ final class RandomWrites {
       List<String> metrics = pick(schemas);
       long nanos = time(device);
       Object[] values = metrics.stream().map(metric -> value(metric, device)).toArray();
-      batch.row(Schema.of("", metrics), Keys.encode(labels), nanos, values);
+      Slice key = Keys.encode(labels);
+      key = revision == RevisionMarks.PLAIN ? key : RevisionMarks.after(key, revision);
+      batch.row(Schema.of("", metrics), key, nanos, values);
       Labels.Builder series = Labels.builder();
       labels.forEach(series::set);
       for (int field = 0; field < values.length; field++) {

@@ -50,7 +50,13 @@ public enum Feature {
   ANCHORS_ANYWHERE(6),
 
   /** The setting of how OTLP's names are stored, which a gateway of 0.8.0 would not obey. */
-  OTLP_NAMES(6);
+  OTLP_NAMES(6),
+
+  /** A write may have a revision, whose key 0.8.0 would take for a replica's. */
+  REVISIONS(6),
+
+  /** The setting of a token's oldest time, which a gateway of 0.8.0 would not obey. */
+  MAX_AGE(6);
 
   private final int level;
 

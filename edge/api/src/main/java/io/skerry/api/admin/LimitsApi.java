@@ -1,8 +1,10 @@
 package io.skerry.api.admin;
 
 import io.skerry.api.read.ReadLimits;
+import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.env.Loop;
+import io.skerry.base.format.Feature;
 import io.skerry.control.GatewayLink;
 import io.skerry.control.SettingsLease;
 import io.skerry.control.admin.AdminReply;
@@ -34,6 +36,7 @@ public final class LimitsApi {
   private static final String PATH = "/admin/limits";
   private static final String NONE = "none";
   private static final String CONCURRENT_QUERIES = "concurrent_queries";
+  private static final String MAX_AGE = "max_age";
   private static final int METRICS_SHOWN = 5;
   private static final Pattern COUNT = Pattern.compile("(\\d{1,12}(?:\\.\\d{1,6})?)([kKmM]?)");
 
@@ -49,16 +52,20 @@ public final class LimitsApi {
       @Nullable Long pointsPerSecond,
       long newSeriesLastHour,
       @Nullable Long newSeriesPerHour,
+      @Nullable Long maxAgeMs,
       long refusedWritesLastHour,
       List<Growth> growing) {}
 
+  private final NodeContext context;
   private final Loop loop;
   private final GatewayLink link;
   private final Limiter limiter;
   private final Supplier<Tokens> tokens;
 
-  public LimitsApi(Loop loop, GatewayLink link, Limiter limiter, Supplier<Tokens> tokens) {
-    this.loop = loop;
+  public LimitsApi(
+      NodeContext context, GatewayLink link, Limiter limiter, Supplier<Tokens> tokens) {
+    this.context = context;
+    loop = context.loop();
     this.link = link;
     this.limiter = limiter;
     this.tokens = tokens;
@@ -67,13 +74,26 @@ public final class LimitsApi {
   public List<Route> routes() {
     return List.of(
         Route.get(PATH, Access.ADMIN, exchange -> loop.post(() -> show(exchange))),
-        Route.postOrPutForm(
-            PATH,
-            Access.ADMIN,
-            exchange -> {
-              List<AdminRequest> changes = changes(exchange);
-              loop.post(() -> apply(changes, exchange));
-            }));
+        Route.postOrPutForm(PATH, Access.ADMIN, this::change));
+  }
+
+  private void change(HttpExchange exchange) {
+    List<AdminRequest> changes = changes(exchange);
+    if (exchange.parameter(MAX_AGE) == null || context.formats().has(Feature.MAX_AGE)) {
+      loop.post(() -> apply(changes, exchange));
+      return;
+    }
+    UpgradeApi.withStore(
+        loop,
+        exchange,
+        () -> context.formats().refresh(context.store()),
+        level -> {
+          if (Feature.MAX_AGE.isOnAt(level)) {
+            apply(changes, exchange);
+          } else {
+            exchange.fail(409, Feature.MAX_AGE.refusal(MAX_AGE));
+          }
+        });
   }
 
   private List<AdminRequest> changes(HttpExchange exchange) {
@@ -87,17 +107,26 @@ public final class LimitsApi {
                 count(limit.label(), text)));
       }
     }
+    String age = exchange.parameter(MAX_AGE);
+    if (age != null) {
+      var setting = Limit.maxAgeOf(token(exchange, tokens.get().writers(), "write"));
+      long millis = millis(MAX_AGE, age);
+      if (millis == 0) {
+        throw new HttpException(400, MAX_AGE + " of zero would refuse all; none removes the limit");
+      }
+      changes.add(AdminRequest.Configure.of(setting, millis));
+    }
     addReadLimits(exchange, changes);
     String future = exchange.parameter("max_future");
     if (future != null && exchange.parameter("name") != null) {
       throw new HttpException(400, "max_future holds for all tokens, so set it without a name");
     } else if (future != null) {
-      changes.add(AdminRequest.Configure.of(Limit.MAX_FUTURE, millis(future)));
+      changes.add(AdminRequest.Configure.of(Limit.MAX_FUTURE, millis("max_future", future)));
     } else if (changes.isEmpty()) {
       throw new HttpException(
           400,
-          "give max_future, or a token's name and points_per_second, new_series_per_hour, priority"
-              + " or concurrent_queries");
+          "give max_future, or a token's name and points_per_second, new_series_per_hour, max_age,"
+              + " priority or concurrent_queries");
     }
     return changes;
   }
@@ -152,10 +181,10 @@ public final class LimitsApi {
         400, name + " must be a whole number such as 2500, 50k or 1.5M, or none");
   }
 
-  private static long millis(String text) {
+  private static long millis(String name, String text) {
     long millis = Durations.parseMillis(text);
     if (millis < 0 && !text.equalsIgnoreCase(NONE)) {
-      throw new HttpException(400, "max_future must be a time such as 1h, or none");
+      throw new HttpException(400, name + " must be a time such as 1h or 35d, or none");
     }
     return millis < 0 ? Limit.NONE : millis;
   }
@@ -218,6 +247,7 @@ public final class LimitsApi {
         valueOf(Limit.POINTS_PER_SECOND.of(caller.name())),
         usage.newSeriesLastHour(),
         valueOf(Limit.NEW_SERIES_PER_HOUR.of(caller.name())),
+        valueOf(Limit.maxAgeOf(caller.name())),
         usage.refusedWritesLastHour(),
         usage.growing().stream().limit(METRICS_SHOWN).toList());
   }

@@ -95,23 +95,13 @@ final class ExportEndpoint {
     var all = new ReadTask.StreamPoints(filters, false, false, exact);
     lines.explain(replicas.label(), false);
     if (!replicas.isNamedBy(filters)) {
-      // A pair's joined series could not be judged for skew again, so an import gets its copies.
-      var stored =
-          new ReadTask.StreamPoints(
-              ReplicaFilters.forImport(filters, request.knownFormatLevel()), false, false, true);
-      stream(request, exact ? stored : all, lines, out);
+      stream(request, linesOf(filters, exact, request), lines, out);
       return;
     }
-    var older =
-        new ReadTask.StreamPoints(replicas.whereOrdinary(true, filters), false, false, exact);
+    var older = linesOf(replicas.whereOrdinary(true, filters), exact, request);
     boolean hasOlder = SeriesStoredTwice.findsAny(replicas.ofOrdinaryLabels(filters), request);
     List<ReadTask.Filter> rest = hasOlder ? replicas.whereOrdinary(false, filters) : filters;
-    var copies =
-        new ReadTask.StreamPoints(
-            exact ? ReplicaFilters.forImport(rest, request.knownFormatLevel()) : rest,
-            false,
-            false,
-            exact);
+    var copies = linesOf(rest, exact, request);
     if (exact || !hasOlder || !SeriesStoredTwice.mayBeIn(all, request)) {
       if (hasOlder) {
         stream(request, older, lines, out);
@@ -133,6 +123,18 @@ final class ExportEndpoint {
     joined.startCopies();
     stream(request, copies, joined, out);
     joined.finish(out);
+  }
+
+  /**
+   * An import gets a line for each revision. It gets a pair's copies too, since their joined series
+   * could not be judged for skew again.
+   */
+  private static ReadTask linesOf(List<ReadTask.Filter> filters, boolean exact, Request request) {
+    return new ReadTask.StreamPoints(
+        exact ? ReplicaFilters.forImport(filters, request.knownFormatLevel()) : filters,
+        false,
+        false,
+        exact);
   }
 
   private static void streamRows(Source source, ExportRows rows) throws IOException {

@@ -12,6 +12,7 @@ import io.skerry.ingest.request.Precision;
 import io.skerry.promql.model.Grid;
 import io.skerry.query.protocol.SeriesStreamReader;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.RevisionMarks;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.Labels;
 import io.skerry.series.Points;
@@ -75,16 +76,18 @@ final class ExportLines implements SeriesStreamReader.Listener {
   }
 
   @Override
-  public void begin(SeriesKey key) {
+  public void begin(SeriesKey stored) {
+    SeriesKey key = unrevised(stored);
     boolean hasLabel =
         explained.length > 0
             && LabelKeys.find(key.bytes(), key.offset(), key.length(), explained)
                 != LabelKeys.ABSENT;
     if (ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length()) < key.length()) {
-      beginStored(key, new String(explained, UTF_8));
+      beginCopy(key, new String(explained, UTF_8));
     } else {
       begin(key, hasLabel ? explanation : exact && explained.length > 0 ? "" : null);
     }
+    stateRevision(stored);
     // A renamed series' name says it. If that is edited, the points must not be renamed again.
     if (NameKeptApart.spellingOf(key.metric()).isEmpty()) {
       stateSpelling(Spelling.measurement(key.spelling(), key.metric()));
@@ -92,12 +95,32 @@ final class ExportLines implements SeriesStreamReader.Listener {
   }
 
   /**
-   * Begins a line that says whether a stored key is a replica's.
+   * Begins a line that says whether a stored key is a replica's, or a revision's.
    *
    * @param replicaLabel what to call its replica if it has no such label, or an empty text for any
    *     name
    */
   void beginStored(SeriesKey stored, String replicaLabel) {
+    beginCopy(unrevised(stored), replicaLabel);
+    stateRevision(stored);
+  }
+
+  private static SeriesKey unrevised(SeriesKey key) {
+    return RevisionMarks.of(key.bytes(), key.offset(), key.length()) == RevisionMarks.PLAIN
+        ? key
+        : new SeriesKey()
+            .set(key.metric(), key.bytes(), key.offset(), key.length() - RevisionMarks.BYTES)
+            .spelled(key.spelling());
+  }
+
+  private void stateRevision(SeriesKey key) {
+    int revision = RevisionMarks.of(key.bytes(), key.offset(), key.length());
+    if (revision != RevisionMarks.PLAIN) {
+      out.raw(",\"revision\":").integer(revision);
+    }
+  }
+
+  private void beginCopy(SeriesKey stored, String replicaLabel) {
     Slice key = new Slice(stored.bytes(), stored.offset(), stored.length());
     byte[] labels = ReplicaMarks.seriesOf(key).toArray();
     String name = "";

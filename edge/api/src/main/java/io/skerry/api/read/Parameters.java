@@ -7,6 +7,7 @@ import io.skerry.promql.syntax.Durations;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.rows.RevisionMarks;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.Condition;
 import io.skerry.series.Labels;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the parameters of a request. A bad one is an error that names it. */
 final class Parameters {
+  static final String MAX_REVISION = "max_revision";
+
   private static final int SELECTORS_MAX = 1000;
   private static final int NUMBER_LENGTH_MAX = 40;
   private static final BigDecimal SECONDS_MAX = BigDecimal.valueOf(QueryTimes.MILLIS_MAX / 1000);
@@ -81,6 +84,19 @@ final class Parameters {
     String control = Objects.requireNonNullElse(exchange.header("cache-control"), "");
     return text("nocache").map(value -> value.matches("(?i)0|f|false|no")).orElse(true)
         && !control.toLowerCase(Locale.ROOT).contains("no-store");
+  }
+
+  /** The highest revision that a read is to see. */
+  Optional<Integer> maxRevision() {
+    if (text(MAX_REVISION).isEmpty() && exchange.parameters(MAX_REVISION).size() < 2) {
+      return Optional.empty();
+    }
+    List<Integer> given =
+        exchange.parameters(MAX_REVISION).stream().map(RevisionMarks::parse).distinct().toList();
+    if (given.size() > 1 || given.getFirst() < 0) {
+      throw invalid(MAX_REVISION, "it must be one whole number from 0 to " + RevisionMarks.HIGHEST);
+    }
+    return Optional.of(given.getFirst());
   }
 
   /** The most results wanted. */
@@ -181,9 +197,12 @@ final class Parameters {
     if (labels.size() > Limits.REQUEST_LABELS) {
       throw invalid("extra_label", "the limit is " + Limits.REQUEST_LABELS + " labels");
     }
+    List<Condition> common =
+        Scope.both(
+            labels, maxRevision().map(Matcher::upToRevision).map(Condition::of).stream().toList());
     return new Scope(
         orEverything(selectors("extra_filters")).stream()
-            .map(filter -> Scope.both(labels, filter))
+            .map(filter -> Scope.both(common, filter))
             .toList());
   }
 

@@ -16,6 +16,7 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.retention.RetentionGaps;
 import io.skerry.series.retention.RolledUpTimes;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -300,7 +301,18 @@ final class Request implements AutoCloseable {
     }
   }
 
+  /** Rollups are made of what showed, so they cannot tell what a lower revision had. */
+  private void refuseRevisionsOfRollups(ReadTask task) {
+    if (parameters.maxRevision().isPresent() && mayMeetRollups(task.filters())) {
+      throw QueryException.execution(
+          ("points before %s may be rolled up, and rollups keep only what showed: start later, or"
+                  + " leave out max_revision")
+              .formatted(Instant.EPOCH.plusNanos(rolledUp.latestNanos())));
+    }
+  }
+
   private ReadRequest requestFor(ReadTask task) {
+    refuseRevisionsOfRollups(task);
     ReadRequest usual = ReadRequest.of(task, context.cluster(), parameters.fromFollowers());
     return limits.applyTo(parameters.allowsCache() ? usual : usual.withoutCache());
   }

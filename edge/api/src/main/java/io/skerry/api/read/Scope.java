@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The series that a read may see, by {@code extra_label} and {@code extra_filters[]}.
+ * The series that a read may see, by {@code extra_label} and {@code extra_filters[]}, and their
+ * keys, by {@code max_revision}.
  *
  * @param alternatives a series must meet every condition of at least one
  */

@@ -17,6 +17,7 @@ import io.skerry.series.retention.RolledUpTimes;
 import io.skerry.series.retention.RollupCutoffs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
@@ -30,6 +31,7 @@ final class ClusterExpiry {
    * @param all those of retention, and of the lapses that are being deleted. The highest counts
    * @param rolledUp likewise. The last is of the rules in force
    * @param selecting all that can single a series out
+   * @param maxAgeMillis of each token that has one
    * @param takenOff the label that keys lose after they are parsed, or an empty text
    */
   private record Current(
@@ -40,8 +42,18 @@ final class ClusterExpiry {
       long latestCutoff,
       long ordinaryCutoff,
       long maxFutureMillis,
+      Map<String, Long> maxAgeMillis,
+      String token,
       String takenOff)
       implements Expiry {
+    @Override
+    public long oldest() {
+      Long millis = maxAgeMillis.get(token);
+      return millis == null
+          ? Long.MIN_VALUE
+          : TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - millis);
+    }
+
     @Override
     public long horizon() {
       return maxFutureMillis == Limit.NONE
@@ -117,8 +129,8 @@ final class ClusterExpiry {
     link.watchSettings(settings -> current = of(settings));
   }
 
-  /** For a write whose rows lose this label, or none if it is empty. */
-  Expiry current(String takenOff) {
+  /** For a token's write whose rows lose this label, or none if it is empty. */
+  Expiry current(String takenOff, String token) {
     Current now = current;
     return new Current(
         now.all,
@@ -128,11 +140,13 @@ final class ClusterExpiry {
         now.latestCutoff,
         now.ordinaryCutoff,
         now.maxFutureMillis,
+        now.maxAgeMillis,
+        token,
         takenOff);
   }
 
   /** The same for a restore, to which rolled-up times are open. */
-  Expiry forRestore(String takenOff) {
+  Expiry forRestore(String takenOff, String token) {
     Current now = current;
     return new Current(
         now.all,
@@ -142,6 +156,8 @@ final class ClusterExpiry {
         now.latestCutoff,
         now.all.stream().mapToLong(Cutoffs::ordinaryNanos).max().orElseThrow(),
         now.maxFutureMillis,
+        now.maxAgeMillis,
+        token,
         takenOff);
   }
 
@@ -172,6 +188,8 @@ final class ClusterExpiry {
             .max()
             .orElseThrow(),
         settings.get(Limit.MAX_FUTURE),
+        Limit.maxAges(settings),
+        "",
         "");
   }
 }

@@ -30,6 +30,7 @@ import io.skerry.ingest.request.BodyException;
 import io.skerry.ingest.request.Limits;
 import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.Precision;
+import io.skerry.rows.RevisionMarks;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
@@ -236,7 +237,7 @@ public final class WriteApi {
   private void restore(HttpExchange exchange) {
     Decoder decoder =
         (parser, parameters, body) -> {
-          parser.setExpiry(expiry.forRestore(replicaLabel));
+          parser.setExpiry(expiry.forRestore(replicaLabel, exchange.caller().name()));
           return parser.jsonLines(
               body,
               parameters.isGzip(),
@@ -348,7 +349,12 @@ public final class WriteApi {
       WriteParameters parameters = new WriteParameters(exchange);
       boolean acceptsPartial = parameters.acceptsPartial();
       String takenOff = replicaLabel;
-      parser.setExpiry(expiry.current(takenOff));
+      int revision = parameters.revision();
+      if (revision != RevisionMarks.PLAIN && !formats.has(Feature.REVISIONS)) {
+        throw new HttpException(400, Feature.REVISIONS.refusal("a revision"));
+      }
+      parser.setRevision(revision);
+      parser.setExpiry(expiry.current(takenOff, exchange.caller().name()));
       parser.setReplicaLabel(takenOff);
       parser.setRanksCopies(formats.has(Feature.FIXED_RANK));
       parser.setKnownLabels(countsSeries(exchange.caller().name()) ? null : knownLabels);

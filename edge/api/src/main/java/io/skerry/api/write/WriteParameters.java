@@ -5,9 +5,11 @@ import io.skerry.api.params.ExtraLabel;
 import io.skerry.ingest.otlp.OtlpEncoding;
 import io.skerry.ingest.request.Precision;
 import io.skerry.ingest.request.RequestLabels;
+import io.skerry.rows.RevisionMarks;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +46,22 @@ record WriteParameters(HttpExchange exchange) {
             () ->
                 new HttpException(
                     400, "precision " + unit + " is not one of ns, us, ms, s, m, h and auto"));
+  }
+
+  /** An empty one is refused, since an unset shell variable must not make a correction plain. */
+  int revision() {
+    if (exchange.parameter("revision") == null) {
+      return RevisionMarks.PLAIN;
+    }
+    List<Integer> given =
+        exchange.parameters("revision").stream().map(RevisionMarks::parse).distinct().toList();
+    if (given.size() > 1 || given.getFirst() <= RevisionMarks.PLAIN) {
+      throw new HttpException(
+          400,
+          "revision must be one whole number from 1 to %d; leave it out of a plain write"
+              .formatted(RevisionMarks.HIGHEST));
+    }
+    return given.getFirst();
   }
 
   /** InfluxDB 3's switch: whether good lines are stored although others are bad. */

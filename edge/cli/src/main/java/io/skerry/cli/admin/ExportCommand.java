@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -67,6 +68,12 @@ public final class ExportCommand extends AdminCommand {
   String lookback = "";
 
   @Option(
+      names = "--max-revision",
+      paramLabel = "N",
+      description = "Export as if higher revisions had not been written. Plain writes are 0.")
+  @Nullable Integer maxRevision;
+
+  @Option(
       names = "--format",
       paramLabel = "FORMAT",
       description = "json, csv or parquet (default: by the file's ending, or else json).")
@@ -115,6 +122,7 @@ public final class ExportCommand extends AdminCommand {
             parameter("timezone", timezone),
             parameter("lookback_delta", lookback),
             parameter("rollups", rollups.parameter()),
+            parameter("max_revision", Objects.toString(maxRevision, "")),
             parameter("format", format()),
             parameter("precision", precision),
             parameter("exact", Boolean.toString(format().equals("json")))));

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,6 +35,12 @@ public final class ImportCommand extends AdminCommand {
       description = "A label for every series. May be repeated.")
   List<String> extraLabels = List.of();
 
+  @Option(
+      names = "--revision",
+      paramLabel = "N",
+      description = "Store the points as this revision, from 1 to 255. The highest shows.")
+  @Nullable String revision;
+
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
     StringBuilder target =
@@ -41,6 +48,9 @@ public final class ImportCommand extends AdminCommand {
             gateway() + "/api/v1/import?precision=" + ClusterClient.escape(precision));
     extraLabels.forEach(
         label -> target.append("&extra_label=").append(ClusterClient.escape(label)));
+    if (revision != null) {
+      target.append("&revision=").append(ClusterClient.escape(revision));
+    }
     Importer importer = new Importer(client, target.toString());
     long series;
     try {

@@ -27,6 +27,12 @@ public final class LimitsCommand extends AdminCommand {
   @Nullable String newSeries;
 
   @Option(
+      names = "--max-age",
+      paramLabel = "TIME",
+      description = "How old a point that it writes may be, as in 35d, or none.")
+  @Nullable String maxAge;
+
+  @Option(
       names = "--priority",
       paramLabel = "high|normal|low",
       description = "Whose reads go first. At normal, rules go before dashboards.")
@@ -50,6 +56,7 @@ public final class LimitsCommand extends AdminCommand {
     ClusterClient.addParameter(query, "name", name);
     ClusterClient.addParameter(query, "points_per_second", points);
     ClusterClient.addParameter(query, "new_series_per_hour", newSeries);
+    ClusterClient.addParameter(query, "max_age", maxAge);
     ClusterClient.addParameter(query, "priority", priority);
     ClusterClient.addParameter(query, "concurrent_queries", concurrentQueries);
     ClusterClient.addParameter(query, "max_future", maxFuture);
@@ -63,10 +70,24 @@ public final class LimitsCommand extends AdminCommand {
                 limits.path("tokens"),
                 "name db points_last_minute points_per_second new_series_last_hour"
                     + " new_series_per_hour refused_writes_last_hour")
+            + describeMaxAges(limits.path("tokens"))
             + growth(limits.path("tokens"))
             + "Reads by token. CONCURRENT_QUERIES is the limit on each gateway.\n"
             + Table.of("reader", limits.path("readers"), "name priority concurrent_queries")
             + describeMaxFuture(limits.path("max_future_ms")));
+  }
+
+  private static String describeMaxAges(JsonNode tokens) {
+    ArrayNode rows = JsonNodeFactory.instance.arrayNode();
+    for (JsonNode token : tokens) {
+      if (token.path("max_age_ms").isNumber()) {
+        var age = new TimeSpan(Duration.ofMillis(token.path("max_age_ms").asLong()));
+        rows.addObject()
+            .put("name", token.path("name").asString(""))
+            .put("max_age", age.toString());
+      }
+    }
+    return rows.isEmpty() ? "" : Table.of("token", rows, "name max_age");
   }
 
   private static String describeMaxFuture(JsonNode millis) {

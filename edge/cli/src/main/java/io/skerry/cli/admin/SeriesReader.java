@@ -89,7 +89,8 @@ final class SeriesReader implements Closeable {
     for (String name; (name = json.nextName()) != null; members++) {
       json.nextToken();
       switch (name) {
-        case "metric", "replica_label", "spelling" -> head.set(name, JSON.readTree(json));
+        case "metric", "replica_label", "revision", "spelling" ->
+            head.set(name, JSON.readTree(json));
         case "integers", "milliseconds" -> head.put(name, json.getBooleanValue());
         case "values" -> readArray(values);
         case "timestamps" -> readArray(timestamps);

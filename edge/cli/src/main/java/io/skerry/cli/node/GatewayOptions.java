@@ -205,7 +205,7 @@ public final class GatewayOptions implements RoleOptions {
     Limiter limiter = new Limiter(context, gateway, names(tokens.get().writers()));
     WriteApi writeApi = new WriteApi(context, gateway, limiter, nominalBufferBytes());
     routes.addAll(writeApi.routes());
-    routes.addAll(new LimitsApi(context.loop(), gateway.controlLink(), limiter, tokens).routes());
+    routes.addAll(new LimitsApi(context, gateway.controlLink(), limiter, tokens).routes());
     routes.addAll(new StoreApi(context.store(), storeLocation).routes());
     ReadSettings reads =
         ReadSettings.defaults().withMemoryBytes(queryBytes(Runtime.getRuntime().maxMemory()));

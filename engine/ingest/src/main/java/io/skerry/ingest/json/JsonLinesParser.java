@@ -10,11 +10,13 @@ import io.skerry.ingest.body.Words;
 import io.skerry.ingest.output.Output;
 import io.skerry.ingest.output.PointWriter;
 import io.skerry.ingest.output.PointWriter.Flaw;
+import io.skerry.ingest.output.RevisedKeys;
 import io.skerry.ingest.request.BodyException;
 import io.skerry.ingest.request.Limits;
 import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.Precision;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.RevisionMarks;
 import io.skerry.rows.Rows;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;
@@ -33,7 +35,8 @@ import tools.jackson.core.ObjectReadContext;
 /**
  * The JSON lines that Skerry and VictoriaMetrics export: {@code {"metric":{…},"values":[…],
  * "timestamps":[…]}}. A malformed line is left out whole. With {@code "replica_label"} a line says
- * which of its labels is an HA pair's replica, or with an empty text that none is.
+ * which of its labels is an HA pair's replica, or with an empty text that none is. With {@code
+ * "revision"} it names its revision.
  */
 public final class JsonLinesParser {
   /** The library takes microseconds to word each error, and a wrong file may have millions. */
@@ -42,6 +45,9 @@ public final class JsonLinesParser {
   private static final String NO_BUCKET = "a value is no bucket";
   private static final String UNRANKED =
       Feature.FIXED_RANK.refusal("an overwritten value that is no replica's");
+  private static final String UNREVISED = Feature.REVISIONS.refusal("a revision");
+  private static final String NO_REVISION =
+      "revision is not a whole number from 1 to " + RevisionMarks.HIGHEST;
   private static final Set<String> NEEDED = Set.of("metric", "values", "timestamps");
 
   private final PointWriter points;
@@ -49,6 +55,7 @@ public final class JsonLinesParser {
   private final String clustersReplicaLabel;
   private final Precision precision;
   private final boolean ranksCopies;
+  private final int requestsRevision;
   private final @Nullable BucketRows buckets;
   private final Map<String, String> labels = new HashMap<>();
   private final ByteWriter values = new ByteWriter();
@@ -56,6 +63,7 @@ public final class JsonLinesParser {
   private final ValueReader reader = new ValueReader();
   private @Nullable String replicaLabel;
   private String spelling = "";
+  private int revision;
   private int valueCount;
   private boolean wholeIsInteger;
   private boolean mayBeSeconds;
@@ -66,8 +74,10 @@ public final class JsonLinesParser {
       Precision precision,
       String clustersReplicaLabel,
       boolean ranksCopies,
+      int requestsRevision,
       @Nullable BucketRows buckets) {
     this.ranksCopies = ranksCopies;
+    this.requestsRevision = requestsRevision;
     this.buckets = buckets;
     this.clustersReplicaLabel = clustersReplicaLabel;
     this.points = points;
@@ -81,6 +91,7 @@ public final class JsonLinesParser {
       Output output,
       Precision precision,
       boolean ranksCopies,
+      int revision,
       @Nullable BucketRows buckets) {
     output.allowCauses(Limits.NAMED_JSON_LINES);
     // Each line may name its own replica label, so the marks are made here.
@@ -88,7 +99,8 @@ public final class JsonLinesParser {
     output.setReplicaLabel("");
     try {
       var points = new PointWriter(output, input.requestLabels());
-      new JsonLinesParser(points, precision, replicaLabel, ranksCopies, buckets).readLines(input);
+      new JsonLinesParser(points, precision, replicaLabel, ranksCopies, revision, buckets)
+          .readLines(input);
     } finally {
       output.setReplicaLabel(replicaLabel);
     }
@@ -143,6 +155,7 @@ public final class JsonLinesParser {
     mayBeSeconds = false;
     hasBuckets = false;
     replicaLabel = null;
+    revision = requestsRevision;
     spelling = "";
     boolean milliseconds = false;
     for (String name; (name = json.nextName()) != null; ) {
@@ -169,6 +182,7 @@ public final class JsonLinesParser {
           expect(json.hasToken(JsonToken.VALUE_STRING), "spelling is not a string");
           spelling = json.getString();
         }
+        case "revision" -> readRevision(json);
         case "buckets" -> {
           expect(
               buckets != null && json.hasToken(JsonToken.VALUE_TRUE),
@@ -198,6 +212,15 @@ public final class JsonLinesParser {
     // A pair's bucket comes with its notes, and once for each kind of reader, all at one time.
     if (!hasBuckets) {
       RepeatedTimes.check(timestamps, values);
+    }
+  }
+
+  private void readRevision(JsonParser json) throws Flaw {
+    revision = json.isExpectedNumberIntToken() ? RevisionMarks.parse(json.getString()) : -1;
+    expect(revision > RevisionMarks.PLAIN, NO_REVISION);
+    expect(ranksCopies, UNREVISED);
+    if (requestsRevision != RevisionMarks.PLAIN && revision != requestsRevision) {
+      throw new Flaw("it has revision " + revision + ", but the request has " + requestsRevision);
     }
   }
 
@@ -282,6 +305,8 @@ public final class JsonLinesParser {
         marked.equals(clustersReplicaLabel) || !ReplicaMarks.SENDER_LABELS.contains(marked),
         "replica_label is a label that tells different senders apart");
     Slice key = points.key(labels, marked);
+    boolean isRevised = revision != RevisionMarks.PLAIN;
+    key = isRevised ? RevisedKeys.of(key, revision) : key;
     byte[] encoded = values.reserve(Long.BYTES);
     reader.reset(encoded, 0);
     boolean isCopy = ReplicaMarks.seriesOf(key).length() < key.length();
@@ -293,6 +318,7 @@ public final class JsonLinesParser {
       long nanos = Bytes.getLong(timestamps.array(), index * Long.BYTES);
       try {
         expect(isCopy || !isVoid || ranksCopies, UNRANKED);
+        expect(!isRevised || !isVoid, "an overwritten value cannot have a revision");
         points.checkIsTimely(metric, key, nanos);
         if (hasBuckets) {
           expect(tag == Values.STRING && !isCopy, NO_BUCKET);

@@ -54,6 +54,7 @@ public final class Output {
   private String replicaLabel = "";
   private SeriesCutoffs cutoffs = new SeriesCutoffs(Expiry.NONE);
   private long latestCutoff = Long.MIN_VALUE;
+  private long oldest = Long.MIN_VALUE;
   private long horizon = Long.MAX_VALUE;
 
   public Output(Partitioner partitioner, Runnable onLarge) {
@@ -168,7 +169,8 @@ public final class Output {
 
   public void setExpiry(Expiry next) {
     cutoffs = new SeriesCutoffs(next);
-    latestCutoff = next.latestCutoff();
+    oldest = next.oldest();
+    latestCutoff = Math.max(oldest, next.latestCutoff());
     horizon = next.horizon();
   }
 
@@ -180,10 +182,14 @@ public final class Output {
   /** Whether any point of a row needs {@link #whyUntimely}. Its key is looked at only once. */
   public boolean hasUntimely(Schema schema, byte[] key, int offset, int length, long nanos) {
     return nanos > horizon
-        || (nanos < latestCutoff && nanos < cutoffs.latestOf(schema, key, offset, length));
+        || (nanos < latestCutoff
+            && (nanos < oldest || nanos < cutoffs.latestOf(schema, key, offset, length)));
   }
 
-  /** Says so if a point is past its series' retention or too far ahead, and is otherwise null. */
+  /**
+   * Says so if a point is past its series' retention, too old or too far ahead, and is otherwise
+   * null.
+   */
   public @Nullable String whyUntimely(
       String metric, byte[] key, int offset, int length, long nanos) {
     if (nanos > horizon) {
@@ -191,6 +197,11 @@ public final class Output {
           ? "too far ahead"
           : "%s at %s is too far ahead, as max_future allows up to %s; check the clock and precision"
               .formatted(metric, Instant.EPOCH.plusNanos(nanos), Instant.EPOCH.plusNanos(horizon));
+    } else if (nanos < oldest) {
+      return rejected >= CAUSES_KEPT
+          ? "too old"
+          : "%s at %s is too old, as this token's max_age allows times from %s"
+              .formatted(metric, Instant.EPOCH.plusNanos(nanos), Instant.EPOCH.plusNanos(oldest));
     }
     Expiry.Closed closed = cutoffs.closedAround(nanos, metric, key, offset, length);
     if (closed == null) {
@@ -244,6 +255,15 @@ public final class Output {
       RegionShares.check(built, partitioner);
     }
     return new Parsed(built, rejected, List.copyOf(causes));
+  }
+
+  /** Forgets the request's rows, and keeps what it is allowed. */
+  void resetRows() {
+    rows.reset();
+    rowCount = 0;
+    if (mayBeDivided) {
+      rows.allowAbridging();
+    }
   }
 
   public void reset() {

@@ -49,6 +49,11 @@ public interface Expiry {
     return latestCutoff();
   }
 
+  /** Points before this time are too old for the sender. Asked once for each request. */
+  default long oldest() {
+    return Long.MIN_VALUE;
+  }
+
   /** Points after this time are too far in the future. Asked once for each request. */
   default long horizon() {
     return Long.MAX_VALUE;

@@ -6,11 +6,9 @@ import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.migration.WriteOrder;
 import io.skerry.lsm.scan.KeyTable;
-import io.skerry.lsm.scan.LabelMemo;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.lsm.scan.Stretch;
 import io.skerry.rows.NumberedTexts;
-import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.ValueReader;
 import io.skerry.series.ByteKeyTable;
 import io.skerry.series.Reservation;
@@ -21,7 +19,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +48,7 @@ final class BufferScan implements SourceScan {
   private static final int EARLIER = 2;
 
   private final BufferContents contents;
+  private final Selection selection;
   private final long minNanos;
   private final long maxNanos;
   private final boolean labelsOnly;
@@ -114,6 +113,7 @@ final class BufferScan implements SourceScan {
       int[] keys,
       ScanGuard guard) {
     this.contents = contents;
+    this.selection = selection;
     this.guard = guard;
     this.minNanos = selection.minNanos();
     this.maxNanos = selection.maxNanos();
@@ -176,23 +176,22 @@ final class BufferScan implements SourceScan {
   }
 
   @Override
-  public void forEachMarked(Consumer<Slice> sink) {
-    if (!mayHaveCopies()) {
-      return;
-    }
-    // A mark is a label with no name.
-    LabelMemo isMarked = LabelMemo.of(contents.table, List.of(new byte[0]), keys.length, guard);
-    for (int key : keys) {
-      if (isMarked == null || isMarked.get(key) != 0) {
-        Slice text = contents.texts.text(key, name);
-        if (ReplicaMarks.seriesOf(text).length() < text.length()) {
-          sink.accept(text);
-        } else if (isMarked != null) {
-          isMarked.put(key, 0);
-        }
+  public int[] marked() {
+    IntPredicate isMarked = contents.texts.markedKeys();
+    IntList numbers = new IntList();
+    for (int number = mayHaveCopies() ? 0 : keys.length; number < keys.length; number++) {
+      if (isMarked.test(keys[number])) {
+        numbers.add(number);
       }
     }
-    guard.release(isMarked == null ? 0 : isMarked.heapBytes());
+    return numbers.toArray();
+  }
+
+  @Override
+  public SourceScan handOver(int[] numbers) {
+    int[] given = Arrays.stream(numbers).map(number -> keys[number]).toArray();
+    keys = IntList.without(keys, numbers);
+    return new BufferScan(contents, selection, selectedFields, streams, given, guard);
   }
 
   @Override

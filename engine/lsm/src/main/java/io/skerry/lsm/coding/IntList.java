@@ -22,6 +22,17 @@ public final class IntList {
     return Arrays.copyOf(kept, size);
   }
 
+  /** A copy without the values at some ascending places. */
+  public static int[] without(int[] values, int[] places) {
+    int[] rest = new int[values.length - places.length];
+    for (int gone = 0, from = 0; gone <= places.length; gone++) {
+      int to = gone < places.length ? places[gone] : values.length;
+      System.arraycopy(values, from, rest, from - gone, to - from);
+      from = to + 1;
+    }
+    return rest;
+  }
+
   public int size() {
     return size;
   }

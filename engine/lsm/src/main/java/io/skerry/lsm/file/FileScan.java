@@ -19,9 +19,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,16 +169,29 @@ public final class FileScan implements SourceScan {
   }
 
   @Override
-  public void forEachMarked(Consumer<Slice> sink) {
+  public int[] marked() {
     if (!mayHaveCopies) {
-      return;
+      return new int[0];
     }
+    int[] selected = keys;
     try (ScanScope scope = new ScanScope(guard)) {
-      for (int stored : readers().keyIndex.marked(keys, scope)) {
-        StringCursor key = readers().keyIndex.key(stored);
-        sink.accept(new Slice(key.bytes(), 0, key.length()));
+      int[] marked = readers().keyIndex.marked(selected, scope);
+      if (selected != null) {
+        Arrays.setAll(marked, at -> Arrays.binarySearch(selected, marked[at]));
       }
+      return marked;
     }
+  }
+
+  @Override
+  public SourceScan handOver(int[] numbers) {
+    guard.reserve(OWN_HEAP_BYTES + (keys == null ? (long) Integer.BYTES * storedKeyCount : 0));
+    int[] given = Arrays.stream(numbers).map(this::storedNumber).toArray();
+    keys = IntList.without(keys == null ? IntStream.range(0, keyCount()).toArray() : keys, numbers);
+    var scan = new FileScan(opener, selection, guard, storedKeyCount, mayHaveCopies, given);
+    Opened file = readers().file;
+    scan.hold(file, new KeyIndex(file.index, file.pages));
+    return scan;
   }
 
   @Override

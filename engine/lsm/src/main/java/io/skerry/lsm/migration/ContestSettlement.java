@@ -5,9 +5,9 @@ import io.skerry.lsm.CompactionPlanner;
 import io.skerry.lsm.Erasures;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
+import io.skerry.lsm.scan.Copies;
 import io.skerry.lsm.scan.SeriesCursors;
 import io.skerry.lsm.scan.Source;
-import io.skerry.series.RollupMark;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,8 +74,6 @@ public record ContestSettlement(
   }
 
   private boolean hasReplicas(FileInfo file) {
-    return SeriesCursors.hasMark(
-        opener.apply(List.of(file)).getFirst().get(),
-        mark -> !RollupMark.ends(mark.array(), mark.offset(), mark.length()));
+    return SeriesCursors.hasMark(opener.apply(List.of(file)).getFirst().get(), Copies::isOfReplica);
   }
 }

@@ -4,6 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.migration.Claims;
 import io.skerry.lsm.migration.WriteContests;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.RevisionMarks;
 import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import java.util.ArrayList;
@@ -22,8 +23,10 @@ import java.util.stream.Stream;
  * replica's, whichever was written later. So after 1 from replica a, 2 with no label, and 3 from a,
  * the series shows 2, and a's copy has 3.
  *
- * <p>A copy is a list of stretches, of which the later wins. Keys that outrank a plain write, and
- * need no choice by timestamps, can so be put behind its stretches in the order of their rank.
+ * <p>A copy is a list of stretches, of which the later wins. {@linkplain RevisionMarks Revisions}
+ * outrank a plain write and need no choice by timestamps, so a read puts them behind the unmarked
+ * copy's stretches, lowest first. They are none of the {@link #pieces}, and take part in no
+ * contest.
  */
 public final class Copies {
   /** How many points are held at once where a series is only looked through. */
@@ -53,6 +56,7 @@ public final class Copies {
   private final List<Piece> pieces = new ArrayList<>();
   private final List<Piece> piecesAndRollups;
   private final Map<RollupMark, List<Stretch>> rollups = new LinkedHashMap<>();
+  private final NavigableMap<Integer, List<Stretch>> revisions = new TreeMap<>();
   private final ScanGuard guard;
 
   /** The pieces come oldest write first. */
@@ -62,14 +66,25 @@ public final class Copies {
     for (Piece piece : all) {
       RollupMark rollup =
           RollupMark.of(piece.mark.array(), piece.mark.offset(), piece.mark.length());
-      if (rollup == null) {
-        pieces.add(piece);
-      } else {
+      int revision = RevisionMarks.of(piece.mark);
+      if (rollup != null) {
         rollups.computeIfAbsent(rollup, _ -> new ArrayList<>()).addAll(piece.stretches);
+      } else if (revision != RevisionMarks.PLAIN) {
+        revisions.computeIfAbsent(revision, _ -> new ArrayList<>()).addAll(piece.stretches);
+      } else {
+        pieces.add(piece);
       }
     }
   }
 
+  /** Whether a mark is that of a replica's samples, or of its claims. */
+  public static boolean isOfReplica(Slice mark) {
+    return mark.length() > 0
+        && !RollupMark.ends(mark.array(), mark.offset(), mark.length())
+        && RevisionMarks.of(mark) == RevisionMarks.PLAIN;
+  }
+
+  /** Those of every key, the revisions among them. */
   Stream<Piece> piecesAndRollups() {
     return piecesAndRollups.stream();
   }
@@ -90,7 +105,7 @@ public final class Copies {
     return new Copies(pieces.stream().filter(Piece::ordered).toList(), guard);
   }
 
-  /** Those with raw points. */
+  /** Those with raw points of no revision. */
   public List<Piece> pieces() {
     return pieces;
   }
@@ -112,9 +127,31 @@ public final class Copies {
     return byMark;
   }
 
-  /** The same, with the points that each replica has claimed in place of its claims. */
-  NavigableMap<Slice, List<Stretch>> bySender() {
+  /** What is stored under each revision's mark, lowest first. */
+  NavigableMap<Integer, List<Stretch>> revisions() {
+    return revisions;
+  }
+
+  /**
+   * What is {@link #stored}, with the points that each replica has claimed in place of its claims.
+   */
+  NavigableMap<Slice, List<Stretch>> unrevisedBySender() {
     return Claims.bySender(stored(), pieces, guard);
+  }
+
+  /** The same, as a read shows it. */
+  NavigableMap<Slice, List<Stretch>> bySender() {
+    return revised(unrevisedBySender());
+  }
+
+  /** Lays the revisions over the unmarked one of some copies, and returns the map. */
+  NavigableMap<Slice, List<Stretch>> revised(NavigableMap<Slice, List<Stretch>> copies) {
+    if (!revisions.isEmpty()) {
+      List<Stretch> ranked = new ArrayList<>(copies.firstEntry().getValue());
+      revisions.values().forEach(ranked::addAll);
+      copies.put(Slice.EMPTY, ranked);
+    }
+    return copies;
   }
 
   /**

@@ -73,6 +73,11 @@ public final class CopiesApart {
     return whole;
   }
 
+  /** Whether the series' revisions come apart too. They go with its unmarked copy. */
+  boolean givesRevisions() {
+    return forImport && selects(Slice.EMPTY);
+  }
+
   /** The mark of the next selected copy, or null at the series' end. */
   @Nullable Slice next() {
     while (marks != null && marks.hasNext()) {

@@ -4,7 +4,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.migration.Claims;
 import io.skerry.rows.ReplicaMarks;
-import io.skerry.series.RollupMark;
+import io.skerry.rows.RevisionMarks;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
@@ -104,15 +104,25 @@ public final class CopiesWalk {
     return walk().spellingOf(series);
   }
 
-  /** Those of the series' copies, which may be claims. Rollups count as unmarked. */
+  /** Those of the series' copies, which may be claims. Rollups and revisions count as unmarked. */
   SortedSet<Slice> marks() {
     Pieces pieces = walk().pieces();
     SortedSet<Slice> marks = new TreeSet<>(Slice::compare);
     for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
       Slice mark = walk().markOf(piece);
-      marks.add(RollupMark.ends(mark.array(), mark.offset(), mark.length()) ? Slice.EMPTY : mark);
+      marks.add(Copies.isOfReplica(mark) ? mark : Slice.EMPTY);
     }
     return marks;
+  }
+
+  boolean hasRevisions() {
+    Pieces pieces = walk().pieces();
+    for (int piece = pieces.newest(series); piece != Pieces.NONE; piece = pieces.earlier(piece)) {
+      if (RevisionMarks.of(walk().markOf(piece)) != RevisionMarks.PLAIN) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Copies copies() {

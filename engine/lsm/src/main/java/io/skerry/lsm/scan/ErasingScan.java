@@ -100,8 +100,13 @@ final class ErasingScan implements SourceScan {
   }
 
   @Override
-  public void forEachMarked(Consumer<Slice> sink) {
-    scan.forEachMarked(sink);
+  public int[] marked() {
+    return scan.marked();
+  }
+
+  @Override
+  public SourceScan handOver(int[] numbers) {
+    return new ErasingScan(scan.handOver(numbers), erasure, selection, guard);
   }
 
   @Override

@@ -2,15 +2,16 @@ package io.skerry.lsm.scan;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.RevisionMarks;
 import io.skerry.series.Bucket;
 import io.skerry.series.Points;
-import io.skerry.series.RollupMark;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,8 +38,8 @@ final class JoiningCursor implements SeriesCursor {
   private final Points points = new Points();
   private @Nullable Parts parts;
 
-  /** The current series' columns of notes that are still to come, if it {@link #givesNotes}. */
-  private Iterator<Map.Entry<RollupMark, List<Stretch>>> notes = Collections.emptyIterator();
+  /** What the current series has yet to give as it is stored, by key: revisions, and notes. */
+  private Iterator<Map.Entry<Slice, List<Stretch>>> asStored = Collections.emptyIterator();
 
   JoiningCursor(OpenScans scans, Selection asked, long reachNanos, ScanGuard guard) {
     this.asked = asked;
@@ -67,7 +68,7 @@ final class JoiningCursor implements SeriesCursor {
         continue;
       } else if (apart != null) {
         apart.begin(walk.key(), walk.marks());
-        notes = givesNotes() ? walk.copies().rollups(false).entrySet().iterator() : notes;
+        asStored = keysAsStored(apart).entrySet().iterator();
       }
       if (apart == null ? loadWhole() : loadNextCopy(apart)) {
         return true;
@@ -84,15 +85,31 @@ final class JoiningCursor implements SeriesCursor {
         return true;
       }
     }
-    while (notes.hasNext()) {
-      Map.Entry<RollupMark, List<Stretch>> column = notes.next();
-      if (begin(join.alone(column.getValue(), asked, false))) {
-        byte[] key = column.getKey().after(walk.key());
-        copyKey.set(walk.key().metric(), key, 0, key.length);
+    while (asStored.hasNext()) {
+      Map.Entry<Slice, List<Stretch>> stored = asStored.next();
+      if (begin(join.alone(stored.getValue(), asked, false))) {
+        Slice key = stored.getKey();
+        copyKey.set(walk.key().metric(), key.array(), key.offset(), key.length());
         return true;
       }
     }
     return false;
+  }
+
+  private Map<Slice, List<Stretch>> keysAsStored(CopiesApart wanted) {
+    Map<Slice, List<Stretch>> byKey = new LinkedHashMap<>();
+    if (wanted.givesRevisions() && walk.hasRevisions() && asked.need() != Selection.Need.LABELS) {
+      Slice series = StoredKey.of(walk.key()).key();
+      walk.copies()
+          .revisions()
+          .forEach((revision, copy) -> byKey.put(RevisionMarks.after(series, revision), copy));
+    }
+    if (givesNotes()) {
+      walk.copies()
+          .rollups(false)
+          .forEach((mark, column) -> byKey.put(Slice.of(mark.after(walk.key())), column));
+    }
+    return byKey;
   }
 
   /**
@@ -110,7 +127,8 @@ final class JoiningCursor implements SeriesCursor {
       return !walk.marks().stream().allMatch(ReplicaMarks::isClaim);
     }
     Copies copies = walk.copies();
-    return load(copies, copies.bySender(), false);
+    boolean forImport = apart != null && apart.isForImport();
+    return load(copies, forImport ? copies.unrevisedBySender() : copies.bySender(), false);
   }
 
   private boolean loadCopy(Slice mark, CopiesApart wanted) {
@@ -129,7 +147,8 @@ final class JoiningCursor implements SeriesCursor {
     }
     // Nothing can write claims again, so an import gets the samples that have them as they show.
     boolean joinsClaims = wanted.isForImport();
-    NavigableMap<Slice, List<Stretch>> raw = joinsClaims ? copies.bySender() : copies.stored();
+    NavigableMap<Slice, List<Stretch>> raw =
+        joinsClaims ? copies.unrevisedBySender() : copies.revised(copies.stored());
     if (!keepsVoids) {
       raw.tailMap(mark, false)
           .keySet()

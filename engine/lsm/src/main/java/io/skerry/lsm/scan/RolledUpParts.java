@@ -33,6 +33,11 @@ final class RolledUpParts implements Parts {
   /** Whether the reader gets a bucket's last point in its place. */
   private final boolean showsPoints;
 
+  /**
+   * Whether a bucket of one point still comes as one. A limit on revisions must know it for one.
+   */
+  private final boolean keepsPointsApart;
+
   private final long[] hiddenNanos;
 
   /** Null before the first part. */
@@ -54,6 +59,7 @@ final class RolledUpParts implements Parts {
             || asked.use() == Selection.Use.REMOTE_READ
             || asked.use() == Selection.Use.REMOTE_COUNTERS
             || asked.use() == Selection.Use.REMOVAL;
+    keepsPointsApart = stored.keepsPointsApart() || asked.limitsRevision();
     hiddenNanos = stored.laterNanos(RollupMark.Column.HIDES);
   }
 
@@ -113,7 +119,7 @@ final class RolledUpParts implements Parts {
   }
 
   private void give(Bucket piece, Points into) {
-    if (showsPoints || (piece.count() == 1 && !stored.keepsPointsApart())) {
+    if (showsPoints || (piece.count() == 1 && !keepsPointsApart)) {
       into.add(piece.lastNanos(), piece.lastKind(), piece.lastBits());
     } else {
       buckets.add(piece);

@@ -18,6 +18,9 @@ import java.util.function.Predicate;
  * their bytes, and points up to an hour around the range bear on it. So the indexes first list the
  * marked keys. Only their series go to a {@link JoiningCursor}, with the wider range, and the rest
  * to a {@link MergingCursor}. Where most keys are marked, the first takes all.
+ *
+ * <p>Revisions need no neighbours. If they are the only marks, the merge reads them too, as {@link
+ * RevisionScan}s.
  */
 public final class SeriesCursors {
   private static final SeriesCursor EMPTY =
@@ -67,8 +70,10 @@ public final class SeriesCursors {
           : merging(scans, asked, guard);
     }
     OpenScans plain = OpenScans.of(near, asked, guard);
-    if (!asked.namesReplica() && !plain.anyMatch(SourceScan::mayHaveCopies)) {
-      return merging(plain, asked, guard);
+    List<SourceScan> ranked =
+        asked.namesReplica() ? null : RevisionScan.ranked(plain.list(), guard);
+    if (ranked != null) {
+      return ranked.isEmpty() ? EMPTY : new MergingCursor(ranked, asked, guard);
     }
     var marked = new MarkedSeries(guard);
     marked.addAll(asked.namesReplica() ? OpenScans.of(near, allCopies, guard) : plain);

@@ -3,6 +3,7 @@ package io.skerry.lsm.scan;
 import io.skerry.base.Spelling;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.migration.WriteOrder;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.series.ByteKeyTable;
@@ -52,20 +53,37 @@ public interface SourceScan {
     return true;
   }
 
-  /** Whether a selected key has one. */
-  default boolean hasCopies() {
+  /** The ascending numbers of the selected keys that have one. */
+  default int[] marked() {
     SeriesKey key = new SeriesKey();
-    for (int number = 0; mayHaveCopies() && number < keyCount(); number++) {
-      key(number, "", key);
-      if (ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length()) < key.length()) {
-        return true;
-      }
-    }
-    return false;
+    return IntList.filtered(
+        mayHaveCopies() ? keyCount() : 0,
+        number -> number,
+        number -> {
+          key(number, "", key);
+          return ReplicaMarks.seriesLength(key.bytes(), key.offset(), key.length()) < key.length();
+        });
   }
 
-  /** Gives each selected key that has one, and mostly reads no other. */
+  /** Whether there are any. */
+  default boolean hasCopies() {
+    return marked().length > 0;
+  }
+
+  /** Gives each of those keys. */
   default void forEachMarked(Consumer<Slice> sink) {
+    SeriesKey key = new SeriesKey();
+    for (int number : marked()) {
+      key(number, "", key);
+      sink.accept(new Slice(key.bytes(), key.offset(), key.length()));
+    }
+  }
+
+  /**
+   * Gives the keys with some ascending numbers to a new scan, before any is read. Both scans then
+   * number their keys anew, in the same order.
+   */
+  default SourceScan handOver(int[] numbers) {
     throw new UnsupportedOperationException();
   }
 

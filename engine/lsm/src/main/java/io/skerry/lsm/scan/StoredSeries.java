@@ -90,6 +90,7 @@ public final class StoredSeries {
   public OptionalLong firstFiner(long resolutionMillis, long beforeNanos) {
     List<Stretch> finer = new ArrayList<>();
     copies().pieces().forEach(piece -> finer.addAll(piece.stretches()));
+    copies().revisions().values().forEach(finer::addAll);
     copies()
         .rollups()
         .forEach(

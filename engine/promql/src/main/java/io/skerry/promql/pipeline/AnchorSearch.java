@@ -4,6 +4,7 @@ import io.skerry.promql.function.RangeCall;
 import io.skerry.promql.function.Samples;
 import io.skerry.promql.model.Grid;
 import io.skerry.promql.model.QueryBudget;
+import io.skerry.promql.model.QueryException;
 import io.skerry.series.Bucket;
 import io.skerry.series.Matcher;
 import io.skerry.series.Points;
@@ -11,6 +12,7 @@ import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesKey;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ final class AnchorSearch {
   private final PutOffSeries putOff;
   private Pass pass = Pass.FIRST;
   private long reachMillis;
+  private boolean limitsRevision;
 
   /** Where the stretches that have been read begin. */
   private long readFromNanos;
@@ -66,11 +69,11 @@ final class AnchorSearch {
         last--;
       }
       if (last >= 0) {
-        putOff.offer(series.key(), points.timestamps()[last], points.number(last));
+        putOff.offer(series.key(), points.timestamps()[last], points.number(last), false);
       }
       List<Bucket> buckets = series.buckets();
       if (!buckets.isEmpty()) {
-        putOff.offer(series.key(), buckets.getLast().lastNanos(), buckets.getLast().last());
+        putOff.offer(series.key(), buckets.getLast().lastNanos(), buckets.getLast().last(), true);
       }
       work += points.size() + buckets.size();
     } while (series.nextPart());
@@ -87,7 +90,11 @@ final class AnchorSearch {
       return null;
     }
     PutOffSeries.Anchor anchor = putOff.anchorOf(series.key());
-    if (anchor != null) {
+    if (anchor != null && anchor.isRolledUp() && limitsRevision) {
+      throw QueryException.execution(
+          "%s starts from its reading at %s, which is rolled up, and rollups keep only what showed: leave out max_revision"
+              .formatted(series.key().toLabels(), Instant.EPOCH.plusNanos(anchor.nanos())));
+    } else if (anchor != null) {
       return scratch.load(anchor.nanos(), anchor.value(), samples);
     }
     return putOff.contains(series.key()) ? samples : null;
@@ -102,6 +109,7 @@ final class AnchorSearch {
     }
     if (pass == Pass.FIRST) {
       reachMillis = call.anchorMillis();
+      limitsRevision = first.limitsRevision();
       readFromNanos = first.minNanos();
     }
     if (putOff.allHaveAnchors() || readFromNanos == Long.MIN_VALUE) {

@@ -7,6 +7,7 @@ import io.skerry.series.Matcher;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class PutOffSeries {
     final ByteKeyTable keys = new ByteKeyTable();
     long[] nanos = {};
     double[] values = {};
+    final BitSet rolledUp = new BitSet();
 
     long heapBytes() {
       return 256 + keys.heapBytes() + 16L * nanos.length;
@@ -44,7 +46,7 @@ final class PutOffSeries {
     }
   }
 
-  record Anchor(long nanos, double value) {}
+  record Anchor(long nanos, double value, boolean isRolledUp) {}
 
   private final Map<String, Table> byMetric = new HashMap<>();
   private final QueryBudget budget;
@@ -87,7 +89,7 @@ final class PutOffSeries {
   }
 
   /** Keeps the point if the series is one of these, and has no later one. */
-  void offer(SeriesKey key, long nanos, double value) {
+  void offer(SeriesKey key, long nanos, double value, boolean isRolledUp) {
     Table table = byMetric.get(key.metric());
     int number = table == null ? -1 : table.numberOf(key);
     if (table == null || number < 0 || nanos <= table.nanosOf(number)) {
@@ -102,6 +104,7 @@ final class PutOffSeries {
     unanchored -= table.nanos[number] == NO_ANCHOR ? 1 : 0;
     table.nanos[number] = nanos;
     table.values[number] = value;
+    table.rolledUp.set(number, isRolledUp);
   }
 
   @Nullable Anchor anchorOf(SeriesKey key) {
@@ -109,7 +112,7 @@ final class PutOffSeries {
     int number = table == null ? -1 : table.numberOf(key);
     return table == null || number < 0 || table.nanosOf(number) == NO_ANCHOR
         ? null
-        : new Anchor(table.nanos[number], table.values[number]);
+        : new Anchor(table.nanos[number], table.values[number], table.rolledUp.get(number));
   }
 
   /** Lets indexes rule out most other series, by the labels that all the wanted ones have. */

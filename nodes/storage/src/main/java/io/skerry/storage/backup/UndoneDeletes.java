@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.ReplicaMarks;
+import io.skerry.rows.RevisionMarks;
 import io.skerry.series.Labels;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;
@@ -95,7 +96,7 @@ final class UndoneDeletes {
     Slice stored = new Slice(key.bytes(), key.offset(), key.length());
     Labels.wrap(key.metric(), ReplicaMarks.seriesOf(stored).toArray()).forEach(unmasker::offer);
     int length = ReplicaMarks.seriesOf(stored).length();
-    if (length < stored.length()) {
+    if (length < stored.length() && RevisionMarks.of(stored) == RevisionMarks.PLAIN) {
       Slice replica = ReplicaMarks.replicaOf(stored.slice(length, stored.length() - length));
       unmasker
           .labels()

@@ -22,6 +22,7 @@ import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
+import io.skerry.series.Matcher;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,10 +67,28 @@ final class PairedCluster {
 
   /** A range query's series, or its {@link QueryException}. */
   List<Result.Series> ask(String text, QueryTimes times, PushDown pushDown, boolean cached) {
+    return ask(text, times, pushDown, cached, List.of());
+  }
+
+  /** The same, with some more matchers in each selector. */
+  List<Result.Series> ask(
+      String text, QueryTimes times, PushDown pushDown, boolean cached, List<Matcher> scope) {
     QueryBudget budget = new QueryMemory(1 << 30).newBudget();
     Query query = Query.plan(text, times, 100_000, pushDown, budget);
+    ReadTask.Evaluate whole = ReadTask.Evaluate.of(query.fragments());
+    List<ReadTask.Filter> narrowed =
+        whole.filters().stream()
+            .map(each -> ReadTask.Filter.of(each.compile().and(scope)))
+            .toList();
     ReadTask task =
-        new ReplicaFilters("replica").translate(ReadTask.Evaluate.of(query.fragments()));
+        new ReplicaFilters("replica").translate(new ReadTask.Evaluate(narrowed, whole.pipelines()));
+    var outputs = Chunks.readPartials(read(task, cached), query.fragments().size(), budget);
+    return ((Result.Matrix) query.finish(outputs)).series();
+  }
+
+  /** A task's chunks, or its {@link QueryException}. */
+  List<Slice> read(ReadTask task, boolean cached) {
+    QueryBudget budget = new QueryMemory(1 << 30).newBudget();
     ReadRequest request = ReadRequest.of(task, world.cluster(), false);
     var answer = new Answer();
     SimCluster.Gateway gateway = cluster.anyGateway().orElseThrow();
@@ -82,8 +101,7 @@ final class PairedCluster {
     if (answer.failure != null) {
       throw answer.failure;
     }
-    var outputs = Chunks.readPartials(answer.chunks, query.fragments().size(), budget);
-    return ((Result.Matrix) query.finish(outputs)).series();
+    return answer.chunks;
   }
 
   /** The steps that the result caches have served. */
