@@ -2,9 +2,9 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
-import io.skerry.rows.RevisionMarks;
 import java.util.Arrays;
 
 /**

@@ -78,7 +78,7 @@ public final class Matcher {
   }
 
   /**
-   * Passes over the keys of higher {@linkplain io.skerry.rows.RevisionMarks revisions}. It is an
+   * Passes over the keys of higher {@linkplain io.skerry.base.RevisionMarks revisions}. It is an
    * ordinary matcher on their mark, which no selector can name. So it reaches every index, second
    * scan and cached result that a selector does.
    */

@@ -2,7 +2,7 @@ package io.skerry.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.skerry.rows.RevisionMarks;
+import io.skerry.base.RevisionMarks;
 import io.skerry.series.regex.Regex;
 import io.skerry.series.regex.RequiredTexts;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.skerry.ingest;
 
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.format.Feature;
 import io.skerry.ingest.body.Input;
@@ -21,7 +22,6 @@ import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.Precision;
 import io.skerry.ingest.request.RequestLabels;
 import io.skerry.rows.Partitioner;
-import io.skerry.rows.RevisionMarks;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package io.skerry.lsm;
 
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
-import io.skerry.rows.RevisionMarks;
 import io.skerry.rows.Schema;
 import io.skerry.series.Labels;
 import io.skerry.series.Matcher;

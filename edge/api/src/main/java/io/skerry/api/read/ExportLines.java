@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.NameKeptApart;
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.Spelling;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
@@ -12,7 +13,6 @@ import io.skerry.ingest.request.Precision;
 import io.skerry.promql.model.Grid;
 import io.skerry.query.protocol.SeriesStreamReader;
 import io.skerry.rows.ReplicaMarks;
-import io.skerry.rows.RevisionMarks;
 import io.skerry.series.LabelKeys;
 import io.skerry.series.Labels;
 import io.skerry.series.Points;

@@ -1,13 +1,13 @@
 package io.skerry.api.read;
 
 import io.skerry.api.params.ExtraLabel;
+import io.skerry.base.RevisionMarks;
 import io.skerry.ingest.request.Limits;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.syntax.Durations;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.protocol.ReadTask;
-import io.skerry.rows.RevisionMarks;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.series.Condition;
 import io.skerry.series.Labels;
@@ -88,15 +88,11 @@ final class Parameters {
 
   /** The highest revision that a read is to see. */
   Optional<Integer> maxRevision() {
-    if (text(MAX_REVISION).isEmpty() && exchange.parameters(MAX_REVISION).size() < 2) {
-      return Optional.empty();
+    Optional<Integer> highest = text(MAX_REVISION).map(RevisionMarks::parse);
+    if (highest.orElse(0) < 0) {
+      throw invalid(MAX_REVISION, "it must be a whole number from 0 to " + RevisionMarks.HIGHEST);
     }
-    List<Integer> given =
-        exchange.parameters(MAX_REVISION).stream().map(RevisionMarks::parse).distinct().toList();
-    if (given.size() > 1 || given.getFirst() < 0) {
-      throw invalid(MAX_REVISION, "it must be one whole number from 0 to " + RevisionMarks.HIGHEST);
-    }
-    return Optional.of(given.getFirst());
+    return highest;
   }
 
   /** The most results wanted. */

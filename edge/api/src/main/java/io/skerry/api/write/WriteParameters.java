@@ -2,14 +2,13 @@ package io.skerry.api.write;
 
 import io.skerry.api.params.Database;
 import io.skerry.api.params.ExtraLabel;
+import io.skerry.base.RevisionMarks;
 import io.skerry.ingest.otlp.OtlpEncoding;
 import io.skerry.ingest.request.Precision;
 import io.skerry.ingest.request.RequestLabels;
-import io.skerry.rows.RevisionMarks;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -50,18 +49,18 @@ record WriteParameters(HttpExchange exchange) {
 
   /** An empty one is refused, since an unset shell variable must not make a correction plain. */
   int revision() {
-    if (exchange.parameter("revision") == null) {
+    String text = exchange.parameter("revision");
+    if (text == null) {
       return RevisionMarks.PLAIN;
     }
-    List<Integer> given =
-        exchange.parameters("revision").stream().map(RevisionMarks::parse).distinct().toList();
-    if (given.size() > 1 || given.getFirst() <= RevisionMarks.PLAIN) {
+    int revision = RevisionMarks.parse(text);
+    if (revision <= RevisionMarks.PLAIN) {
       throw new HttpException(
           400,
-          "revision must be one whole number from 1 to %d; leave it out of a plain write"
+          "revision must be a whole number from 1 to %d; leave it out of a plain write"
               .formatted(RevisionMarks.HIGHEST));
     }
-    return given.getFirst();
+    return revision;
   }
 
   /** InfluxDB 3's switch: whether good lines are stored although others are bad. */

@@ -1,5 +1,6 @@
 package io.skerry.ingest.json;
 
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
@@ -16,7 +17,6 @@ import io.skerry.ingest.request.Limits;
 import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.Precision;
 import io.skerry.rows.ReplicaMarks;
-import io.skerry.rows.RevisionMarks;
 import io.skerry.rows.Rows;
 import io.skerry.rows.ValueReader;
 import io.skerry.rows.Values;

@@ -1,11 +1,11 @@
 package io.skerry.ingest.output;
 
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.ingest.output.PointWriter.Flaw;
 import io.skerry.ingest.request.BodyException;
 import io.skerry.ingest.request.Parsed;
 import io.skerry.rows.ReplicaMarks;
-import io.skerry.rows.RevisionMarks;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.Rows;
 

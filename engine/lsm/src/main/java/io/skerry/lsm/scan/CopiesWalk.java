@@ -1,10 +1,10 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.IntList;
 import io.skerry.lsm.migration.Claims;
 import io.skerry.rows.ReplicaMarks;
-import io.skerry.rows.RevisionMarks;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;

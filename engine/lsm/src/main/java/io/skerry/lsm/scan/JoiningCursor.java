@@ -1,8 +1,8 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.ReplicaMarks;
-import io.skerry.rows.RevisionMarks;
 import io.skerry.series.Bucket;
 import io.skerry.series.Points;
 import io.skerry.series.ScanGuard;

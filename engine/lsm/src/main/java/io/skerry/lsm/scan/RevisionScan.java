@@ -1,9 +1,9 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
 import io.skerry.lsm.coding.IntList;
-import io.skerry.rows.RevisionMarks;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesKey;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package io.skerry.storage.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.ReplicaMarks;
-import io.skerry.rows.RevisionMarks;
 import io.skerry.series.Labels;
 import io.skerry.series.Points;
 import io.skerry.series.Selection;

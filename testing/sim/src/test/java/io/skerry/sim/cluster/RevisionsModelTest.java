@@ -3,6 +3,7 @@ package io.skerry.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminRequest;
@@ -14,7 +15,6 @@ import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.Keys;
-import io.skerry.rows.RevisionMarks;
 import io.skerry.rows.Schema;
 import io.skerry.series.Bucket;
 import io.skerry.series.LabelKeys;
@@ -292,14 +292,6 @@ final class RevisionsModelTest {
   /** Afterwards a bill that starts from a rollup cannot be had at a lower revision. */
   private void assertThatRollupsKeepWhatShowed() {
     send(
-        IntStream.range(100, METERS)
-            .boxed()
-            .flatMap(
-                meter ->
-                    Stream.of(new Cell(meter, FIRST, 1, ""), new Cell(meter, FIRST + STEP, 0, "")))
-            .map(cell -> new Row(cell, ++counter))
-            .toList());
-    send(
         List.of(
             new Row(new Cell(5, LAST, 1, ""), ++counter),
             new Row(new Cell(5, MUCH_LATER, 0, ""), ++counter)));
@@ -327,10 +319,9 @@ final class RevisionsModelTest {
         .hasMessageContaining("which is rolled up");
   }
 
-  /** The first of a bucket's two readings shows only while it is raw. */
+  /** A limit that no gateway has refused passes over revisions only while those are raw. */
   private boolean hasRawPoints() {
-    var first = new QueryTimes(FIRST, FIRST, STEP);
-    return !test.ask("kwh{meter=~'1..'}", first, PushDown.NONE, false).isEmpty();
+    return !ask(SUM, "", 0, false).equals(ask(SUM, "", RevisionMarks.HIGHEST, false));
   }
 
   private void check(Panel panel, Scope scope, int highest) {

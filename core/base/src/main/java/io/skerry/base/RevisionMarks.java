@@ -1,6 +1,5 @@
-package io.skerry.rows;
+package io.skerry.base;
 
-import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
 
@@ -11,8 +10,8 @@ import java.util.Arrays;
  * Each revision is a key of its own, and at one timestamp the highest shows. After 999 with no
  * revision, 12 in revision 1 and 999 again, the series shows 12, and 999 is still stored.
  *
- * <p>The mark has the form of {@linkplain ReplicaMarks a replica's}, so partitions, selectors,
- * deletes and indexes take it for a part of its series. No UTF-8 text has the byte 0xFD.
+ * <p>The mark has the form of a replica's, so partitions, selectors, deletes and indexes take it
+ * for a part of its series. No UTF-8 text has the byte 0xFD.
  *
  * <pre>
  * mark = 0x00 0x03 0xFD revision:u8 0xFF
