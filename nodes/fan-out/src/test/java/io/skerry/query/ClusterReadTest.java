@@ -162,7 +162,8 @@ class ClusterReadTest {
                     Slice.of(new byte[] {(byte) run}),
                     Optional.of(ReadMessage.Progress.NONE),
                     last,
-                    0);
+                    0,
+                    Optional.empty());
             test.world.after(
                 Duration.ofMillis(20 - 10 * run),
                 () -> node.post(() -> channel.get().send(from, page)));
@@ -272,7 +273,7 @@ class ClusterReadTest {
         (from, message) -> {
           if (message instanceof ReadMessage.Open open) {
             taskSizes.add(open.task().length());
-            var working = new ReadMessage.Working(open.scan(), false, 0, false, 0, 0, false);
+            var working = new ReadMessage.Working(open.scan(), false, 0, false, 0, 0, false, false);
             test.world.after(
                 Duration.ofSeconds(5), () -> node.post(() -> channel.get().send(from, working)));
           }

@@ -18,6 +18,7 @@ import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.node.ReadService;
 import io.skerry.query.node.RegionSource;
 import io.skerry.query.protocol.ReadClient;
+import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.rows.Partitioner;
 import io.skerry.series.ChangeLog;
@@ -58,6 +59,7 @@ final class ReadWorld {
     boolean wasQueued;
     boolean canStartOver;
     int startsOver;
+    ReadCost cost = ReadCost.NONE;
 
     /** What to do with a chunk that comes ahead of time. */
     Consumer<Slice> onSurplus = _ -> {};
@@ -91,6 +93,11 @@ final class ReadWorld {
     public void onStartOver() {
       startsOver++;
       chunks.clear();
+    }
+
+    @Override
+    public void onCost(ReadCost ofRead) {
+      cost = ofRead;
     }
 
     @Override

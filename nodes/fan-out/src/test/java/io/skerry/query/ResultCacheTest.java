@@ -13,12 +13,14 @@ import io.skerry.promql.syntax.QueryTimes;
 import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadClient;
+import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Labels;
 import io.skerry.series.ScanGuard;
 import io.skerry.testkit.RandomPromql;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -197,6 +199,42 @@ class ResultCacheTest {
     }
     test.write(EXTRA, Map.of(999_999L, 1.0, 100 * SECOND + 1_000_000, 1.0));
     assertThat(missed(FLEET, TEN_STEPS)).isZero();
+  }
+
+  @Test
+  void aReadSaysWhatItCost() {
+    var first = new Asked(FLEET, TEN_STEPS, true);
+    first.answer();
+    test.write(EXTRA, Map.of(35 * SECOND, 1.0));
+    var again = new Asked(FLEET, TEN_STEPS, true);
+    again.answer();
+
+    long points =
+        test.series.values().stream()
+            .flatMapToLong(each -> Arrays.stream(each.timestamps(), 0, each.size()))
+            .filter(nanos -> nanos >= 30 * SECOND + 1_000_000 && nanos < 40 * SECOND + 1_000_000)
+            .count();
+    assertThat(first.outcome.cost)
+        .extracting(ReadCost::regions, ReadCost::cachedSteps, ReadCost::computedSteps)
+        .containsExactly(ReadWorld.REGIONS, 0L, 10L * ReadWorld.REGIONS);
+    assertThat(again.outcome.cost)
+        .extracting(ReadCost::cachedSteps, ReadCost::computedSteps)
+        .containsExactly(10L * ReadWorld.REGIONS - 1, 1L);
+    var uncached = new Asked(FLEET, QueryTimes.instant(40_000), false);
+    uncached.answer();
+    assertThat(uncached.outcome.cost.points()).isEqualTo(points);
+  }
+
+  @Test
+  void waitsForTheStoreAndForOtherReadsAreToldApart() {
+    List<Asked> people = askTogether();
+    people.forEach(Asked::answer);
+
+    assertThat(people.getFirst().outcome.cost.storeNanos()).isGreaterThan(SECOND);
+    assertThat(people.getFirst().outcome.cost.queuedNanos()).isLessThan(SECOND / 10);
+    assertThat(people.getLast().outcome.cost.storeNanos()).isZero();
+    assertThat(people.getLast().outcome.cost.queuedNanos()).isGreaterThan(SECOND / 2);
+    assertThat(sum("skerry_storage_slow_scans_total")).isGreaterThanOrEqualTo(test.nodes.size());
   }
 
   @Test

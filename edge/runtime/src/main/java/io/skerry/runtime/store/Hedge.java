@@ -14,27 +14,39 @@ import java.util.concurrent.ScheduledExecutorService;
 import software.amazon.awssdk.http.Abortable;
 
 /**
- * Repeats a read whose connection has fallen silent, before an export gives up on it at 15 s. The
- * first attempt stays open, since the store may be slow and not the connection dead.
+ * Repeats a read whose connection has fallen silent. The first attempt stays open, since the store
+ * may be slow and not the connection dead.
+ *
+ * <p>A read of the fleet waits for the slowest of thousands of requests, so the first repeat comes
+ * after a second, if the {@link RepeatBudget} allows. The last one needs no leave, and comes before
+ * an export gives up at 15 s.
  */
 final class Hedge<T> implements AutoCloseable {
-  private static final Duration SILENCE = Duration.ofSeconds(12);
+  private static final Duration EARLY_SILENCE = Duration.ofSeconds(1);
+  private static final Duration LAST_SILENCE = Duration.ofSeconds(12);
   private static final long CHECK_MILLIS = 250;
 
   private final CompletableFuture<Optional<T>> answer = new CompletableFuture<>();
-  private final Thread repeat;
+  private final RepeatBudget budget;
+  private final Thread early;
+  private final Thread last;
   private final Future<?> checks;
   private volatile long heardNanos = System.nanoTime();
 
-  /** Aborts the first attempt if the second succeeds. */
-  Hedge(Abortable first, Callable<T> second, ScheduledExecutorService alarms) {
-    repeat = Thread.ofVirtual().unstarted(() -> run(second, first));
+  /** Aborts the first attempt if a repeat succeeds. */
+  Hedge(Abortable first, Callable<T> repeat, RepeatBudget budget, ScheduledExecutorService alarms) {
+    this.budget = budget;
+    early = Thread.ofVirtual().unstarted(() -> run(repeat, first, false));
+    last = Thread.ofVirtual().unstarted(() -> run(repeat, first, true));
     checks =
-        alarms.scheduleWithFixedDelay(this::check, SILENCE.toMillis(), CHECK_MILLIS, MILLISECONDS);
+        alarms.scheduleWithFixedDelay(
+            this::check, EARLY_SILENCE.toMillis(), CHECK_MILLIS, MILLISECONDS);
   }
 
   /** Notes the progress of the first attempt's body. */
   InputStream watch(InputStream body) {
+    budget.onAnswered();
+    heardNanos = System.nanoTime();
     return new FilterInputStream(body) {
       @Override
       public int read(byte[] into, int offset, int length) throws IOException {
@@ -44,35 +56,46 @@ final class Hedge<T> implements AutoCloseable {
     };
   }
 
-  /** Waits for the second attempt. Empty if there has been none, or it fails. */
+  /**
+   * For when the first attempt has failed. Empty if no repeat succeeds. It waits only for the last
+   * one: before that there is time for an ordinary retry.
+   */
   Optional<T> awaitAnswer() {
-    return hasBegun() ? answer.join() : Optional.empty();
+    return hasBegun(last) ? answer.join() : answer.getNow(Optional.empty());
   }
 
   @Override
   public void close() {
     checks.cancel(false);
-    repeat.interrupt();
+    early.interrupt();
+    last.interrupt();
   }
 
-  private boolean hasBegun() {
+  private static boolean hasBegun(Thread repeat) {
     return repeat.getState() != Thread.State.NEW;
   }
 
   private void check() {
-    if (!hasBegun() && System.nanoTime() - heardNanos >= SILENCE.toNanos()) {
-      repeat.start();
+    long silentNanos = System.nanoTime() - heardNanos;
+    if (silentNanos >= LAST_SILENCE.toNanos()) {
+      if (!hasBegun(last)) {
+        last.start();
+      }
+    } else if (silentNanos >= EARLY_SILENCE.toNanos() && !hasBegun(early) && budget.tryTake()) {
+      early.start();
     }
   }
 
-  private void run(Callable<T> second, Abortable first) {
+  private void run(Callable<T> repeat, Abortable first, boolean isLast) {
     try {
-      answer.complete(Optional.of(second.call()));
+      answer.complete(Optional.of(repeat.call()));
       first.abort();
     } catch (Exception _) {
       // The first attempt may yet succeed, and is retried as usual if it does not.
     } finally {
-      answer.complete(Optional.empty());
+      if (isLast) {
+        answer.complete(Optional.empty());
+      }
     }
   }
 }

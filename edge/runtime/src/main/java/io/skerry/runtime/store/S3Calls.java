@@ -96,6 +96,7 @@ final class S3Calls {
   private final SdkHttpClient forRetries;
 
   private final Optional<URI> proxy;
+  private final RepeatBudget repeats = new RepeatBudget();
 
   S3Calls(S3Bucket bucket) {
     this.bucket = bucket;
@@ -204,7 +205,7 @@ final class S3Calls {
                 get.method(),
                 deadlineNanos,
                 UnaryOperator.identity());
-    try (var hedge = new Hedge<>(first, second, ALARMS)) {
+    try (var hedge = new Hedge<>(first, second, repeats, ALARMS)) {
       try {
         return attempt(first, get.method(), deadlineNanos, hedge::watch);
       } catch (IOException failure) {

@@ -91,6 +91,36 @@ class S3FaultsTest {
     }
   }
 
+  /** Only an early repeat can answer before this deadline. */
+  @Test
+  void aSilentReadIsRepeatedLongBeforeAnExportWouldGiveUp() throws IOException {
+    var over = new CompletableFuture<Void>();
+    AtomicInteger seen = new AtomicInteger();
+    try (MockAws s3 =
+        new MockAws(
+            _ -> {
+              if (seen.incrementAndGet() == 1) {
+                over.join();
+              }
+              return new Reply(200, "abc");
+            })) {
+      assertThat(open(s3.url(), Duration.ofSeconds(11)).getRange("a/key", 0, 3)).hasSize(3);
+    } finally {
+      over.complete(null);
+    }
+  }
+
+  @Test
+  void aStoreThatIsSlowForEveryReadGetsOneRepeatInTen() {
+    var budget = new RepeatBudget();
+    int repeats = 0;
+    for (int read = 0; read < 1_000; read++) {
+      repeats += budget.tryTake() ? 1 : 0;
+      budget.onAnswered();
+    }
+    assertThat(repeats).isBetween(100, 100 + RepeatBudget.BURST);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "regions/0/1-1.data, 504, '', 1",

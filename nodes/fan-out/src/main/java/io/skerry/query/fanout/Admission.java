@@ -29,8 +29,9 @@ import java.util.function.Consumer;
  * </ol>
  *
  * <p>A long read has left its window, and its scans' low priority does not keep them from the cores
- * when many nodes share a machine. So while live writes are refused and CPU is short, a dashboard's
- * read that proves long is refused too, all but one in 16.
+ * when many nodes share a machine. So while live writes are refused, a dashboard's read is refused
+ * too, all but one in 16, if it proves long and most of its nodes are short of CPU. A gateway that is
+ * alone in its overload gains nothing by that, and nor does one whose reads wait for the store.
  */
 final class Admission {
   /** In all lanes together. Each holds one of the gateway's threads. */
@@ -46,7 +47,6 @@ final class Admission {
 
   private static final Duration TICK = Duration.ofMillis(20);
   private static final long SECOND_NANOS = 1_000_000_000;
-  private static final long LATELY_NANOS = 5 * SECOND_NANOS;
 
   /** A read's stay in a window, for the scans that it starts together. */
   final class Turn {
@@ -115,9 +115,7 @@ final class Admission {
     }
 
     void leave() {
-      if (begun.remove(this) && window.isDelayed()) {
-        delayedNanos = loop.nowNanos();
-      }
+      begun.remove(this);
       place.leave();
     }
 
@@ -155,16 +153,12 @@ final class Admission {
   private BooleanSupplier refusesWrites = () -> false;
   private long longReadsInOverload;
 
-  /** When a read last met a delay. A window that no read uses keeps its word for ever. */
-  private long delayedNanos;
-
   private boolean ticking;
   private long secondBeganNanos;
 
   Admission(NodeContext context) {
     loop = context.loop();
     secondBeganNanos = loop.nowNanos();
-    delayedNanos = loop.nowNanos() - LATELY_NANOS;
     widthGauge =
         context
             .metrics()
@@ -190,12 +184,10 @@ final class Admission {
     refusesWrites = refusesLiveWrites;
   }
 
-  /** Asked once about each read that a node has found long. */
+  /** Asked once about each read that is long on nodes which are short of CPU. */
   boolean mustGiveWay(Rank rank) {
     return !rank.isUrgent()
         && refusesWrites.getAsBoolean()
-        && (wide.isSaturated() || narrow.isSaturated())
-        && loop.nowNanos() - delayedNanos < LATELY_NANOS
         && ++longReadsInOverload % LONG_READS_PER_ONE_SPARED != 0;
   }
 

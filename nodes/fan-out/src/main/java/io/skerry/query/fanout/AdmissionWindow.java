@@ -92,11 +92,12 @@ final class AdmissionWindow {
     }
   }
 
-  boolean isDelayed() {
-    return delayMicros > TARGET_DELAY_MICROS;
+  /** Whether a node that reports this delay is short of CPU. */
+  static boolean isDelay(long micros) {
+    return micros > TARGET_DELAY_MICROS;
   }
 
-  boolean isSaturated() {
-    return isDelayed() || width < usual;
+  private boolean isSaturated() {
+    return isDelay(delayMicros) || width < usual;
   }
 }

@@ -55,6 +55,10 @@ final class NodeScan {
   private long run;
 
   private boolean nodeStops;
+
+  /** Whether the node last said that work waits there for a core. */
+  private boolean delayed;
+
   private boolean lastPageReceived;
   private int received;
   private int limit = ReadMessage.WINDOW_PAGES;
@@ -128,6 +132,7 @@ final class NodeScan {
           read.pullAll();
         }
         fruitlessTicks = working.queued() ? 0 : fruitlessTicks;
+        noteDelay(working.delayMicros());
         if (working.queued() || working.lengthy()) {
           endTurn(working.delayMicros());
         } else if (turn != null) {
@@ -139,8 +144,8 @@ final class NodeScan {
             && mayLeaveFollower()) {
           abandon("its object store does not answer", 0);
         }
-        if (working.lengthy()) {
-          read.places.onFoundLong();
+        if (working.lengthy() && !working.onlyFetches()) {
+          read.onFoundLong();
         }
       }
       default -> {}
@@ -198,6 +203,7 @@ final class NodeScan {
   /** Ends the scan, and drops what it has not passed on. */
   void discard() {
     close();
+    noteDelay(0);
     read.turns.drop(this);
     read.budget.release(chargedBytes);
     if (turn != null) {
@@ -207,6 +213,13 @@ final class NodeScan {
 
   boolean nodeStops() {
     return nodeStops;
+  }
+
+  private void noteDelay(long micros) {
+    if (AdmissionWindow.isDelay(micros) != delayed) {
+      delayed = !delayed;
+      read.countDelayed(delayed ? 1 : -1);
+    }
   }
 
   private boolean lossIsFatal() {
@@ -250,6 +263,8 @@ final class NodeScan {
     }
     chargedBytes += page.bytes().length();
     chunkPieces.add(page.bytes());
+    noteDelay(page.delayMicros());
+    page.cost().ifPresent(read::addCost);
     page.refused().forEach(refusal -> owed.clear(refusal.region()));
     read.retryRefused(
         page.refused().stream().flatMap(this::toAskNext).toList(),

@@ -23,7 +23,8 @@ final class Places implements Lane.Listener {
   private final List<Admission.Turn> turns = new ArrayList<>();
   private Lane.@Nullable Place ofToken;
   private Lane.@Nullable Place amongLongReads;
-  private boolean foundLong;
+  private long waitedNanos;
+  private boolean judged;
   private boolean left;
 
   Places(
@@ -40,7 +41,8 @@ final class Places implements Lane.Listener {
 
   void awaitFirstTurn(boolean fewRegions, Consumer<Admission.Turn> begin) {
     ReadClient client = request.client();
-    Runnable joinWindow = () -> await(fewRegions, client, arrivedNanos, begin);
+    Consumer<Admission.Turn> timed = timing(begin);
+    Runnable joinWindow = () -> await(fewRegions, client, arrivedNanos, timed);
     if (request.concurrentMax() == 0) {
       joinWindow.run();
     } else {
@@ -52,7 +54,20 @@ final class Places implements Lane.Listener {
 
   void awaitRetryTurn(boolean fewRegions, Consumer<Admission.Turn> begin) {
     var retries = new ReadClient(request.client().rank(), RETRIES, 0);
-    await(fewRegions, retries, reader.loop.nowNanos(), begin);
+    await(fewRegions, retries, reader.loop.nowNanos(), timing(begin));
+  }
+
+  /** For how long it has waited for the turns that have come. */
+  long waitedNanos() {
+    return waitedNanos;
+  }
+
+  private Consumer<Admission.Turn> timing(Consumer<Admission.Turn> begin) {
+    long sinceNanos = reader.loop.nowNanos();
+    return turn -> {
+      waitedNanos += reader.loop.nowNanos() - sinceNanos;
+      begin.accept(turn);
+    };
   }
 
   private void await(
@@ -64,9 +79,9 @@ final class Places implements Lane.Listener {
   }
 
   /** An export is left to go on, since its client may have had part of it. */
-  void onFoundLong() {
-    if (!foundLong && !left && !request.streaming()) {
-      foundLong = true;
+  void onCrowdsMostNodes() {
+    if (!judged && !left && !request.streaming()) {
+      judged = true;
       if (reader.admission.mustGiveWay(request.client().rank())) {
         onRefused("the cluster is overloaded, and puts live writes before long reads");
       }

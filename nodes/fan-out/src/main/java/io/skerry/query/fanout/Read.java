@@ -6,6 +6,7 @@ import io.skerry.control.RegionTree;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
+import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.SummaryUpdate;
@@ -84,6 +85,13 @@ public final class Read {
   /** Of the outstanding bytes, those that the listener has been asked to set aside, and has not. */
   private long surplusBytes;
 
+  /** Of the scans that have ended. */
+  private ReadCost scansCost = ReadCost.NONE;
+
+  /** How many of its scans are on nodes that are short of CPU, or were when they ended. */
+  private int delayedScans;
+
+  private int nodesAsked;
   private int starts = 1;
   private int nodesSeen = 1;
   private int resting;
@@ -130,6 +138,7 @@ public final class Read {
     turns.clear();
     ready.clear();
     rested.clear();
+    scansCost = ReadCost.NONE;
     reader.retries.add(wanted.length);
     listener.onStartOver();
     ask(wanted, null);
@@ -225,6 +234,7 @@ public final class Read {
     } else {
       Map<Address, IntStream.Builder> byNode = route(regions);
       if (!over) {
+        nodesAsked = Math.max(nodesAsked, byNode.size());
         byNode.forEach(
             (node, ids) -> scans.add(new NodeScan(this, node, ids.build().toArray(), turn)));
       }
@@ -295,6 +305,7 @@ public final class Read {
     }
     if (!over && scans.isEmpty() && ready.isEmpty() && resting == 0 && rested.isEmpty()) {
       end();
+      listener.onCost(scansCost.then(ReadCost.queued(places.waitedNanos())));
       listener.onComplete();
     }
   }
@@ -309,6 +320,21 @@ public final class Read {
     } else {
       outstandingBytes += chunk.length();
       surplusBytes += surplus ? chunk.length() : 0;
+    }
+  }
+
+  void addCost(ReadCost ofScan) {
+    scansCost = scansCost.beside(ofScan);
+  }
+
+  void countDelayed(int change) {
+    delayedScans += change;
+  }
+
+  /** Comes again while a scan lasts. One slow node does not speak for the cluster. */
+  void onFoundLong() {
+    if (2 * delayedScans > nodesAsked) {
+      places.onCrowdsMostNodes();
     }
   }
 

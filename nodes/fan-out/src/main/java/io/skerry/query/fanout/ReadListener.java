@@ -2,6 +2,7 @@ package io.skerry.query.fanout;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryException;
+import io.skerry.query.protocol.ReadCost;
 
 /**
  * Hears a read's answer, on the loop. One of the last two calls ends it, unless it is cancelled.
@@ -39,6 +40,9 @@ public interface ReadListener {
 
   /** All chunks so far are void, though still to be consumed. The whole answer follows. */
   default void onStartOver() {}
+
+  /** Comes just before {@link #onComplete}. */
+  default void onCost(ReadCost cost) {}
 
   /** Every region has been answered for exactly once. */
   void onComplete();

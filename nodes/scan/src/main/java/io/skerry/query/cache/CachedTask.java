@@ -33,6 +33,9 @@ public final class CachedTask {
   /** A task too large for the cache keeps its first regions, instead of pushing them out. */
   private final AtomicLong roomBytes;
 
+  private final AtomicLong hitSteps = new AtomicLong();
+  private final AtomicLong missedSteps = new AtomicLong();
+
   /** The selections are the task's own, which are costly to compile. */
   public CachedTask(
       ResultCache cache,
@@ -51,6 +54,22 @@ public final class CachedTask {
       }
     }
     steps = outputs.stream().mapToLong(output -> output.question.times.count()).sum();
+  }
+
+  /** Once for each region that is finished, like {@link #missedSteps}. */
+  public long hitSteps() {
+    return hitSteps.get();
+  }
+
+  public long missedSteps() {
+    return missedSteps.get();
+  }
+
+  void countSteps(int hit, int missed) {
+    hitSteps.addAndGet(hit);
+    missedSteps.addAndGet(missed);
+    cache.hitSteps.add(hit);
+    cache.missedSteps.add(missed);
   }
 
   /** One output's share of what a region may take. */

@@ -81,8 +81,7 @@ final class RegionOutput {
   /** Yields and caches all the steps, once the missing ones are filled in. */
   void finish(boolean scansJoinedCopies, long pointsRead) {
     int missed = missing.stream().mapToInt(StepRange::count).sum();
-    task.cache.missedSteps.add(missed);
-    task.cache.hitSteps.add(question.times.count() - missed);
+    task.countSteps(question.times.count() - missed, missed);
     if (!tooLarge) {
       List<Partial> all = reused != null && isAllOf(reused) ? reused.partials : splice.drain();
       all.forEach(this::emit);

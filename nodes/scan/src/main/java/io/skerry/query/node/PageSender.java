@@ -1,6 +1,7 @@
 package io.skerry.query.node;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.ReadMessage.Page;
 import io.skerry.query.protocol.ReadMessage.Progress;
@@ -56,25 +57,32 @@ final class PageSender {
   }
 
   void refuse(List<Refusal> refused, boolean last) {
-    create(refused, Slice.EMPTY, Optional.empty(), last);
+    create(refused, Slice.EMPTY, Optional.empty(), last, Optional.empty());
     flush();
   }
 
-  void add(Slice chunk, Progress progress, boolean last) {
+  /** The last chunk comes with the run's cost. */
+  void add(Slice chunk, Progress progress, Optional<ReadCost> cost) {
     int from = 0;
     do {
       int length = Math.min(pageBytes, chunk.length() - from);
       boolean end = from + length == chunk.length();
       Optional<Progress> chunkEnd = end ? Optional.of(progress) : Optional.empty();
-      create(List.of(), chunk.slice(from, length), chunkEnd, last && end);
+      boolean last = end && cost.isPresent();
+      create(List.of(), chunk.slice(from, length), chunkEnd, last, last ? cost : Optional.empty());
       from += length;
     } while (from < chunk.length());
     flush();
   }
 
-  private void create(List<Refusal> refused, Slice bytes, Optional<Progress> end, boolean last) {
+  private void create(
+      List<Refusal> refused,
+      Slice bytes,
+      Optional<Progress> end,
+      boolean last,
+      Optional<ReadCost> cost) {
     unconfirmed.add(
-        new Page(scan, run, created++, refused, bytes, end, last, delayMicros.getAsLong()));
+        new Page(scan, run, created++, refused, bytes, end, last, delayMicros.getAsLong(), cost));
   }
 
   /** Returns whether it sent a page. */

@@ -2,7 +2,10 @@ package io.skerry.query.node;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
+import io.skerry.query.cache.CachedTask;
 import io.skerry.query.node.RegionSource.Pinned;
+import io.skerry.query.node.ScanPhases.Phase;
+import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.Turns;
 import io.skerry.series.SeriesSnapshot;
@@ -27,8 +30,10 @@ final class ScanAttempt {
     /** Whether the workers should pause until {@link #resume}. */
     boolean isFull();
 
-    /** The scan has proved long, or waits for the object store. May come again. */
-    void onLengthy();
+    /** May come again, like {@link #onNeedsStore}. */
+    void onLong();
+
+    void onNeedsStore();
 
     void onFailure(Exception failure);
   }
@@ -44,7 +49,9 @@ final class ScanAttempt {
   final ScanJob job;
   private final ScanServices services;
   private final Listener listener;
+  private final ScanPhases phases;
   private final boolean urgent;
+  private final int regionCount;
   private final Map<Integer, SeriesSnapshot> snapshots = new LinkedHashMap<>();
   private final List<ScanWorker> workers = new ArrayList<>();
 
@@ -56,10 +63,18 @@ final class ScanAttempt {
   private int helpers;
   private int runningJobs;
   private long scanNanos;
+  private long points;
   private boolean ended;
   private boolean placeTakenBack;
 
-  ScanAttempt(ScanServices services, ScanJob job, List<Pinned> regions, Listener listener) {
+  ScanAttempt(
+      ScanServices services,
+      ScanJob job,
+      List<Pinned> regions,
+      ScanPhases phases,
+      Listener listener) {
+    this.phases = phases;
+    regionCount = regions.size();
     this.services = services;
     this.job = job;
     this.listener = listener;
@@ -69,6 +84,7 @@ final class ScanAttempt {
   }
 
   void start() {
+    phases.enter(Phase.LANE);
     services
         .scheduler()
         .submit(
@@ -82,6 +98,18 @@ final class ScanAttempt {
   /** How long its slices have taken. */
   long scanNanos() {
     return scanNanos;
+  }
+
+  /** Its own work so far, and the waits of the whole run. */
+  ReadCost cost() {
+    CachedTask cached = job.cachedIfDecoded();
+    return new ReadCost(
+        regionCount,
+        points,
+        cached == null ? 0 : cached.hitSteps(),
+        cached == null ? 0 : cached.missedSteps(),
+        phases.queuedNanos(),
+        phases.nanosIn(Phase.STORE));
   }
 
   /** The longest that a worker has been waiting for one fetch from the store. */
@@ -106,6 +134,7 @@ final class ScanAttempt {
 
   void resume() {
     while (!listener.isFull() && !paused.isEmpty()) {
+      awaitIfIdle(Phase.LANE);
       schedule(paused.remove());
     }
   }
@@ -163,9 +192,16 @@ final class ScanAttempt {
   private void schedule(ScanWorker worker) {
     SliceScheduler.Job slice = slice(worker, SliceScheduler.LATER_SLICE_NANOS);
     if (listener.isFull()) {
+      awaitIfIdle(Phase.GATEWAY);
       paused.add(worker);
     } else {
       services.scheduler().submit(job.client, slice, size(), urgent, true);
+    }
+  }
+
+  private void awaitIfIdle(Phase wait) {
+    if (runningJobs == 0 && !ended) {
+      phases.enter(wait);
     }
   }
 
@@ -178,6 +214,7 @@ final class ScanAttempt {
         return;
       }
       runningJobs++;
+      phases.enter(Phase.SCANNING);
       long startNanos = loop.nowNanos();
       boolean heavy = job.heavy;
       long[] beganAndEnded = new long[2];
@@ -221,7 +258,8 @@ final class ScanAttempt {
     place.giveUp();
     job.leaveEarlyPlace();
     if (!ended) {
-      listener.onLengthy();
+      phases.enter(Phase.STORE);
+      listener.onNeedsStore();
       if (!job.prefetched) {
         prefetch(() -> {});
       }
@@ -234,6 +272,7 @@ final class ScanAttempt {
     if (ended) {
       releaseIfIdle();
     } else {
+      phases.enter(runningJobs == 0 ? Phase.LANE : Phase.SCANNING);
       outcome.run();
     }
     place.end();
@@ -241,6 +280,7 @@ final class ScanAttempt {
 
   private void onStep(ScanWorker worker, ScanWorker.Step step) {
     worker.endFetch();
+    points += worker.takePoints();
     release(step.released());
     if (!step.refused().isEmpty()) {
       listener.onRefused(step.refused());
@@ -250,7 +290,7 @@ final class ScanAttempt {
     }
     if (step.chunk() == null) {
       if (job.heavy) {
-        listener.onLengthy();
+        listener.onLong();
       }
       proceed(worker, step);
     } else {
@@ -268,6 +308,7 @@ final class ScanAttempt {
       workers.remove(worker);
       if (workers.isEmpty()) {
         giveBackPlaces();
+        awaitIfIdle(Phase.GATEWAY);
       }
     }
     if (step.chunk() != null) {

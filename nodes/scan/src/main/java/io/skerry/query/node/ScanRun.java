@@ -5,7 +5,9 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.node.RegionSource.Pinned;
+import io.skerry.query.node.ScanPhases.Phase;
 import io.skerry.query.protocol.ReadClient;
+import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadIndex;
 import io.skerry.query.protocol.ReadMessage;
 import io.skerry.query.protocol.SummaryUpdate;
@@ -38,6 +40,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   private final BooleanSupplier crowded;
   private final Runnable onEnd;
   private final PageSender pages;
+  private final ScanPhases phases;
 
   /** The regions that the run has not refused. */
   private RegionSource.Request wanted;
@@ -46,7 +49,8 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   private @Nullable ScanQueue waitingIn;
   private boolean cached;
   private boolean prefetched;
-  private boolean lengthy;
+  private boolean provedLong;
+  private boolean neededStore;
   private int silentSeconds;
   private int stalledSeconds;
   private boolean ended;
@@ -64,6 +68,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     this.send = send;
     this.crowded = crowded;
     this.onEnd = onEnd;
+    phases = new ScanPhases(services.loop());
     cached = request.cached() && services.settings().resultCacheBytes() > 0;
     client = request.client().orElse(ReadClient.UNKNOWN);
     wanted =
@@ -108,11 +113,11 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   }
 
   private void begin(@Nullable ScanQueue admittedBy) {
+    phases.enter(Phase.PINNING);
     services.regions().pin(wanted, answers -> onPinned(answers, admittedBy));
   }
 
   private void onPinned(List<RegionSource.Answer> answers, @Nullable ScanQueue admittedBy) {
-
     updateCopies();
     List<Pinned> pinned = new ArrayList<>();
     List<ReadMessage.Refusal> refused = new ArrayList<>();
@@ -134,7 +139,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     }
     var job = new ScanJob(request, cached, client, services, admittedBy);
     job.prefetched = prefetched;
-    attempt = new ScanAttempt(services, job, pinned, this);
+    attempt = new ScanAttempt(services, job, pinned, phases, this);
     if (ended) {
       attempt.end();
     } else {
@@ -214,22 +219,32 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
             request.scan(),
             working.isQueued(),
             scanNanos,
-            working.lengthy,
+            working.provedLong || working.neededStore,
             services.delayMicros(),
             working.attempt == null ? 0 : working.attempt.storeSilentNanos(),
-            nodeStops));
+            nodeStops,
+            working.neededStore && !working.provedLong));
   }
 
-  /** The gateway is told at once, so that it lets its next read begin. */
   @Override
-  public void onLengthy() {
-    if (!lengthy) {
+  public void onLong() {
+    if (!provedLong) {
+      provedLong = true;
       sayLengthy();
     }
   }
 
+  @Override
+  public void onNeedsStore() {
+    boolean wasLengthy = provedLong || neededStore;
+    neededStore = true;
+    if (!wasLengthy) {
+      sayLengthy();
+    }
+  }
+
+  /** The gateway is told at once, so that it lets its next read begin. */
   private void sayLengthy() {
-    lengthy = true;
     sayWorking();
     services.identical().behind(this).forEach(ScanRun::sayWorking);
   }
@@ -271,6 +286,8 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
   void end() {
     if (!ended) {
       ended = true;
+      phases.enter(Phase.GATEWAY);
+      services.slow().onEnded(client, phases, cost());
       if (waitingIn != null) {
         waitingIn.cancel(this);
       }
@@ -282,10 +299,14 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     }
   }
 
+  private ReadCost cost() {
+    return attempt == null ? ReadCost.NONE : attempt.cost();
+  }
+
   @Override
   public void onChunk(Slice chunk, ReadMessage.Progress progress, boolean last) {
     stalledSeconds = 0;
-    pages.add(chunk, progress, last);
+    pages.add(chunk, progress, last ? Optional.of(cost()) : Optional.empty());
     if (last) {
       services.identical().release(this);
       endIfOnePage();
@@ -313,7 +334,8 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
           !failed.job.sent && !failed.job.admitted,
           "only a short scan that sent nothing is put off");
       if (putOff.queue == null) {
-        onLengthy();
+        onNeedsStore();
+        phases.enter(Phase.STORE);
         failed.abandonAndPrefetch(() -> onPrefetched(failed));
       } else {
         waitForTurn(failed, putOff.queue);
@@ -337,10 +359,12 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
       fail(QueryException.Kind.UNAVAILABLE, "too many long scans are waiting");
       return;
     }
+    phases.enter(Phase.ADMISSION);
     waitingIn = queue;
     queue.enqueue(this);
     if (isQueued()) {
       // At once, since the gateway bounds the number of queued reads.
+      provedLong = true;
       sayLengthy();
     }
   }
@@ -353,6 +377,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
       waitForTurn(failed, services.longScans());
       return true;
     } else if (services.longScans().stepBack(this)) {
+      phases.enter(Phase.ADMISSION);
       waitingIn = services.longScans();
       failed.endWithoutPlace();
       attempt = null;

@@ -34,7 +34,8 @@ record ScanServices(
     Allowance helpers,
     Allowance exportHelpers,
     ResultCache results,
-    IdenticalScans identical) {
+    IdenticalScans identical,
+    SlowScans slow) {
   static ScanServices of(NodeContext context, RegionSource regions, ReadSettings settings) {
     var memory = new QueryMemory(settings.memoryBytes());
     int places = settings.parallelism() + settings.spareLongScans();
@@ -54,7 +55,8 @@ record ScanServices(
         new Allowance(settings.parallelism() - 1),
         new Allowance(settings.parallelism() - 1),
         new ResultCache(settings.resultCacheBytes(), context.metrics()),
-        new IdenticalScans(context.metrics()));
+        new IdenticalScans(context.metrics()),
+        new SlowScans(context.loop(), context.metrics()));
   }
 
   /** What the node tells gateways of its delay. */

@@ -28,6 +28,9 @@ final class SliceScheduler {
   /** So that one slice whose thread is kept from its core does not stop all short scans. */
   private static final int SHORT_LANE_WIDTH_MIN = 2;
 
+  /** Rules of the fleet can fill the long lane for many seconds, so panels get one turn in three. */
+  private static final int LONG_TURNS_PER_ROUND = 3;
+
   /** So that a storm of glances does not stop short scans. */
   private static final int GLANCES_IN_A_ROW = 4;
 
@@ -112,7 +115,7 @@ final class SliceScheduler {
 
   private final class Lane {
     private final FairQueue<Job> glances = new FairQueue<>();
-    private final FairQueue<Job> waiting = new FairQueue<>();
+    private final FairQueue<Job> waiting;
     private int glancesInARow;
     private final Loop.Pool pool;
     private int free;
@@ -120,6 +123,8 @@ final class SliceScheduler {
 
     Lane(int width, Loop.Pool pool) {
       this.pool = pool;
+      waiting =
+          pool == Loop.Pool.LONG_QUERY ? new FairQueue<>(LONG_TURNS_PER_ROUND) : new FairQueue<>();
       free = width;
     }
 

@@ -29,6 +29,24 @@ class SliceSchedulerTest {
   }
 
   @Test
+  void longRulesLeaveLongPanelsOneTurnInThree() {
+    List<ReadClient> turns = new ArrayList<>();
+    scheduler.submit(RULES, started::add, Size.LONG, false, false);
+    for (int slice = 0; slice < 40; slice++) {
+      ReadClient client = slice % 2 == 0 ? RULES : ReadClient.UNKNOWN;
+      SliceScheduler.Job job =
+          place -> {
+            turns.add(client);
+            place.end();
+          };
+      scheduler.submit(client, job, Size.LONG, false, true);
+    }
+    started.getFirst().end();
+
+    assertThat(turns.subList(0, 18)).filteredOn(RULES::equals).hasSize(12);
+  }
+
+  @Test
   void urgentScansTakeOneThreadAndLeaveItOnceTheyAreLong() {
     for (Size size : List.of(Size.GLANCE, Size.SHORT, Size.LONG)) {
       scheduler.submit(RULES, started::add, size, true, false);

@@ -12,9 +12,9 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 
 /**
- * A queue in which clients take turns. A rank gets 15 of every 16 turns that it shares with lower
- * ranks. Within a rank the tokens take turns, and within a token the senders. One sender's items
- * stay in order.
+ * A queue in which clients take turns. Of the turns that a rank shares with lower ones, those get
+ * one in a round, which is 16 unless it is told otherwise. Within a rank the tokens take turns, and
+ * within a token the senders. One sender's items stay in order.
  */
 public final class FairQueue<T> {
   private static final int TURNS_PER_ROUND = 16;
@@ -32,9 +32,15 @@ public final class FairQueue<T> {
   }
 
   private final List<RankQueue<T>> ranks = new ArrayList<>();
+  private final int turnsPerRound;
   private int size;
 
   public FairQueue() {
+    this(TURNS_PER_ROUND);
+  }
+
+  public FairQueue(int turnsPerRound) {
+    this.turnsPerRound = turnsPerRound;
     for (Rank _ : Rank.values()) {
       ranks.add(new RankQueue<>());
     }
@@ -76,7 +82,7 @@ public final class FairQueue<T> {
     for (Rank rank : Rank.values()) {
       RankQueue<T> queue = ranks.get(rank.ordinal());
       lower -= queue.size;
-      if (queue.size > 0 && (lower == 0 || ++queue.turnsInRound % TURNS_PER_ROUND != 0)) {
+      if (queue.size > 0 && (lower == 0 || ++queue.turnsInRound % turnsPerRound != 0)) {
         return removeNext(rank);
       }
     }

@@ -86,6 +86,7 @@ public sealed interface ReadMessage {
    * @param delayMicros the node's {@link QueueDelay}
    * @param storeSilentNanos how long it has waited for the object store without an answer
    * @param stopping whether the node is about to stop, so that the rest must be fetched at once
+   * @param onlyFetches whether it is lengthy only for the object store, and has not proved long
    */
   @Tag(4)
   record Working(
@@ -95,7 +96,8 @@ public sealed interface ReadMessage {
       boolean lengthy,
       long delayMicros,
       long storeSilentNanos,
-      boolean stopping)
+      boolean stopping,
+      boolean onlyFetches)
       implements ReadMessage {}
 
   /**
@@ -104,6 +106,7 @@ public sealed interface ReadMessage {
    * @param refused regions that this run leaves out
    * @param chunkEnd present if these bytes complete a chunk, which can be decoded on its own
    * @param delayMicros the node's {@link QueueDelay}
+   * @param cost of the whole run, with the last page of its data
    */
   @Tag(5)
   record Page(
@@ -114,7 +117,8 @@ public sealed interface ReadMessage {
       Slice bytes,
       Optional<Progress> chunkEnd,
       boolean last,
-      long delayMicros)
+      long delayMicros,
+      Optional<ReadCost> cost)
       implements ReadMessage {}
 
   @Tag(6)
