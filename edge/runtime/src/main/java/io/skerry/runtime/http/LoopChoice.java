@@ -6,28 +6,30 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses one connection's event loop. One that sends only requests for batches goes to a {@link
- * BatchingLoop}. Any other stays where it was accepted, so that it waits for no nap and behind no
- * stream of writes. One whose last request was bulk goes to loops of a third kind, which may fall
- * behind without delaying the others.
+ * Chooses one connection's event loop. One whose requests are mostly for batches goes to a {@link
+ * BatchingLoop}, also if it carries a query now and then, as a proxy's do. Any other stays where it
+ * was accepted, so that it waits for no nap and behind no stream of writes. One whose last request
+ * was bulk goes to loops of a third kind, which may fall behind without delaying the others.
  */
 final class LoopChoice {
   /** A client that sends one request and leaves is not worth a move. */
-  private static final int FIRST_STREAK = 2;
+  private static final int LEAD_TO_MOVE = 2;
 
-  /** After another request has had to wait, as may happen behind a proxy. */
-  private static final int LATER_STREAK = 1000;
+  /** So many other requests in a row bring any connection home. */
+  private static final int LEAD_MAX = 8;
 
   private static final int NO_TICKET = -1;
 
   private final EventLoop home;
   private final EventLoop bulk;
   private final BatchingLoops batching;
-  private @Nullable LongSupplier nextBatchNanos;
   private int ticket = NO_TICKET;
 
-  /** How many more requests for batches must come in a row before a move. */
-  private int streakLeft = FIRST_STREAK;
+  /** Null while it belongs at home. */
+  private @Nullable LongSupplier nextBatchNanos;
+
+  /** By how many its requests for batches have lately outnumbered the others. */
+  private int lead;
 
   LoopChoice(EventLoop home, BatchingLoops batching, EventLoopGroup bulkLoops) {
     bulk = bulkLoops.next();
@@ -36,11 +38,12 @@ final class LoopChoice {
   }
 
   void noteRequest(Route route) {
-    nextBatchNanos = route.nextBatchNanos();
-    if (nextBatchNanos != null) {
-      streakLeft = Math.max(0, streakLeft - 1);
-    } else {
-      streakLeft = ticket == NO_TICKET ? FIRST_STREAK : LATER_STREAK;
+    LongSupplier clock = route.nextBatchNanos();
+    lead = Math.clamp(lead + (clock == null ? -1 : 1), 0, LEAD_MAX);
+    if (lead == 0) {
+      nextBatchNanos = null;
+    } else if (clock != null && lead >= LEAD_TO_MOVE) {
+      nextBatchNanos = clock;
     }
   }
 
@@ -50,7 +53,7 @@ final class LoopChoice {
 
   /** The loop for the next request. Called on the present one. */
   EventLoop next() {
-    if (nextBatchNanos == null || streakLeft > 0) {
+    if (nextBatchNanos == null) {
       return home;
     }
     if (ticket == NO_TICKET) {

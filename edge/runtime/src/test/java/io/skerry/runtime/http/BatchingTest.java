@@ -105,14 +105,26 @@ class BatchingTest {
   }
 
   @Test
-  void aConnectionThatOnlyWritesMovesAndComesBackOnceItReads() throws IOException {
+  void aConnectionIsBatchedWhileItMostlyWrites() throws IOException {
     try (Client client = new Client()) {
       assertThat(client.ask("/write")).doesNotContain(WRITER);
       assertThat(client.ask("/write")).doesNotContain(WRITER);
-      assertThat(client.ask("/write")).contains(WRITER);
-      assertThat(client.ask("/read")).contains(WRITER);
-      for (int request = 0; request < 20; request++) {
+      for (String path : "/write /read /write /write /read /read /write /write".split(" ", -1)) {
+        assertThat(client.ask(path)).contains(WRITER);
+      }
+      for (int request = 0; request < 8; request++) {
+        client.ask("/read");
+      }
+      assertThat(client.ask("/read")).doesNotContain(WRITER);
+    }
+  }
+
+  @Test
+  void aClientThatReadsEachWriteBackIsNeverBatched() throws IOException {
+    try (Client client = new Client()) {
+      for (int round = 0; round < 10; round++) {
         assertThat(client.ask("/write")).doesNotContain(WRITER);
+        assertThat(client.ask("/read")).doesNotContain(WRITER);
       }
     }
   }
@@ -147,7 +159,7 @@ class BatchingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"9, 0, 6", "9, 3, 4", "9, -3, 6", "9, 9, 0", "0, 0, 0", "-5, 0, 0", "900, 0, 20"})
+  @CsvSource({"3, 0, 2", "6, 3, 2", "3, -3, 2", "9, 9, 0", "0, 0, 0", "-5, 0, 0", "900, 0, 4"})
   void aNapLeavesTimeForTheExpectedWork(long untilBatch, long work, long nap) {
     assertThat(BatchingLoop.napNanos(untilBatch * MILLI, work * MILLI)).isEqualTo(nap * MILLI);
   }
