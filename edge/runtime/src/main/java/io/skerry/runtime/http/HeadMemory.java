@@ -48,7 +48,7 @@ final class HeadMemory extends Holder {
   void addParameters(String encoded) {
     int count = 1;
     for (int at = 0;
-        count < HttpExchange.MAX_PARAMETERS && (at = encoded.indexOf('&', at) + 1) > 0; ) {
+        count < SentParameters.COUNT_MAX && (at = encoded.indexOf('&', at) + 1) > 0; ) {
       count++;
     }
     requestBytes += encoded.length() + count * PARAMETER_BYTES;

@@ -40,13 +40,8 @@ import tools.jackson.core.io.JsonStringEncoder;
  * only while the handler runs. The first answer wins and later ones are ignored.
  */
 public final class HttpExchange {
-  private static final Pattern SCHEME_AND_HOST =
-      Pattern.compile("(?i)https?://([\\w.~%:\\[\\]-]++)(?:/|(?=\\?)|$)");
-
   /** The content type of JSON answers. */
   public static final String JSON = "application/json";
-
-  static final int MAX_PARAMETERS = 10_000;
 
   /** A view of a pooled array that is reused as soon as the handler returns. */
   public record Body(byte[] array, int offset, int length) {}
@@ -56,9 +51,6 @@ public final class HttpExchange {
   private final HttpHeaders responseHeaders =
       DefaultHttpHeadersFactory.headersFactory().newHeaders();
 
-  /** The values have one character for each byte. */
-  private final Map<String, List<String>> parameters = new LinkedHashMap<>();
-
   private final AtomicBoolean answered = new AtomicBoolean();
   private final CompletableFuture<Boolean> left = new CompletableFuture<>();
   private final long idleSinceNanos;
@@ -67,6 +59,7 @@ public final class HttpExchange {
   private boolean bulk;
   private boolean slow;
   private String path = "";
+  private SentParameters parameters = SentParameters.NONE;
   private Map<String, String> pathVariables = Map.of();
   private @Nullable Body body;
   private volatile @Nullable ResponseStream streamed;
@@ -179,13 +172,11 @@ public final class HttpExchange {
 
   /** Every value of a parameter, those of the URL before those of a form. */
   public List<String> parameters(String name) {
-    return parameters.getOrDefault(name, List.of()).stream()
-        .map(value -> SentText.of(value, "the parameter " + name))
-        .toList();
+    return parameters.values(name);
   }
 
   public Set<String> parameterNames() {
-    return Collections.unmodifiableSet(parameters.keySet());
+    return parameters.names();
   }
 
   /** The first value of a request header, whatever the case of its name. */
@@ -355,47 +346,30 @@ public final class HttpExchange {
     return gzip;
   }
 
-  /** Splits the target, of which Netty gives one character for each byte. */
-  void parseTarget() {
-    String target = request.uri();
-    Matcher url = SCHEME_AND_HOST.matcher(target);
-    if (url.lookingAt()) {
-      // RFC 9112, 3.2.2: a whole URL's host counts, whatever the header says.
-      request.headers().set(HttpHeaderNames.HOST, url.group(1));
-      target = "/" + target.substring(url.end());
+  /** Takes the URL apart, unless it is known. Throws the refusal of a bad one. */
+  void parseTarget(KnownTargets known) {
+    RequestTarget target = known.find(request.uri());
+    if (target == null) {
+      target = RequestTarget.pathOf(request.uri());
+      path = target.path();
+      target = target.withQuery();
+      known.add(target);
     }
-    int query = target.indexOf('?');
-    path = SentText.of(query < 0 ? target : target.substring(0, query), "the path");
-    if (query >= 0) {
-      addParameters(target.substring(query + 1));
+    path = target.path();
+    parameters = target.parameters();
+    if (target.host() != null) {
+      request.headers().set(HttpHeaderNames.HOST, target.host());
     }
   }
 
   /** Takes one character for each byte. */
   void addParameters(String encoded) {
-    Map<String, List<String>> decoded;
-    try {
-      // The decoder would end at a #, as at a URL's fragment. Neither a form nor a target has one.
-      String escaped = encoded.replace("#", "%23");
-      decoded =
-          new QueryStringDecoder(escaped, ISO_8859_1, false, MAX_PARAMETERS, true).parameters();
-    } catch (IllegalArgumentException badEscape) {
-      throw new HttpException(400, "a parameter has a bad percent escape");
-    }
-    if (decoded.values().stream().mapToInt(List::size).sum() >= MAX_PARAMETERS) {
-      throw new HttpException(400, "a request must have under " + MAX_PARAMETERS + " parameters");
-    }
-    decoded.forEach(
-        (name, values) ->
-            parameters
-                .computeIfAbsent(
-                    new String(name.getBytes(ISO_8859_1), UTF_8), _ -> new ArrayList<>())
-                .addAll(values));
+    parameters = parameters.plus(encoded);
   }
 
   /** Refuses the request now, where reading one of its parameters would later. */
   void checkParameters() {
-    parameters.keySet().forEach(this::parameters);
+    parameters.check();
   }
 
   /** A part has been read that came no earlier than this. */

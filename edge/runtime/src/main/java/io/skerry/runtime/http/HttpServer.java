@@ -70,6 +70,7 @@ public final class HttpServer implements AutoCloseable {
   private final AtomicInteger connections = new AtomicInteger();
   private final Set<HttpConnection> served = ConcurrentHashMap.newKeySet();
   private final AtomicInteger requests = new AtomicInteger();
+  private final KnownTargets targets = new KnownTargets();
   private final Router router;
   private volatile boolean closing;
 
@@ -171,7 +172,7 @@ public final class HttpServer implements AutoCloseable {
 
   /** Finds the route and checks the token, or throws the refusal. */
   Route admit(HttpExchange exchange) {
-    exchange.parseTarget();
+    exchange.parseTarget(targets);
     List<Router.Match> matches;
     try {
       matches = router.find(exchange.path());

@@ -20,10 +20,21 @@ final class SentText {
    * @param what names them in the refusal
    */
   static String of(String bytes, String what) {
+    if (isAscii(bytes)) {
+      return bytes;
+    }
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1))).toString();
     } catch (CharacterCodingException _) {
       throw new HttpException(400, what + " is not valid UTF-8");
     }
+  }
+
+  static boolean isAscii(String bytes) {
+    int all = 0;
+    for (int at = 0; at < bytes.length(); at++) {
+      all |= bytes.charAt(at);
+    }
+    return all < 0x80;
   }
 }
