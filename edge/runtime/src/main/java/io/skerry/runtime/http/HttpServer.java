@@ -1,7 +1,6 @@
 package io.skerry.runtime.http;
 
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Listens on one port and serves a list of routes on I/O threads of its own. */
 public final class HttpServer implements AutoCloseable {
-  private static final int MAX_READ_BYTES = 256 << 10;
   private static final int QUIET_ROUNDS = 100;
 
   /** How to listen. Port 0 picks a free one. */
@@ -88,9 +86,7 @@ public final class HttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(acceptor, threads)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .childOption(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(1024, 4096, MAX_READ_BYTES))
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, new SharedReadBuffer())
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -162,7 +158,7 @@ public final class HttpServer implements AutoCloseable {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpLimits.LINE_BYTES)
             .setMaxHeaderSize(HttpLimits.HEADER_BYTES)
-            .setMaxChunkSize(MAX_READ_BYTES);
+            .setMaxChunkSize(SharedReadBuffer.BYTES);
     RequestDecoder decoder = new RequestDecoder(decoding);
     HttpConnection connection = new HttpConnection(this, channel, decoder);
     channel.pipeline().addLast(decoder, connection.newEncoder(), connection);
