@@ -20,7 +20,7 @@ final class BatchingLoop extends SingleThreadIoEventLoop {
   private static final long MIN_NAP_NANOS = 500_000;
 
   /** Bounds the wait of a request that is not for a batch, such as a query among writes. */
-  private static final long MAX_NAP_NANOS = Long.getLong("nap", 4_000_000);
+  private static final long MAX_NAP_NANOS = 4_000_000;
 
   private final BatchingLoops group;
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();

@@ -1,6 +1,5 @@
 package io.skerry.runtime.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
@@ -14,15 +13,12 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.skerry.runtime.security.Access;
 import io.skerry.runtime.security.Caller;
 import io.skerry.runtime.security.Tokens;
 import java.net.InetAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,8 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -173,6 +168,14 @@ public final class HttpExchange {
   /** Every value of a parameter, those of the URL before those of a form. */
   public List<String> parameters(String name) {
     return parameters.values(name);
+  }
+
+  /**
+   * The result of a reader that looks only at the parameters and at the caller's db. A request that
+   * repeats both may get an earlier result of the same reader object, so results must be immutable.
+   */
+  public <T> T derive(Function<HttpExchange, T> reader) {
+    return parameters.derive(reader, this);
   }
 
   public Set<String> parameterNames() {

@@ -8,11 +8,16 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The parameters of a URL, and of a form after it. Immutable, so requests may share them. */
+/** The parameters of a URL, and of a form after it. They never change, so requests share them. */
 final class SentParameters {
+  private record Derived(Function<?, ?> reader, @Nullable String db, Object value) {}
+
   static final SentParameters NONE = new SentParameters(Map.of(), true);
 
   /** A URL or a form must have fewer. */
@@ -23,6 +28,8 @@ final class SentParameters {
 
   /** Whether all those characters are already the text. */
   private final boolean ascii;
+
+  private volatile @Nullable Derived derived;
 
   private SentParameters(Map<String, List<String>> byName, boolean ascii) {
     this.byName = byName;
@@ -66,6 +73,18 @@ final class SentParameters {
     return ascii
         ? sent
         : sent.stream().map(value -> SentText.of(value, "the parameter " + name)).toList();
+  }
+
+  /** See {@link HttpExchange#derive}. Only the last result is kept. */
+  @SuppressWarnings("unchecked") // The same reader gave the value.
+  <T> T derive(Function<HttpExchange, T> reader, HttpExchange exchange) {
+    String db = exchange.caller().db();
+    Derived last = derived;
+    if (last == null || !last.reader.equals(reader) || !Objects.equals(last.db, db)) {
+      last = new Derived(reader, db, reader.apply(exchange));
+      derived = last;
+    }
+    return (T) last.value;
   }
 
   Set<String> names() {
