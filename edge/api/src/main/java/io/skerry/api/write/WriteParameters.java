@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Reads the parameters and headers that decide what a write stores. */
@@ -20,9 +21,14 @@ record WriteParameters(HttpExchange exchange) {
   private static final String PROTOBUF = "application/x-protobuf";
   private static final String PROTO_1 = "prometheus.writerequest";
   private static final String PROTO_2 = "io.prometheus.write.v2.request";
+  private static final Function<HttpExchange, RequestLabels> LABELS = WriteParameters::readLabels;
 
   /** From {@code db}, {@code bucket}, {@code rp} and {@code extra_label}. */
   RequestLabels labels() {
+    return exchange.derive(LABELS);
+  }
+
+  private static RequestLabels readLabels(HttpExchange exchange) {
     Map<String, String> labels = new HashMap<>();
     Database database = Database.of(exchange);
     if (!database.name().isEmpty()) {
