@@ -136,6 +136,18 @@ public final class Matcher {
     return equal(Labels.METRIC_NAME, metric);
   }
 
+  /** Accepts just the values that this one does not. */
+  public Matcher negated() {
+    Type opposite =
+        switch (type) {
+          case EQUAL -> Type.NOT_EQUAL;
+          case NOT_EQUAL -> Type.EQUAL;
+          case REGEX -> Type.NOT_REGEX;
+          case NOT_REGEX -> Type.REGEX;
+        };
+    return new Matcher(opposite, name, value, pattern);
+  }
+
   public Type type() {
     return type;
   }

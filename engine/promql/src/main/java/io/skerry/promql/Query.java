@@ -6,6 +6,7 @@ import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.plan.Lookbacks;
 import io.skerry.promql.plan.Planner;
 import io.skerry.promql.plan.PushDown;
 import io.skerry.promql.plan.Result;
@@ -57,22 +58,21 @@ public final class Query {
   /** The same, for a cluster of which more is known. */
   public static Query plan(
       String text, QueryTimes times, long lookbackMillis, PushDown pushDown, QueryBudget budget) {
-    return planInSlices(text, times, lookbackMillis, pushDown, 1, budget);
+    return planInSlices(text, times, Lookbacks.of(lookbackMillis), pushDown, 1, budget);
   }
 
   /** The same, with a range cut into about so many slices that each have their own fragments. */
   public static Query planInSlices(
       String text,
       QueryTimes times,
-      long lookbackMillis,
+      Lookbacks lookbacks,
       PushDown pushDown,
       int slices,
       QueryBudget budget) {
     Parser.checkLength(text);
     var query = new Query(budget);
     if (times.isInstant()) {
-      query.addSlice(
-          text, times, null, Grid.instant(times.startMillis()), lookbackMillis, pushDown);
+      query.addSlice(text, times, null, Grid.instant(times.startMillis()), lookbacks, pushDown);
       return query;
     }
     List<QueryTimes.Run> runs = times.runs(text);
@@ -83,7 +83,7 @@ public final class Query {
     int stepsEach = Math.ceilDiv(runs.stream().mapToInt(run -> run.steps().count()).sum(), slices);
     for (QueryTimes.Run run : runs) {
       for (Grid steps : run.steps().slices(stepsEach)) {
-        query.addSlice(text, times.of(run), run.place(), steps, lookbackMillis, pushDown);
+        query.addSlice(text, times.of(run), run.place(), steps, lookbacks, pushDown);
       }
     }
     return query;
@@ -98,10 +98,10 @@ public final class Query {
       QueryTimes times,
       CalendarStep.@Nullable Place place,
       Grid steps,
-      long lookback,
+      Lookbacks lookbacks,
       PushDown pushDown) {
     budget.reserve(SLICE_BYTES + (long) BYTES_PER_CHARACTER * text.length());
-    var planner = new Planner(times, lookback, pushDown, fragments, budget, notes);
+    var planner = new Planner(times, lookbacks, pushDown, fragments, budget, notes);
     Expr expr = Parser.parse(text, times, place);
     Function<Run, Result> slice =
         times.isInstant() ? instant(planner, expr, steps) : range(planner, expr, steps);

@@ -6,6 +6,7 @@ import io.skerry.promql.model.Notes;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.model.Row;
 import io.skerry.promql.model.TypeLabels;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.FragmentRunner;
@@ -26,18 +27,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Series in memory, and a way to query them as if they were spread over several nodes. */
 final class TestStore {
   record Answer(Result result, Notes notes) {}
 
-  private static final PushDown BY_ZONE = new PushDown(true, List.of("zone"), "replica");
+  static final PushDown BY_ZONE = new PushDown(true, List.of("zone"), "replica");
 
   private final Map<Labels, TreeMap<Long, Double>> series = new LinkedHashMap<>();
 
   void add(Labels labels, long millis, double value) {
     series.computeIfAbsent(labels, _ -> new TreeMap<>()).put(millis * 1_000_000, value);
+  }
+
+  /** A copy in which a stale marker ends each point once it is as old as its series' period. */
+  TestStore goingStaleAfter(ToLongFunction<Labels> millis) {
+    var copy = new TestStore();
+    series.forEach(
+        (labels, values) -> {
+          var marked = new TreeMap<>(values);
+          long nanos = millis.applyAsLong(labels) * 1_000_000;
+          for (long time : values.keySet()) {
+            if (marked.subMap(time, false, time + nanos, true).keySet().stream()
+                .noneMatch(values::containsKey)) {
+              marked.put(time + nanos, Row.ABSENT);
+            }
+          }
+          copy.series.put(labels, marked);
+        });
+    return copy;
   }
 
   /** Deals the series out to this many snapshots, by their zone or else by all their labels. */
@@ -89,7 +109,7 @@ final class TestStore {
     }
   }
 
-  private static Answer run(Query query, List<SeriesSnapshot> shards, QueryBudget budget) {
+  static Answer run(Query query, List<SeriesSnapshot> shards, QueryBudget budget) {
     List<Fragment> fragments = query.fragments();
     List<Pipeline> pipelines =
         fragments.stream().map(fragment -> overWire(Pipeline.class, fragment.pipeline())).toList();

@@ -252,6 +252,26 @@ class QueryApiTest {
   }
 
   @Test
+  void aSelectorCanHaveALookbackOfItsOwn() throws Exception {
+    String late = "query?query=count(meter_kw)&time=" + (T0 + 540 + 900);
+    String selector = "{__name__=~'meter_.*'}";
+    String url = "--url=" + cluster.url();
+    assertThat(send("POST", "/admin/lookback?period=20m&mach=x").statusCode()).isEqualTo(400);
+    assertThat(send("POST", "/admin/lookback?remove=true&match=x").statusCode()).isEqualTo(404);
+
+    assertThat(Programs.run(Programs.skerry(), "lookback", "20m", "--match", selector, url))
+        .contains("the lookback is 5m", "20m for {__name__=~\"meter_.*\"}");
+    try {
+      assertThat(data(late).at("/result/0/value/1").asInt()).isEqualTo(METERS);
+      assertThat(data(late + "&lookback_delta=5m").get("result")).isEmpty();
+    } finally {
+      Programs.run(Programs.skerry(), "lookback", "--remove", "--match", selector, url);
+    }
+    assertThat(data(late).get("result")).isEmpty();
+    assertThat(cluster.client().get("/admin/lookback").get("rules")).isEmpty();
+  }
+
+  @Test
   void aStepIsCutToMilliseconds() throws IOException {
     JsonNode values = data("query_range?query=1&start=0&end=1&step=0.3339").at("/result/0/values");
     assertThat(values.at("/1/0").asDouble()).isEqualTo(0.333);

@@ -32,8 +32,16 @@ public record ClusterSettings(long version, Map<String, byte[]> values) {
   }
 
   public ClusterSettings without(Setting<?> setting) {
+    return without(setting.name());
+  }
+
+  /** Returns this very object if there is no such value. */
+  public ClusterSettings without(String name) {
+    if (!values.containsKey(name)) {
+      return this;
+    }
     Map<String, byte[]> rest = new TreeMap<>(values);
-    rest.remove(setting.name());
+    rest.remove(name);
     return new ClusterSettings(version, Collections.unmodifiableMap(rest));
   }
 

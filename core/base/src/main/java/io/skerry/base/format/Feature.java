@@ -49,6 +49,9 @@ public enum Feature {
   /** An anchored increase finds its first reading at any age, and refuses a doubtful fall. */
   ANCHORS_ANYWHERE(6),
 
+  /** Lookbacks for selectors, which a gateway of 0.8.0 would not obey. */
+  LOOKBACKS(6),
+
   /** The setting of how OTLP's names are stored, which a gateway of 0.8.0 would not obey. */
   OTLP_NAMES(6),
 

@@ -1,6 +1,5 @@
 package io.skerry.api.admin;
 
-import io.skerry.api.read.Lookback;
 import io.skerry.api.read.ReadApi;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
@@ -75,8 +74,14 @@ public final class AdminApi {
         Route.postForm("/admin/nodes/{id}/forget", Access.ADMIN, this::forget),
         listing(RetentionApi.PATH, RetentionApi.SHOW),
         Route.postOrPutForm(RetentionApi.PATH, Access.ADMIN, this::changeRetention),
-        Route.get("/admin/lookback", Access.ADMIN, this::showLookback),
-        action("/admin/lookback", AdminApi::setLookback),
+        Route.get(
+            LookbackApi.PATH,
+            Access.ADMIN,
+            http -> respond(http, LookbackApi.state(vouchedSettings()))),
+        Route.postForm(
+            LookbackApi.PATH,
+            Access.ADMIN,
+            http -> callInTurn(LookbackApi.changes(http, this::vouchedSettings), http)),
         Route.get("/admin/replica-label", Access.ADMIN, this::showReplicaLabel),
         Route.postForm(
             "/admin/replica-label", Access.ADMIN, http -> callInTurn(setReplicaLabel(http), http)),
@@ -140,20 +145,6 @@ public final class AdminApi {
     return link.settings();
   }
 
-  private void showLookback(HttpExchange exchange) {
-    respond(exchange, Map.of("lookback_ms", vouchedSettings().get(Lookback.SETTING)));
-  }
-
-  private static AdminRequest setLookback(HttpExchange exchange) {
-    String period = required(exchange, "period", "a time such as 20m");
-    try {
-      return AdminRequest.Configure.of(
-          Lookback.SETTING, Lookback.millisOf(Duration.ofMillis(Durations.parseMillis(period))));
-    } catch (IllegalArgumentException _) {
-      throw new HttpException(400, "period must be a time such as 20m, and at most a year");
-    }
-  }
-
   private void showReplicaLabel(HttpExchange exchange) {
     ClusterSettings settings = vouchedSettings();
     respond(
@@ -215,7 +206,7 @@ public final class AdminApi {
     throw new HttpException(409, cause);
   }
 
-  private static String required(HttpExchange exchange, String name, String meaning) {
+  static String required(HttpExchange exchange, String name, String meaning) {
     String value = exchange.parameter(name);
     if (value == null || value.isEmpty()) {
       throw new HttpException(400, "the parameter " + name + " is missing: " + meaning);

@@ -1,5 +1,6 @@
 package io.skerry.api.admin;
 
+import io.skerry.api.read.Lookback;
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.format.Feature;
@@ -95,6 +96,9 @@ public final class OtlpApi {
         settings.get(Retention.SETTING).policy().rules().stream().map(Policy.Rule::selector);
     return Stream.of(
             selecting("the retention rule ", rules),
+            selecting(
+                "the lookback of ",
+                Lookback.rulesIn(settings).stream().map(Lookback.Rule::selector)),
             naming("the partition label ", partitionBy.stream()),
             naming("the replica label ", Stream.of(settings.get(Replicas.LABEL))))
         .flatMap(each -> each)

@@ -108,7 +108,7 @@ final class RetentionApi {
     }
   }
 
-  private static Selector selector(String text, boolean stored) {
+  static Selector selector(String text, boolean stored) {
     if (text.length() > SELECTOR_LENGTH_MAX) {
       throw new HttpException(400, "match is over " + SELECTOR_LENGTH_MAX + " characters");
     }

@@ -10,6 +10,7 @@ import io.skerry.promql.model.QueryMemory;
 import io.skerry.promql.model.TypeLabels;
 import io.skerry.promql.pipeline.Fragment;
 import io.skerry.promql.pipeline.Partial;
+import io.skerry.promql.plan.Lookbacks;
 import io.skerry.promql.plan.PushDown;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
@@ -47,7 +48,7 @@ final class Evaluation implements AutoCloseable {
   private final QueryTimes times;
   private final QueryMemory disk;
   private final String text;
-  private final long lookback;
+  private final Lookbacks lookbacks;
   private PushDown pushDown;
   private @Nullable Spool spool;
 
@@ -59,11 +60,12 @@ final class Evaluation implements AutoCloseable {
     pushDown = request.pushDown();
     Parameters parameters = request.parameters();
     text = parameters.text("query").orElseThrow(() -> Parameters.missing("query"));
-    lookback =
+    lookbacks =
         parameters
             .durationMillisUnlessZero("lookback_delta")
             .or(() -> parameters.durationMillisUnlessZero("max_lookback"))
-            .orElse(request.defaultLookbackMillis());
+            .map(Lookbacks::of)
+            .orElse(request.lookbacks());
   }
 
   /** May be called again after a failure. */
@@ -225,7 +227,7 @@ final class Evaluation implements AutoCloseable {
   }
 
   private Query plan(PushDown allowed, int slices, QueryBudget memory) {
-    Query query = Query.planInSlices(text, times, lookback, allowed, slices, memory);
+    Query query = Query.planInSlices(text, times, lookbacks, allowed, slices, memory);
     for (Fragment fragment : query.fragments()) {
       Selection read = fragment.selection();
       request.gaps().warningFor(read.minNanos(), read.maxNanos()).ifPresent(query.notes()::warn);

@@ -12,6 +12,7 @@ import io.skerry.control.SettingsLease;
 import io.skerry.logclient.Log;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
+import io.skerry.promql.plan.Lookbacks;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.fanout.ClusterReader;
 import io.skerry.query.protocol.ReplicaFilters;
@@ -82,7 +83,7 @@ public final class ReadApi {
   private final ExportEndpoint exportEndpoint;
   private final RunningQueries running;
   private final Metrics.Durations inspections;
-  private volatile long lookbackMillis;
+  private volatile Lookbacks lookbacks;
   private volatile RetentionGaps gaps;
   private volatile RolledUpTimes rolledUp;
   private volatile ReplicaFilters replicas;
@@ -115,8 +116,8 @@ public final class ReadApi {
             link::complainOfSilence);
     running = new RunningQueries(context);
     inspections = durations(context, "removal");
-    lookbackMillis = link.settings().get(Lookback.SETTING);
-    link.watchSettings(changed -> lookbackMillis = changed.get(Lookback.SETTING));
+    lookbacks = Lookback.of(link.settings());
+    link.watchSettings(changed -> lookbacks = Lookback.of(changed));
     gaps = RetentionGaps.of(link.settings());
     link.watchSettings(changed -> gaps = RetentionGaps.of(changed));
     rolledUp = new RolledUpTimes(link.settings());
@@ -275,7 +276,7 @@ public final class ReadApi {
             limits,
             memory.newBudget(),
             new Surplus(surplusDisk),
-            lookbackMillis,
+            lookbacks,
             gaps,
             rolledUp,
             replicas);

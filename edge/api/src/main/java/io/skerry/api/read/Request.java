@@ -5,6 +5,7 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.format.Feature;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
+import io.skerry.promql.plan.Lookbacks;
 import io.skerry.promql.plan.PushDown;
 import io.skerry.query.fanout.ClusterReader;
 import io.skerry.query.fanout.Read;
@@ -83,7 +84,7 @@ final class Request implements AutoCloseable {
 
   private volatile @Nullable QueryException stopCause;
   private final QueryProgress progress = new QueryProgress();
-  private final long defaultLookbackMillis;
+  private final Lookbacks lookbacks;
   private final RetentionGaps gaps;
   private final RolledUpTimes rolledUp;
   private final Consumer<String> warnInHeader;
@@ -102,7 +103,7 @@ final class Request implements AutoCloseable {
       ReadLimits limits,
       QueryBudget budget,
       Surplus surplus,
-      long defaultLookbackMillis,
+      Lookbacks lookbacks,
       RetentionGaps gaps,
       RolledUpTimes rolledUp,
       ReplicaFilters replicas) {
@@ -110,7 +111,7 @@ final class Request implements AutoCloseable {
     this.gaps = gaps;
     this.rolledUp = rolledUp;
     warnInHeader = text -> JsonResponse.warnInHeader(exchange, List.of(text));
-    this.defaultLookbackMillis = defaultLookbackMillis;
+    this.lookbacks = lookbacks;
     parameters = new Parameters(exchange);
     subject = Subject.of(exchange);
     this.context = context;
@@ -142,9 +143,9 @@ final class Request implements AutoCloseable {
     return progress;
   }
 
-  /** The cluster's lookback. */
-  long defaultLookbackMillis() {
-    return defaultLookbackMillis;
+  /** The cluster's lookbacks. */
+  Lookbacks lookbacks() {
+    return lookbacks;
   }
 
   /** Several {@code extra_filters[]} divide a region's series, so partners may not meet there. */

@@ -36,7 +36,6 @@ import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
 import io.skerry.runtime.http.Route;
 import io.skerry.runtime.security.Access;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,7 +130,7 @@ public final class WriteApi {
 
   private OtlpSettings otlpOf(ClusterSettings settings) {
     return new OtlpSettings(
-        OtlpNaming.of(settings), Duration.ofMillis(settings.get(Lookback.SETTING)), clusterId);
+        OtlpNaming.of(settings), Lookback.shortestOf("target_info", settings), clusterId);
   }
 
   /** The loop reads every key of such a token's writes, so they are better parsed beforehand. */

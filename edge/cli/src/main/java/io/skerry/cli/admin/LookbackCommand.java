@@ -4,8 +4,11 @@ import io.skerry.cli.options.TimeSpan;
 import io.skerry.promql.plan.Result;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -20,15 +23,38 @@ public final class LookbackCommand extends AdminCommand {
       description = "A little over the longest gap between a series' points, as in 20m.")
   @Nullable TimeSpan period;
 
+  @Option(
+      names = "--match",
+      paramLabel = "SELECTOR",
+      description = "Set it for these series alone. Of those that match, the longest counts.")
+  List<String> matches = List.of();
+
+  @Option(names = "--remove", description = "Remove the lookback of --match.")
+  boolean remove;
+
   @Override
   Result run(ClusterClient client, String admin) throws IOException {
     String url = admin + "/lookback";
-    if (period != null) {
-      client.post(url + "?period=" + period.duration().toMillis() + "ms");
+    var query = new StringJoiner("&");
+    ClusterClient.addParameter(
+        query, "period", period == null ? null : period.duration().toMillis() + "ms");
+    matches.forEach(match -> ClusterClient.addParameter(query, "match[]", match));
+    ClusterClient.addParameter(query, "remove", remove ? "true" : null);
+    if (query.length() > 0) {
+      client.post(url + "?" + query);
     }
     JsonNode setting = client.get(url);
-    return new Result(
-        setting,
-        "the lookback is " + new TimeSpan(Duration.ofMillis(setting.path("lookback_ms").asLong())));
+    var text = new StringBuilder("the lookback is " + periodOf(setting));
+    for (JsonNode rule : setting.path("rules")) {
+      text.append("\n")
+          .append(periodOf(rule))
+          .append(" for ")
+          .append(rule.path("match").asString());
+    }
+    return new Result(setting, text.toString());
+  }
+
+  private static TimeSpan periodOf(JsonNode node) {
+    return new TimeSpan(Duration.ofMillis(node.path("lookback_ms").asLong()));
   }
 }

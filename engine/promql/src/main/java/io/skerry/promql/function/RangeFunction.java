@@ -1,5 +1,6 @@
 package io.skerry.promql.function;
 
+import io.skerry.base.format.Since;
 import io.skerry.promql.model.Row;
 import io.skerry.series.Selection;
 import java.util.Locale;
@@ -41,6 +42,7 @@ public enum RangeFunction {
   TS_OF_FIRST_OVER_TIME,
   TS_OF_LAST_OVER_TIME,
   /** What a register rose by, or NaN where its readings cannot tell. It is always anchored. */
+  @Since(6)
   CONSUMPTION;
 
   private static final Map<String, RangeFunction> BY_NAME =

@@ -30,8 +30,8 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * Plans one query. It pushes as much as it can into fragments: each selector, the per-series
@@ -50,7 +50,7 @@ public final class Planner {
   /** Roughly the heap of a fragment, with its place in the plan, its filter and its coded form. */
   private static final int FRAGMENT_BYTES = 768;
 
-  private final long lookbackMillis;
+  private final Lookbacks lookbacks;
   private final PushDown pushDown;
   private final QueryBudget budget;
   private final Notes notes;
@@ -65,14 +65,14 @@ public final class Planner {
   /** It adds to the fragments what must be fetched, in the order of {@link Run#outputs}. */
   public Planner(
       QueryTimes times,
-      long lookbackMillis,
+      Lookbacks lookbacks,
       PushDown pushDown,
       List<Fragment> fragments,
       QueryBudget budget,
       Notes notes) {
     this.fragments = fragments;
     this.notes = notes;
-    this.lookbackMillis = lookbackMillis;
+    this.lookbacks = lookbacks;
     this.pushDown = pushDown;
     this.budget = budget;
     filters = new CarriedFilters(pushDown.replicaLabel());
@@ -107,8 +107,19 @@ public final class Planner {
     return ranges.result(expr, time);
   }
 
-  long lookbackMillis() {
-    return lookbackMillis;
+  List<Lookbacks.Rule> divide(Expr.Selector selector) {
+    return lookbacks.divide(selector.matchers(), pushDown.replicaLabel());
+  }
+
+  /** Reads each series of a selector with the source that goes with its lookback. */
+  VectorPlan withLookbacks(Expr.Selector selector, LongFunction<RangeCall> source) {
+    List<VectorPlan> parts = new ArrayList<>();
+    for (Lookbacks.Rule part : divide(selector)) {
+      parts.add(
+          new VectorPlan.Pushed(
+              new Fragment(part.matchers(), Pipeline.of(source.apply(part.millis())))));
+    }
+    return parts.size() == 1 ? parts.getFirst() : new VectorPlan.Parts(parts);
   }
 
   PushDown pushDown() {
@@ -138,15 +149,10 @@ public final class Planner {
   }
 
   VectorPlan latest(Expr.Selector selector, RangeFunction function, Grid times) {
-    var source =
-        new RangeCall(
-            function,
-            times,
-            selector.shift().apply(times),
-            lookbackMillis,
-            Scalars.UNUSED,
-            Scalars.UNUSED);
-    return new VectorPlan.Pushed(new Fragment(selector.matchers(), Pipeline.of(source)));
+    Grid ends = selector.shift().apply(times);
+    return withLookbacks(
+        selector,
+        millis -> new RangeCall(function, times, ends, millis, Scalars.UNUSED, Scalars.UNUSED));
   }
 
   VectorPlan transform(
@@ -165,6 +171,12 @@ public final class Planner {
         && second.known() != null) {
       return new VectorPlan.Divided(
           addStage(placed, first, second, bind), addStage(rest, first, second, bind));
+    }
+    if (input instanceof VectorPlan.Parts(List<VectorPlan> parts)
+        && first.known() != null
+        && second.known() != null) {
+      return new VectorPlan.Parts(
+          parts.stream().map(part -> addStage(part, first, second, bind)).toList());
     }
     if (pushDown.enabled()
         && input instanceof VectorPlan.Pushed(Fragment fragment)
@@ -205,15 +217,19 @@ public final class Planner {
     return switch (plan) {
       case VectorPlan.Local local -> local.rows();
       case VectorPlan.Pushed(Fragment fragment) -> fetchRows(fragment);
-      case VectorPlan.Divided(VectorPlan placedPlan, VectorPlan restPlan) -> {
-        var placed = rows(placedPlan);
-        var rest = rows(restPlan);
-        yield run ->
-            Stream.concat(placed.apply(run).stream(), rest.apply(run).stream())
-                .sorted(Comparator.comparing(Row::labels))
-                .toList();
-      }
+      case VectorPlan.Divided(VectorPlan placed, VectorPlan rest) ->
+          rowsOfAll(List.of(placed, rest));
+      case VectorPlan.Parts(List<VectorPlan> parts) -> rowsOfAll(parts);
     };
+  }
+
+  private Function<Run, List<Row>> rowsOfAll(List<VectorPlan> plans) {
+    var each = plans.stream().map(this::rows).toList();
+    return run ->
+        each.stream()
+            .flatMap(rows -> rows.apply(run).stream())
+            .sorted(Comparator.comparing(Row::labels))
+            .toList();
   }
 
   private Function<Run, List<Row>> fetchRows(Fragment fragment) {
@@ -294,6 +310,10 @@ public final class Planner {
     if (input instanceof VectorPlan.Divided(VectorPlan placed, VectorPlan rest)) {
       return feed(placed, aggregator, grouping, parameter)
           .andThen(feed(rest, aggregator, grouping, parameter));
+    }
+    if (input instanceof VectorPlan.Parts(List<VectorPlan> parts)) {
+      var feeds = parts.stream().map(part -> feed(part, aggregator, grouping, parameter)).toList();
+      return (run, into) -> feeds.forEach(feed -> feed.accept(run, into));
     }
     VectorPlan series = input;
     if (pushDown.enabled()

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** Plans range vectors: selectors with a range, subqueries, and the functions over them. */
 final class RangePlanner {
@@ -81,7 +82,8 @@ final class RangePlanner {
       var pipeline = Pipeline.of(bind.apply(first.requireKnown(), second.requireKnown()));
       return new VectorPlan.Pushed(new Fragment(selector.selector().matchers(), pipeline));
     }
-    int output = fetchPoints(selector.selector(), times, selector.rangeMillis(), 0);
+    int output =
+        fetchPoints(selector.selector().matchers(), times, ends, selector.rangeMillis(), 0);
     return new VectorPlan.Local(
         run -> {
           RangeCall call = bind.apply(first.evaluate(run), second.evaluate(run));
@@ -102,9 +104,7 @@ final class RangePlanner {
   }
 
   private VectorPlan consumption(Expr range, Grid times) {
-    if (!planner.pushDown().anchorsAnywhere()) {
-      throw QueryException.badRequest(Feature.ANCHORS_ANYWHERE.refusal("consumption"));
-    }
+    require("consumption");
     if (!(range instanceof Expr.RangeSelector selector)
         || selector.edges() == Expr.Edges.SMOOTHED) {
       throw QueryException.badRequest(
@@ -129,6 +129,9 @@ final class RangePlanner {
    */
   private VectorPlan withEdges(RangeFunction function, Expr.RangeSelector range, Grid times) {
     boolean smoothed = range.edges() == Expr.Edges.SMOOTHED;
+    if (smoothed) {
+      require("smoothed");
+    }
     long rangeMillis = range.rangeMillis();
     boolean anywhere =
         planner.pushDown().anchorsAnywhere()
@@ -136,38 +139,51 @@ final class RangePlanner {
                 || function == RangeFunction.DELTA
                 || function == RangeFunction.CONSUMPTION
                 || rangeMillis >= RangeCall.DAY_MILLIS_MIN);
-    long anchorMillis =
-        anywhere
-            ? Math.max(rangeMillis / FIRST_REACH_DIVISOR, METERS_REACH_MILLIS)
-            : planner.lookbackMillis();
-    long aheadMillis = smoothed ? lookaheadMillis() : 0;
-    if (smoothed && anywhere) {
-      // The longest gap that lies within the lookback of an edge on both sides.
-      aheadMillis = Math.max(2 * aheadMillis, METERS_REACH_MILLIS);
-    }
+    Expr.Selector selector = range.selector();
+    Grid ends = selector.shift().apply(times);
     Scalars none = Scalars.UNUSED;
-    Grid ends = range.selector().shift().apply(times);
-    var source =
-        new RangeCall(
-            function, times, ends, rangeMillis, none, none, anchorMillis, anywhere, aheadMillis);
-    return new VectorPlan.Pushed(new Fragment(range.selector().matchers(), Pipeline.of(source)));
+    if (!anywhere) {
+      return planner.withLookbacks(
+          selector,
+          millis ->
+              new RangeCall(
+                  function,
+                  times,
+                  ends,
+                  rangeMillis,
+                  none,
+                  none,
+                  millis,
+                  false,
+                  smoothed ? millis : 0));
+    }
+    long reach = Math.max(rangeMillis / FIRST_REACH_DIVISOR, METERS_REACH_MILLIS);
+    LongFunction<RangeCall> lookingAhead =
+        ahead -> new RangeCall(function, times, ends, rangeMillis, none, none, reach, true, ahead);
+    if (!smoothed) {
+      return new VectorPlan.Pushed(
+          new Fragment(selector.matchers(), Pipeline.of(lookingAhead.apply(0))));
+    }
+    // The longest gap that lies within the lookback of an edge on both sides.
+    return planner.withLookbacks(
+        selector, millis -> lookingAhead.apply(Math.max(2 * millis, METERS_REACH_MILLIS)));
   }
 
   VectorPlan smoothed(Expr.Selector selector, Grid times) {
-    long millis = lookaheadMillis();
+    require("smoothed");
     Grid ends = selector.shift().apply(times);
     Scalars none = Scalars.UNUSED;
-    var source =
-        new RangeCall(
-            RangeFunction.LAST_OVER_TIME, times, ends, millis, none, none, 0, false, millis);
-    return new VectorPlan.Pushed(new Fragment(selector.matchers(), Pipeline.of(source)));
+    return planner.withLookbacks(
+        selector,
+        millis ->
+            new RangeCall(
+                RangeFunction.LAST_OVER_TIME, times, ends, millis, none, none, 0, false, millis));
   }
 
-  private long lookaheadMillis() {
+  private void require(String feature) {
     if (!planner.pushDown().anchorsAnywhere()) {
-      throw QueryException.badRequest(Feature.ANCHORS_ANYWHERE.refusal("smoothed"));
+      throw QueryException.badRequest(Feature.ANCHORS_ANYWHERE.refusal(feature));
     }
-    return planner.lookbackMillis();
   }
 
   private void warnOfDeltas(RangeFunction function, Expr.Selector selector) {
@@ -199,14 +215,22 @@ final class RangePlanner {
     var selector = (Expr.RangeSelector) range;
     boolean isPlain = selector.edges() == Expr.Edges.PLAIN;
     boolean smoothed = selector.edges() == Expr.Edges.SMOOTHED;
-    long margin = isPlain ? 0 : planner.lookbackMillis();
-    int output =
-        fetchPoints(
-            selector.selector(), time, selector.rangeMillis() + margin, smoothed ? margin : 0);
-    long end = selector.selector().shift().apply(time).startMillis();
+    Grid ends = selector.selector().shift().apply(time);
+    List<Integer> outputs = new ArrayList<>();
+    for (Lookbacks.Rule part :
+        isPlain
+            ? List.of(new Lookbacks.Rule(selector.selector().matchers(), 0))
+            : planner.divide(selector.selector())) {
+      long margin = part.millis();
+      outputs.add(
+          fetchPoints(
+              part.matchers(), time, ends, selector.rangeMillis() + margin, smoothed ? margin : 0));
+    }
+    long end = ends.startMillis();
     return run -> {
       List<Result.Series> all = new ArrayList<>();
-      for (Partial series : run.outputs().get(output)) {
+      for (Partial series :
+          outputs.stream().flatMap(output -> run.outputs().get(output).stream()).toList()) {
         long[] times = series.nanos();
         double[] values = series.values();
         if (!isPlain) {
@@ -229,8 +253,8 @@ final class RangePlanner {
   }
 
   /** The points of some windows, and those that lie so long after each. */
-  private int fetchPoints(Expr.Selector selector, Grid times, long rangeMillis, long afterMillis) {
-    Grid ends = selector.shift().apply(times);
+  private int fetchPoints(
+      List<Matcher> matchers, Grid times, Grid ends, long rangeMillis, long afterMillis) {
     var source =
         new RangeCall(
             RangeFunction.LAST_OVER_TIME,
@@ -240,7 +264,7 @@ final class RangePlanner {
             Scalars.UNUSED,
             Scalars.UNUSED);
     return planner.fetch(
-        new Fragment(selector.matchers(), Pipeline.of(source).yielding(new Pipeline.RawPoints())));
+        new Fragment(matchers, Pipeline.of(source).yielding(new Pipeline.RawPoints())));
   }
 
   private VectorPlan innerPlan(Expr.Subquery subquery, Grid inner) {

@@ -17,6 +17,9 @@ sealed interface VectorPlan {
    */
   record Divided(VectorPlan placed, VectorPlan rest) implements VectorPlan {}
 
+  /** A selector in parts that have different lookbacks, and share no series. */
+  record Parts(List<VectorPlan> each) implements VectorPlan {}
+
   /** Work for the gateway. Each call yields rows whose arrays the caller may overwrite. */
   record Local(Function<Run, List<Row>> rows) implements VectorPlan {}
 }

@@ -167,6 +167,8 @@ public final class Admin {
       case AdminRequest.Configure(String name, byte[] value) ->
           settings.storeAndSpread(
               call, old -> old.withCoded(name, value), reply -> answer(id, reply));
+      case AdminRequest.Unset(String name) ->
+          settings.storeAndSpread(call, old -> old.without(name), reply -> answer(id, reply));
       case AdminRequest.ChangeRetention change -> {
         if (!retention.change(call, change, reply -> answer(id, reply))) {
           // This controller has only just taken over. The gateway will ask again.

@@ -2,6 +2,7 @@ package io.skerry.control.admin;
 
 import io.skerry.base.cluster.Setting;
 import io.skerry.base.codec.Tag;
+import io.skerry.base.format.Since;
 import io.skerry.series.retention.AuditLine;
 import io.skerry.series.retention.Deletes;
 import io.skerry.series.retention.Deletion;
@@ -25,7 +26,7 @@ public sealed interface AdminRequest {
       case ListRegions _, ListNodes _, ListTopics _, ListMoves _, ListProblems _ -> Effect.NONE;
       case ListDeletes _, FlushAll _ -> Effect.NONE;
       case Move _, Drain _, Undrain _, Forget _ -> Effect.PLACEMENT;
-      case Split _, Configure _, Delete _, AuditDelete _, Purge _ -> Effect.SETTINGS;
+      case Split _, Configure _, Unset _, Delete _, AuditDelete _, Purge _ -> Effect.SETTINGS;
       case ChangeRetention change -> change.dryRun() ? Effect.NONE : Effect.SETTINGS;
     };
   }
@@ -92,6 +93,11 @@ public sealed interface AdminRequest {
       return new Configure(setting.name(), setting.codec().encode(value));
     }
   }
+
+  /** Removes a setting, and its name with it. */
+  @Tag(36)
+  @Since(6)
+  record Unset(String name) implements AdminRequest {}
 
   /**
    * Gets {@link AdminReply.RetentionState}.
