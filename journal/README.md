@@ -161,6 +161,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Joins, and queries that do not fit](joins.md)
 - [Local days and calendar months](calendar-steps.md)
 - [Bills that are right or refused](bills.md)
+- [A lookback for each selector](lookbacks.md)
 - [Copies that would flatten rollups](flattened-rollups.md)
 - [Queries that list a whole fleet](long-variables.md)
 - [A storage node that wakes from a suspension](woken-storage-nodes.md)

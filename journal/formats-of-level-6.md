@@ -120,6 +120,8 @@ One object was not planned: `cluster/stopped/NODE` says that a storage node [sto
 
 **The audit's old pages** are [linked in place](level-4-goes.md#ending-the-old-data), and no page lists them. That needs no new format.
 
+**Lookbacks** are [a setting each](lookbacks.md), `lookback/SELECTOR`, and not one list. A removed one leaves nothing behind, so there is nothing to mask.
+
 **OTLP.** The setting `otlp-names` is a text, as planned. With [exact names](otlp-names-as-sent.md), series have the label `otel_resource`, so its hash and the list of attributes in it can never change. A join's message says that it stops at `__type__`, which 0.8.0 skips.
 
 **The rank.** Rule 6 needed one exception to rule 2: from level 6, a log entry has bit 4 of its first byte set, and a region's writes are ranked from its first such entry. The manifest's tombstones gain the field `rankedFrom`, which says the same of its files.

@@ -10,7 +10,7 @@ By reading, three things made the fleet look like the flood:
 | Cause | Change |
 | --- | --- |
 | A request waits whole, but only its bytes for the region were weighed | A request with a sixteenth of its rows there, or fewer, may have four times the rate |
-| A row weighed as much as its labels, even if only its key's number was sent. The node's rate is in logged bytes | A row weighs what is sent |
+| A row weighed as much as its labels, even if only its key's number was sent. | A row weighs what is sent |
 | A verdict stood for as long as the limit | It expires after 30 s |
 
 The node halves the rate until the region's own has halved. So four times the rate puts such senders two halvings behind the flood, and they are never reached if holding the flood is enough.
