@@ -81,7 +81,9 @@ public final class AdminApi {
         Route.postForm(
             LookbackApi.PATH,
             Access.ADMIN,
-            http -> callInTurn(LookbackApi.changes(http, this::vouchedSettings), http)),
+            http ->
+                callInTurn(
+                    LookbackApi.changes(http, this::vouchedSettings, context.formats()), http)),
         Route.get("/admin/replica-label", Access.ADMIN, this::showReplicaLabel),
         Route.postForm(
             "/admin/replica-label", Access.ADMIN, http -> callInTurn(setReplicaLabel(http), http)),

@@ -38,7 +38,8 @@ final class LookbackApi {
   }
 
   /** One for each selector, or else one for the default. */
-  static List<AdminRequest> changes(HttpExchange exchange, Supplier<ClusterSettings> current) {
+  static List<AdminRequest> changes(
+      HttpExchange exchange, Supplier<ClusterSettings> current, FormatLevel formats) {
     // A misspelt selector would change the lookback of every series.
     RemovalParameters.takeOnly(exchange, "period", "match[]", "match", "remove");
     boolean remove = RemovalParameters.flag(exchange, "remove");
@@ -54,6 +55,9 @@ final class LookbackApi {
       return selectors.stream().map(selector -> removal(selector, current.get())).toList();
     }
     long millis = period(exchange);
+    if (!selectors.isEmpty() && !formats.has(Feature.LOOKBACKS)) {
+      throw new HttpException(409, Feature.LOOKBACKS.refusal("a lookback for a selector"));
+    }
     return selectors.isEmpty()
         ? List.of(AdminRequest.Configure.of(Lookback.SETTING, millis))
         : additions(selectors, millis, current.get());
@@ -78,9 +82,6 @@ final class LookbackApi {
 
   private static List<AdminRequest> additions(
       List<Selector> selectors, long millis, ClusterSettings before) {
-    if (!Feature.LOOKBACKS.isOnAt(before.get(FormatLevel.SETTING))) {
-      throw new HttpException(409, Feature.LOOKBACKS.refusal("a lookback for a selector"));
-    }
     String replicaLabel = before.get(Replicas.LABEL);
     ClusterSettings after = before;
     List<AdminRequest> changes = new ArrayList<>();
