@@ -10,6 +10,7 @@ import io.skerry.cli.admin.ForceRecoveryCommand;
 import io.skerry.cli.admin.ImportCommand;
 import io.skerry.cli.admin.LimitsCommand;
 import io.skerry.cli.admin.LookbackCommand;
+import io.skerry.cli.admin.LostDiskCommand;
 import io.skerry.cli.admin.MoveCommand;
 import io.skerry.cli.admin.OtlpCommand;
 import io.skerry.cli.admin.ReplicaLabelCommand;
@@ -77,6 +78,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       UpgradeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      LostDiskCommand.class,
       ForceRecoveryCommand.class,
       UnflushedCommand.class,
       BenchCommand.class,

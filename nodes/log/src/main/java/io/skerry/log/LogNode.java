@@ -4,7 +4,6 @@ import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.env.Address;
-import io.skerry.base.env.Loop;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.control.LogLink;
@@ -38,6 +37,7 @@ public final class LogNode implements Node {
   private final Replicas replicas;
   private final Directory directory;
   private final Network.Channel<PeerMessage.Envelope> peers;
+  private final DiskLoad load;
   private final Clients clients;
   private final Replays replays;
   private final Batches batches;
@@ -67,15 +67,8 @@ public final class LogNode implements Node {
     gauges = new TopicGauges(context.metrics());
     context.loop().every(Duration.ofMillis(Replica.TICK_MILLIS), this::tick);
     directory.refresh();
-    context
-        .loop()
-        .offload(
-            Loop.Pool.IO,
-            () -> DiskContents.load(context.disk(), context.cluster(), settings),
-            this::start,
-            failure -> {
-              throw new IllegalStateException("cannot load the log: " + failure, failure);
-            });
+    load = new DiskLoad(context, settings, directory, peers, this::start);
+    load.begin();
   }
 
   private void start(DiskContents contents) {
@@ -156,6 +149,7 @@ public final class LogNode implements Node {
   private void tick() {
     directory.tick();
     if (host == null) {
+      load.tick();
       return;
     }
     clients.tick();
@@ -248,10 +242,9 @@ public final class LogNode implements Node {
       }
       directory.learn(envelope.from(), from);
       directory.onPeerVersion(envelope.topic(), envelope.storedVersion());
+      load.onMessage(envelope);
       Replica replica = replicas.of(envelope.topic());
-      if (envelope.body() instanceof PeerMessage.StandingsRequest) {
-        answer(from, envelope, replicas.standings());
-      } else if (replica != null) {
+      if (replica != null) {
         replica.onPeerMessage(envelope.from(), envelope.body());
       } else if (!(envelope.body() instanceof PeerMessage.SpareRequest)) {
         directory.refresh();

@@ -4,9 +4,7 @@ import io.skerry.base.cluster.RegionLayout;
 import io.skerry.control.wire.TopicCommit;
 import io.skerry.log.members.StoredMembership;
 import io.skerry.log.raft.Host;
-import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.raft.Replica;
-import io.skerry.log.rollback.CrossTopicCheck;
 import io.skerry.log.service.Clients;
 import io.skerry.log.service.Topic;
 import io.skerry.log.store.LogStore;
@@ -16,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,20 +48,6 @@ final class Replicas implements LogStore.Listener {
   @Nullable Replica of(int topic) {
     Topic held = topic(topic);
     return held == null ? null : held.replica();
-  }
-
-  PeerMessage.Standings standings() {
-    return new PeerMessage.Standings(
-        topicsThatAre(CrossTopicCheck::sound),
-        topicsThatAre(CrossTopicCheck::rolledBack),
-        topicsThatAre(CrossTopicCheck::behindHere));
-  }
-
-  private List<Integer> topicsThatAre(Predicate<CrossTopicCheck> judged) {
-    return byTopic.values().stream()
-        .filter(topic -> judged.test(topic.guard().crossCheck()))
-        .map(topic -> topic.replica().log().topic())
-        .toList();
   }
 
   boolean ready() {
@@ -124,7 +107,7 @@ final class Replicas implements LogStore.Listener {
         replica.onDirectoryRead();
       } else if (!foreign.containsKey(topic)
           && host.directory().membership(topic).members().contains(self)) {
-        Topic started = new Topic(host, host.store().open(topic), clients, byTopic.values());
+        Topic started = new Topic(host, host.store().open(topic), clients);
         byTopic.put(topic, started);
         byId = Arrays.copyOf(byId, Math.max(byId.length, topic + 1));
         byId[topic] = started;

@@ -9,6 +9,8 @@ import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +64,9 @@ final class Chaos {
       clients.add(client);
       keepWorking(client);
     }
+    if (seed % 4 < 2) {
+      cluster.ids().forEach(id -> cluster.host(id).disk().letHoldRoom());
+    }
     eagerness = random.nextDouble(0.6);
     lingering = random.nextDouble(0.25);
     world.network().addFilter(this::aim);
@@ -105,10 +110,17 @@ final class Chaos {
     if (striking) {
       switch (random.nextInt(5)) {
         case 0, 1 -> cluster.restart(id);
-        case 2 -> cluster.host(id).kill();
+        case 2 -> crash(id);
         case 3 -> world.network().isolate(id);
         default -> spoilDisk(cluster.host(id));
       }
+    }
+  }
+
+  private void crash(String id) {
+    cluster.host(id).kill();
+    if (random.nextBoolean()) {
+      cluster.start(id);
     }
   }
 
@@ -218,7 +230,7 @@ final class Chaos {
   private void strike() {
     String id = world.pick(cluster.ids());
     SimHost host = cluster.host(id);
-    switch (random.nextInt(24)) {
+    switch (random.nextInt(27)) {
       case 0 -> host.kill();
       case 1 -> host.losePower();
       case 2 -> host.losePowerAtCall(1 + random.nextInt(30));
@@ -235,6 +247,9 @@ final class Chaos {
       case 15, 16 -> wishForMembers();
       case 17 -> cluster.transferLeader(id, random.nextInt(topics), world.pick(cluster.ids()));
       case 18 -> startStopped();
+      case 19 -> cluster.ids().forEach(this::crash);
+      case 20 -> loseDiskForGood(host);
+      case 21 -> failReadsForAWhile(host);
       default -> heal();
     }
   }
@@ -251,10 +266,44 @@ final class Chaos {
       }
       return;
     }
-    host.losePower();
+    if (random.nextBoolean()) {
+      host.losePower();
+    } else {
+      // The machine keeps its marker.
+      host.kill();
+    }
     host.disk().restore(images.getOrDefault(host.id(), new SimDisk.Image(Map.of())));
     if (world.chance(0.3)) {
       host.disk().wipe();
+    }
+    cluster.start(host.id());
+  }
+
+  private void loseDiskForGood(SimHost host) {
+    if (badDisk.isEmpty() || badDisk.equals(host.id())) {
+      badDisk = host.id();
+      host.losePower();
+      host.disk().wipe();
+      images.remove(host.id());
+      try {
+        cluster.declareDiskLost(host.id());
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
+  /** A disk that fails only at a start, and not for good, does not count as the bad one. */
+  private void failReadsForAWhile(SimHost host) {
+    host.losePower();
+    Map<String, byte[]> files = host.disk().image().files();
+    List<String> names =
+        files.keySet().stream()
+            .filter(name -> name.matches("(journal|index|floors)-\\d+"))
+            .toList();
+    if (!names.isEmpty()) {
+      String name = world.pick(names);
+      host.disk().makeUnreadable(name, random.nextInt(files.get(name).length + 1));
     }
     cluster.start(host.id());
   }
@@ -283,6 +332,7 @@ final class Chaos {
     world.store().setErrorChance(0);
     for (SimHost host : world.hosts(Role.LOG)) {
       host.losePowerAtCall(0);
+      host.disk().makeReadable();
       host.disk().setCapacity(1L << 40);
       host.resume();
     }

@@ -6,6 +6,7 @@ import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.store.LogSettings;
 import io.skerry.logclient.LogMessage;
 import io.skerry.testkit.SimDisk;
+import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -86,7 +87,8 @@ class FullDisksTest {
     client.run(() -> lease.append(20_000));
     world.runFor(Duration.ofMillis(100));
     for (String id : followers) {
-      cluster.host(id).kill();
+      // With the proof of its disk, it would not need the append.
+      cluster.host(id).losePower();
       leaveFree(id, 10_000);
     }
     followers.forEach(cluster::start);
@@ -95,6 +97,32 @@ class FullDisksTest {
     followers.forEach(id -> leaveFree(id, 1L << 30));
     client.write(lease, 1, 500);
     assertThat(client.readAll(0, 1 << 20)).isEqualTo(lease.committed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void allThreeRestartAfterOtherFilesHaveFilledTwoDisksThatLackAnAppend(boolean withoutPower) {
+    if (withoutPower) {
+      cluster.ids().forEach(id -> cluster.host(id).disk().letHoldRoom());
+      cluster.ids().forEach(cluster::restart);
+    }
+    Client.Lease lease = client.takeOver(0);
+    client.write(lease, 10, 500);
+    world.runFor(Duration.ofSeconds(2));
+    List<String> followers = cluster.followers(0);
+    followers.forEach(id -> cluster.host(id).pause());
+    client.run(() -> lease.append(14_000));
+    world.runFor(Duration.ofMillis(100));
+    cluster.ids().stream()
+        .map(cluster::host)
+        .forEach(withoutPower ? SimHost::losePower : SimHost::kill);
+    followers.forEach(id -> leaveFree(id, 4_000));
+    cluster.ids().forEach(cluster::start);
+    other.claim(1);
+
+    followers.forEach(id -> leaveFree(id, 1L << 30));
+    client.write(lease, 1, 500);
+    assertThat(client.readAll(0, 1 << 20)).isEqualTo(12);
   }
 
   /** These appends would use up the room above the reserve between two periodic notices. */

@@ -1,5 +1,7 @@
 package io.skerry.log;
 
+import io.skerry.base.cluster.LostDisks;
+import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.control.wire.TopicStatus;
@@ -55,6 +57,13 @@ final class LogCluster {
   void restart(String id) {
     host(id).losePower();
     start(id);
+  }
+
+  /** As {@code skerry lost-disk} does. */
+  void declareDiskLost(String id) throws IOException {
+    var _ =
+        LostDisks.declare(
+            world.store(), NodeDirectory.newest(world.store(), host(id).info()).orElseThrow());
   }
 
   SimHost host(String id) {

@@ -2,7 +2,6 @@ package io.skerry.log;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.skerry.log.store.EarlierRunFiles;
 import io.skerry.log.store.LogSettings;
@@ -150,43 +149,6 @@ class RegroupTest {
 
     cluster.await(
         "the runs to go", () -> disk.fileNames().stream().noneMatch(it -> it.startsWith(runs)));
-  }
-
-  /** The errors may pass, and may be on every disk at once. */
-  @Test
-  void readErrorsAtAStartDeleteNothing() {
-    restart();
-    write(claimAll(), TICKS, 40);
-    cluster.ids().forEach(id -> cluster.host(id).losePower());
-    SimDisk disk = cluster.host("l3").disk();
-    List<String> files =
-        disk.fileNames().stream().filter(it -> it.matches("(journal|index|copy)[-0-9]+")).toList();
-    files.forEach(name -> disk.makeUnreadable(name, 2));
-
-    cluster.ids().forEach(cluster::start);
-    Throwable failure = catchThrowable(() -> cluster.world.runFor(Duration.ofSeconds(10)));
-
-    assertThat(disk.fileNames()).containsAll(files);
-    assertThat(failure).hasStackTraceContaining("cannot load the log");
-  }
-
-  /** That disk may be sound, and one of theirs old. */
-  @Test
-  void restartedPeersWaitForANodeThatCannotReadItsDisk() {
-    write(claimAll(), TICKS, 40);
-    cluster.ids().forEach(id -> cluster.host(id).losePower());
-    SimDisk disk = cluster.host("l3").disk();
-    disk.fileNames().stream()
-        .filter(it -> it.startsWith("index"))
-        .forEach(name -> disk.makeUnreadable(name, 2));
-
-    cluster.ids().forEach(cluster::start);
-    Throwable failure = catchThrowable(() -> cluster.world.runFor(Duration.ofSeconds(10)));
-    cluster.host("l3").kill();
-    cluster.world.runFor(Duration.ofSeconds(10));
-
-    assertThat(failure).hasStackTraceContaining("cannot load the log");
-    assertThat(cluster.leader(0)).isEmpty();
   }
 
   private long newestSegment(String id) {

@@ -2,7 +2,6 @@ package io.skerry.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.rollback.RollbackGuard;
 import io.skerry.log.store.LogSettings;
 import io.skerry.logclient.Baseline;
@@ -21,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A rollback that a topic's own mark in the object store does not show. */
+/** A rollback that passes no flush, of an idle topic and a busy one on the same disks. */
 class WitnessesTest {
   /** Each is the only region of the topic with its number. */
   private static final int IDLE = 0;
@@ -55,7 +54,7 @@ class WitnessesTest {
     return asker.call("the region's state", done -> asker.log.describe(region, done));
   }
 
-  /** Returns the latest disks. Only the store knows, and only of the busy topic. */
+  /** Returns the latest disks. Only the store knows of them. */
   private Map<String, SimDisk.Image> rollBackBesideAnIdleTopic() {
     client.write(idle, 2, 10);
     var old = images();
@@ -72,7 +71,7 @@ class WitnessesTest {
     world.runFor(Duration.ofSeconds(30));
     assertThat(answers).isEmpty();
     assertThat(cluster.leaderStatus(IDLE).waiting())
-        .contains("too old for topic 1", "force-recovery --store STORE --topic 1 ");
+        .contains(RollbackGuard.BEHIND, "force-recovery --store STORE --topic 0 ");
     next.host.losePower();
     return latest;
   }
@@ -92,41 +91,44 @@ class WitnessesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {IDLE, BUSY})
-  void anIdleTopicGoesOnOnceEitherIsForced(int forced) throws IOException {
+  void aTopicThatIsForcedGoesOnWhileTheOtherWaits(int forced) throws IOException {
     rollBackBesideAnIdleTopic();
     ForcedRecovery.force(world.store(), forced, cluster.ids(), () -> new Baseline(100, List.of()));
     cluster.ids().forEach(cluster::restart);
-    assertThat(state(newClient("s3"), IDLE).nextSequence()).isEqualTo(3);
+    assertThat(state(newClient("s3"), forced).nextSequence()).isEqualTo(forced == IDLE ? 3 : 1);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.leaderStatus(1 - forced).waiting()).startsWith(RollbackGuard.BEHIND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 63, 66, 69, 600})
+  void aTopicThatHasLongBeenIdleSeesARollbackOfElevenSeconds(int idleSeconds) {
+    client.write(idle, 2, 10);
+    client.host.losePower();
+    world.runFor(Duration.ofSeconds(idleSeconds));
+    var old = images();
+    world.runFor(Duration.ofSeconds(11));
+    startOn(old);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.leaderStatus(IDLE).waiting()).startsWith(RollbackGuard.BEHIND);
   }
 
   @Test
-  void anIdleTopicWaitsForAVoterThatDiesBeforeTheBusyOneHasRecovered() {
+  void aTopicOnOtherNodesGoesOnBesideOneThatIsRolledBack() {
+    List<String> others = List.of("l4", "l5", "l6");
+    others.forEach(cluster::add);
+    cluster.reconfigure(BUSY, others);
+    client.write(idle, 2, 10);
     var old = images();
     client.write(busy, 3, 10);
     world.runFor(Duration.ofSeconds(11));
-    client.host.losePower();
-    var latest = images();
-    SimNetwork.Filter late =
-        (from, _, message) ->
-            !(from.equals("l3")
-                && message instanceof PeerMessage.Envelope sent
-                && sent.topic() == BUSY);
-    world.network().addFilter(late);
-    startOn(old);
-    world.runFor(Duration.ofSeconds(1));
-    cluster.host("l3").losePower();
-    world.network().removeFilter(late);
+    var disks = images();
+    others.forEach(id -> disks.put(id, old.get(id)));
+    startOn(disks);
 
-    Client next = newClient("s2");
-    List<Boolean> answers = new ArrayList<>();
-    next.run(() -> next.tryClaim(IDLE, answers::add));
-    world.runFor(Duration.ofSeconds(30));
-    assertThat(answers).isEmpty();
-    assertThat(cluster.leaderStatus(IDLE).waiting()).contains("topic 1");
-
-    startOn(latest);
-    cluster.awaitReady();
-    assertThat(state(next, BUSY).nextSequence()).isEqualTo(4);
+    client.write(idle, 1, 10);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.leaderStatus(BUSY).waiting()).startsWith(RollbackGuard.BEHIND);
   }
 
   @Test

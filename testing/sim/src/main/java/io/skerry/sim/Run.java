@@ -23,6 +23,7 @@ import io.skerry.sim.faults.Disasters;
 import io.skerry.sim.faults.Doubles;
 import io.skerry.sim.faults.LatentDamage;
 import io.skerry.sim.faults.LogLosses;
+import io.skerry.sim.faults.Rejoins;
 import io.skerry.sim.faults.SealTrigger;
 import io.skerry.sim.faults.Slowdowns;
 import io.skerry.sim.faults.SpillFaults;
@@ -92,6 +93,9 @@ public final class Run {
     }
     if (scenario == Scenario.TWO_LOG_NODES_LOST) {
       shape = shape.withLog(5);
+    }
+    if (scenario == Scenario.REJOIN) {
+      shape = shape.withLog(3);
     }
     if (scenario.slows()) {
       shape = shape.withSeveralMachines(new SplittableRandom(seed));
@@ -183,6 +187,7 @@ public final class Run {
         case RESTART_BESIDE_DEAD_LOG_NODE -> loseLogNodes(LogLosses::restartBesideTheDead);
         case TWO_LOG_NODES_LOST -> loseLogNodes(LogLosses::loseBoth);
         case VOTER_CHURN -> voterChurn();
+        case REJOIN -> rejoin();
         case ROLLED_BACK_LOG -> disasters().rollBackTheLog();
         case BRIEF_ROLLBACK -> disasters().rollBackBriefly();
         case DISK_FROM_BEFORE_FORCE -> disasters().findADiskAfterAForcedRecovery();
@@ -492,6 +497,11 @@ public final class Run {
     cluster.awaitReady(PATIENCE);
     operator.awaitSettled(PATIENCE);
     promises.add(DeepLog.failOver(cluster, clients));
+  }
+
+  private void rejoin() throws IOException {
+    warmUp();
+    new Rejoins(cluster).run().ifPresent(promises::add);
   }
 
   private void loseLogNodes(Function<LogLosses, Promise> script) {

@@ -79,6 +79,8 @@ public enum Scenario {
   CUT_LINK,
   /** Chaos or a restore, while old points are rolled up: whole buckets answer as they did. */
   ROLLUPS,
+  /** Two log nodes end together, and one starts on any disk: 5 s at most if that is the latest. */
+  REJOIN,
 
   /** Beside another scenario, flushed files wait on the nodes' disks, and are harmed there. */
   SPILLS;

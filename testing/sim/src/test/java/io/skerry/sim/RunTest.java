@@ -130,6 +130,11 @@ final class RunTest {
   }
 
   @Test
+  void aLogNodeRejoinsWithoutADeadOneOnlyFromItsLatestDisk() {
+    assertThat(run(Scenario.REJOIN, 36).acknowledged()).isPositive();
+  }
+
+  @Test
   void damageToEachLogNodeInTurnLosesNothing() {
     assertThat(run(Scenario.LATENT_DAMAGE, 10).acknowledged()).isPositive();
   }

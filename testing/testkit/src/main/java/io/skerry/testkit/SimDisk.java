@@ -1,7 +1,9 @@
 package io.skerry.testkit;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
+import io.skerry.base.env.Marker;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -37,7 +39,7 @@ public final class SimDisk {
   private static final int MOST_DIRECTORY_STATES = 64;
 
   private final RandomGenerator random;
-  private final IdentityHashMap<SimFile, Long> unreadable = new IdentityHashMap<>();
+  private final IdentityHashMap<SimFile, List<Long>> unreadable = new IdentityHashMap<>();
   private TreeMap<String, SimFile> files = new TreeMap<>();
 
   /** The directory as last synced, then after each change since. */
@@ -48,6 +50,12 @@ public final class SimDisk {
   private long readBytesPerSecond = 1_000_000_000;
   private long nanosPerWrite;
   private long reads;
+  private boolean holdsRoom;
+  private long heldBytes;
+
+  /** In the machine's memory, so it outlasts a change of the disk but no loss of power. */
+  private Slice marker = Slice.EMPTY;
+
   private Predicate<String> failingRenames = _ -> false;
 
   /** When the reads begun so far will have ended, by the world's clock. */
@@ -60,6 +68,11 @@ public final class SimDisk {
 
   public void setCapacity(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** Has {@link Disk#holdRoom} work from now on. At first this is a file system that cannot. */
+  public void letHoldRoom() {
+    holdsRoom = true;
   }
 
   /** Sets what reads cost from now on. At first it is what the page cache would take. */
@@ -83,7 +96,12 @@ public final class SimDisk {
 
   /** Fails each read that covers this byte of a file, until the file is deleted. */
   public void makeUnreadable(String name, long position) {
-    unreadable.put(files.get(name), position);
+    unreadable.computeIfAbsent(files.get(name), _ -> new ArrayList<>()).add(position);
+  }
+
+  /** Ends every {@link #makeUnreadable}, as when the fault was in a cable. */
+  public void makeReadable() {
+    unreadable.clear();
   }
 
   /** The number of read calls so far. */
@@ -100,7 +118,7 @@ public final class SimDisk {
   }
 
   public long usedBytes() {
-    long used = 0;
+    long used = heldBytes;
     for (SimFile file : files.values()) {
       used += file.size();
     }
@@ -129,6 +147,7 @@ public final class SimDisk {
   }
 
   public void restore(Image image) {
+    heldBytes = 0;
     files = new TreeMap<>();
     image.files.forEach((name, content) -> files.put(name, new SimFile(content)));
     settleDirectory();
@@ -205,6 +224,7 @@ public final class SimDisk {
   }
 
   void losePower() {
+    marker = Slice.EMPTY;
     files = directories.get(random.nextInt(directories.size()));
     files.values().forEach(file -> file.losePower(random));
     settleDirectory();
@@ -292,6 +312,33 @@ public final class SimDisk {
     public long freeBytes() {
       return Math.max(0, capacityBytes - usedBytes());
     }
+
+    @Override
+    public void holdRoom(long bytes) {
+      process.beforeBlockingCall();
+      heldBytes = 0;
+      heldBytes = holdsRoom ? Math.min(bytes, freeBytes()) : 0;
+    }
+
+    @Override
+    public Marker takeMarker() {
+      process.beforeBlockingCall();
+      Slice left = marker;
+      marker = Slice.EMPTY;
+      return new Marker() {
+        @Override
+        public Slice inherited() {
+          return left;
+        }
+
+        @Override
+        public void write(Slice content) {
+          if (process.alive()) {
+            marker = Slice.of(content.toArray());
+          }
+        }
+      };
+    }
   }
 
   private final class Handle implements DiskFile {
@@ -326,9 +373,10 @@ public final class SimDisk {
       if (position + length > file.size()) {
         throw new EOFException();
       }
-      long bad = unreadable.getOrDefault(file, -1L);
-      if (bad >= position && bad < position + length) {
-        throw new IOException("Input/output error");
+      for (long bad : unreadable.getOrDefault(file, List.of())) {
+        if (bad >= position && bad < position + length) {
+          throw new IOException("Input/output error");
+        }
       }
       System.arraycopy(
           cached ? file.content() : file.uncachedContent(), (int) position, into, offset, length);

@@ -99,6 +99,10 @@ public final class IdentityCheck {
     return process.node().role() == Role.LOG || process.node().role() == Role.CONTROLLER;
   }
 
+  public Incarnation self() {
+    return self;
+  }
+
   public Credentials credentials() {
     List<Long> tokens = new ArrayList<>(List.of(self.token()));
     vouchers.values().forEach(tokens::addAll);

@@ -170,7 +170,7 @@ public final class LevelStore {
     Set<String> counted = nodes().keySet();
     for (Incarnation start : starts) {
       if (!counted.contains(start.node().id())) {
-        NodeDirectory.fence(store, start);
+        var _ = NodeDirectory.fence(store, start);
       }
     }
   }
@@ -244,7 +244,7 @@ public final class LevelStore {
   private void forget(String key, List<Incarnation> starts) throws IOException {
     for (Incarnation start : starts) {
       if (key.startsWith(prefixOf(start)) && levelOf(key) < Levels.OF_THIS_RELEASE.newest()) {
-        NodeDirectory.fence(store, start);
+        var _ = NodeDirectory.fence(store, start);
       }
     }
     store.delete(key);

@@ -63,11 +63,12 @@ public final class NodeDirectory {
 
   /**
    * Stores a successor that never runs, unless a start has taken its number. A process of any
-   * release then ends, as it does when its node is started again.
+   * release then ends, as it does when its node is started again. Returns that successor.
    */
-  public static void fence(ObjectStore store, Incarnation start) throws IOException {
+  public static Incarnation fence(ObjectStore store, Incarnation start) throws IOException {
     Incarnation successor = new Incarnation(start.node(), start.number() + 1, start.token() + 1);
     boolean _ = store.putIfAbsent(keyOf(successor), FORMAT.encode(successor));
+    return successor;
   }
 
   /** The newest incarnation of each role that has started under an id. */

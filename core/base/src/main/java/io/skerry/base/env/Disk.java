@@ -30,6 +30,17 @@ public interface Disk {
 
   long freeBytes() throws IOException;
 
+  /**
+   * Holds this much room, which is then not free, until a call in this or a later process asks for
+   * another amount. A disk that cannot do so holds none.
+   */
+  default void holdRoom(long bytes) throws IOException {}
+
+  /** Takes over the disk's marker, once in a process. */
+  default Marker takeMarker() {
+    return Marker.NONE;
+  }
+
   /** Some calls to this disk and its files. */
   @FunctionalInterface
   interface Work<T> {

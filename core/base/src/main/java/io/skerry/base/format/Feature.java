@@ -40,6 +40,12 @@ public enum Feature {
   /** At one timestamp a point without the replica label shows, whichever was written last. */
   FIXED_RANK(6),
 
+  /** A topic's note of progress has its committed position, and an idle topic moves that on. */
+  NOTED_POSITIONS(6),
+
+  /** An operator may state that a log node's disk is lost. A node of 0.8.0 would start on it. */
+  LOST_DISKS(6),
+
   /** A delete without an id is remembered, so that a late copy of it does not run again. */
   DELETES_RUN_ONCE(6),
 

@@ -72,6 +72,8 @@ public final class AdminApi {
         action(
             "/admin/nodes/{id}/undrain", http -> new AdminRequest.Undrain(http.pathVariable("id"))),
         Route.postForm("/admin/nodes/{id}/forget", Access.ADMIN, this::forget),
+        Route.postForm(
+            "/admin/nodes/{id}/lost-disk", Access.ADMIN, new LostDiskApi(context)::declare),
         listing(RetentionApi.PATH, RetentionApi.SHOW),
         Route.postOrPutForm(RetentionApi.PATH, Access.ADMIN, this::changeRetention),
         Route.get(

@@ -1,7 +1,10 @@
 package io.skerry.cli.node;
 
+import io.skerry.base.cluster.LostDisks;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.runtime.StartupException;
 import java.io.IOException;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,6 +21,15 @@ public final class LogCommand extends NodeCommand {
 
   @Override
   void checkOptionsAgainst(ObjectStore objects) throws IOException {
+    for (long start : NodeFolder.startNumbers(directory)) {
+      Optional<String> statement = LostDisks.statementOn(objects, id, start);
+      if (statement.isPresent()) {
+        throw new StartupException(
+            ("%s is on a disk that skerry lost-disk has given up, as %s in the store says. Start %s"
+                    + " on an empty directory. skerry unflushed --export can still read this one")
+                .formatted(directory, statement.get(), id));
+      }
+    }
     if (!originalIsStopped && NodeFolder.isCopy(directory)) {
       Registration.refuseIfOriginalIsSilent(id, objects);
     }

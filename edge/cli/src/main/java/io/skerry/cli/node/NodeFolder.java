@@ -101,6 +101,16 @@ public final class NodeFolder implements Closeable {
     }
   }
 
+  /** The number of the last start in a directory, or of the last two if that one ended at once. */
+  static List<Long> startNumbers(Path path) throws IOException {
+    return new LocalDisk(path)
+        .list().stream()
+            .map(START::matcher)
+            .filter(Matcher::matches)
+            .map(start -> Long.parseLong(start.group(1)))
+            .toList();
+  }
+
   /** Notes a start, before it changes any data. */
   void recordStart(Incarnation start) throws IOException {
     List<String> notes =

@@ -13,7 +13,8 @@ final class Compatibility {
   private record Visit(String before, String after, boolean stored) {}
 
   /** What the last release has and can do without, each as "stored formats: 'setting fills'". */
-  private static final Set<String> RETIRED = Set.of();
+  private static final Set<String> RETIRED =
+      Set.of("log.raft.PeerMessage: 'tag 33'", "log.raft.PeerMessage: 'tag 34'");
 
   private final Schema released;
   private final Schema current;

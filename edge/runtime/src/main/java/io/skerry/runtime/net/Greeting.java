@@ -45,6 +45,13 @@ public final class Greeting {
     return speakerAt(process.node().address(), loop).equals(Optional.of(process));
   }
 
+  /** The same, on a loop of its own. */
+  public static boolean answers(Incarnation process) throws SSLException {
+    try (var loop = new NettyLoop(0, Throwable::printStackTrace)) {
+      return answers(process, loop);
+    }
+  }
+
   private static Optional<Incarnation> speakerAt(Address address, NettyLoop loop)
       throws SSLException {
     CompletableFuture<Optional<Incarnation>> plain = greet(address, loop, null);

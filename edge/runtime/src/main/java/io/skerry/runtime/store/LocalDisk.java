@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
+import io.skerry.base.env.Marker;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -89,6 +90,16 @@ public final class LocalDisk implements Disk {
   @Override
   public long freeBytes() throws IOException {
     return volume.getUsableSpace();
+  }
+
+  @Override
+  public void holdRoom(long bytes) throws IOException {
+    HeldRoom.hold(directory.resolve("held-room"), bytes);
+  }
+
+  @Override
+  public Marker takeMarker() {
+    return SharedMemoryMarker.take(directory);
   }
 
   @Override

@@ -103,8 +103,13 @@ public final class Problems {
             .formatted(
                 named("log node", down) + (down.size() == 1 ? " is" : " are"),
                 down.size() == 1 ? said : ""),
-        "Start %s again, and writes resume by themselves. If the disks are lost, follow \"Lost quorum\" in the runbook."
-            .formatted(names(down)));
+        "Start %s again, and writes resume by themselves. %s"
+            .formatted(
+                names(down),
+                down.size() == 1
+                    ? "If its disk is gone for good, run: skerry lost-disk " + down.getFirst()
+                    : "If one disk is gone for good, start the other node and run skerry lost-disk."
+                        + " If both are, follow \"Lost quorum\" in the runbook."));
   }
 
   static Problem ofLostManifest(int region, String cause) {

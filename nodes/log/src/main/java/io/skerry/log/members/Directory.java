@@ -2,6 +2,7 @@ package io.skerry.log.members;
 
 import io.skerry.base.cluster.ClusterSettings;
 import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.cluster.LostDisks;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
@@ -40,7 +41,8 @@ public final class Directory {
       RegionLayout layout,
       Map<Integer, StoredMembership> memberships,
       List<Incarnation> nodes,
-      List<NodeInfo> gateways) {}
+      List<NodeInfo> gateways,
+      Set<String> lostDisks) {}
 
   private final NodeContext context;
   private final Runnable onRead;
@@ -49,6 +51,8 @@ public final class Directory {
   private Map<Integer, StoredMembership> memberships = Map.of();
   private List<Incarnation> logNodes = List.of();
   private List<NodeInfo> gateways = List.of();
+  private Set<String> lostDisks = Set.of();
+  private boolean lostDisksWanted;
   private RegionLayout layout;
   private RegionLayout wantedLayout;
   private int freshTicks;
@@ -170,6 +174,19 @@ public final class Directory {
     proceed();
   }
 
+  /** The same, and that reading also finds the {@link #lostDisks}. */
+  public void refreshWithLostDisks() {
+    lostDisksWanted = true;
+    refresh();
+  }
+
+  /**
+   * The nodes whose disks an operator has said to be lost. Most readings do not look for new ones.
+   */
+  public Set<String> lostDisks() {
+    return lostDisks;
+  }
+
   public void tick() {
     wanted |= ++ticksSinceRead >= TICKS_UNTIL_STALE;
     freshTicks = Math.max(0, freshTicks - 1);
@@ -232,6 +249,8 @@ public final class Directory {
     List<Incarnation> nodesBefore = logNodes;
     List<NodeInfo> gatewaysBefore = gateways;
     boolean first = !known;
+    boolean withLostDisks = lostDisksWanted || !lostDisks.isEmpty();
+    lostDisksWanted = false;
     ObjectStore store = context.store();
     RegionLayout layoutBefore = wantedLayout;
     context
@@ -240,13 +259,15 @@ public final class Directory {
             Loop.Pool.IO,
             () -> {
               Map<Integer, StoredMembership> latest = StoredMembership.latest(store, before);
+              List<Incarnation> nodes = NodeDirectory.newest(store, Role.LOG, nodesBefore);
               return new Reading(
                   layoutBefore,
                   latest,
-                  NodeDirectory.newest(store, Role.LOG, nodesBefore),
+                  nodes,
                   first && !latest.isEmpty()
                       ? NodeDirectory.list(store, Role.GATEWAY)
-                      : gatewaysBefore);
+                      : gatewaysBefore,
+                  withLostDisks ? LostDisks.among(store, nodes) : Set.of());
             },
             this::finish,
             failure -> {
@@ -272,6 +293,7 @@ public final class Directory {
     freshTicks = FRESH_TICKS;
     logNodes = result.nodes;
     gateways = result.gateways;
+    lostDisks = result.lostDisks;
     memberships = result.memberships;
     layout = result.layout;
     onRead.run();

@@ -195,9 +195,6 @@ final class Follower implements Phase {
     if (matched >= log.committed()) {
       replica.onSameHistory();
     }
-    if (log.state().applied().term() == log.term()) {
-      replica.guard().onInService();
-    }
     if (entries.isEmpty() || outOfRoom() || durable() > acknowledged) {
       answer(from, session, true, matched);
     }

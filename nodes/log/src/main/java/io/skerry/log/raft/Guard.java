@@ -15,13 +15,8 @@ public interface Guard {
 
   void onLeaderKnown();
 
-  void onStandings(String from, PeerMessage.Standings standings);
-
   /** This replica has become the leader. */
   void onElected();
-
-  /** A leader has committed an entry of the present term, and so was found fit to log. */
-  void onInService();
 
   /** Whether it could judge its state without the store, and so is fit to lead. */
   boolean informed();

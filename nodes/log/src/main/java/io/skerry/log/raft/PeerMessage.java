@@ -196,17 +196,4 @@ public sealed interface PeerMessage {
   /** The sender is running, and has room for another replica. */
   @Tag(32)
   record SpareResponse() implements PeerMessage {}
-
-  /** From a topic's first leader after a start, to the nodes of other topics. */
-  @Tag(33)
-  record StandingsRequest() implements PeerMessage {}
-
-  /**
-   * The topics on the sender whose disks have been judged.
-   *
-   * @param behindHere those that wait for another voter, and whose log here is behind the store
-   */
-  @Tag(34)
-  record Standings(List<Integer> sound, List<Integer> rolledBack, List<Integer> behindHere)
-      implements PeerMessage {}
 }

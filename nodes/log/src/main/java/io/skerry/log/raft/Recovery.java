@@ -10,13 +10,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The phase in which every replica starts, since it cannot tell whether its disk is old.
+ * The phase in which every replica starts, since its disk may be old.
  *
  * <p>Its witnesses are the other voters in the object store. Every vote or acknowledgement of an
  * earlier run that still matters went to one of them, and at most one disk among them all is bad.
@@ -26,8 +28,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Nor has a founder of an added topic that has been running since before the birth. No run votes
  * or acknowledges until it has read of the birth, so its earlier runs have promised nothing.
+ *
+ * <p>Nor has a replica whose log is {@linkplain TopicLog#trusted trusted}. It has forgotten nothing
+ * but whom it voted for, so it abstains in its term and goes on as in plain Raft.
+ *
+ * <p>A witness whose disk an operator has said to be lost counts as it would on an empty one.
  */
-public final class Recovery implements Phase {
+final class Recovery implements Phase {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
   private static final int TICKS_PER_REFRESH = 10;
@@ -42,6 +49,7 @@ public final class Recovery implements Phase {
   private final @Nullable StoredMembership stored;
   private final List<String> witnesses;
   private final Map<String, PeerMessage.RecoveryResponse> responses = new TreeMap<>();
+  private final Set<String> lost = new TreeSet<>();
   private @Nullable Adoption adoption;
   private boolean adopted;
 
@@ -49,7 +57,6 @@ public final class Recovery implements Phase {
   private boolean salvagesNext;
 
   private String obstacle = "";
-  private boolean disksTooOld;
   private int ticks;
 
   Recovery(Replica replica) {
@@ -62,8 +69,13 @@ public final class Recovery implements Phase {
     nonce = replica.random().nextLong();
     stored = replica.stored();
     List<String> all = replica.host().directory().membership(log.topic()).voters();
+    if (stored == null || stored.forced()) {
+      log.setTrusted(false);
+    }
     witnesses =
-        all.contains(replica.id()) && !promisedNothing ? replica.othersAmong(all) : List.of();
+        all.contains(replica.id()) && !promisedNothing && !log.trusted()
+            ? replica.othersAmong(all)
+            : List.of();
   }
 
   /** For a replica whose last reading of the store had the topic as yet to be born. */
@@ -93,10 +105,10 @@ public final class Recovery implements Phase {
   @Override
   public void tick() {
     if (++ticks % TICKS_PER_REFRESH == 0) {
-      replica.host().directory().refresh();
+      replica.host().directory().refreshWithLostDisks();
     }
     if (ticks % TICKS_PER_COMPLAINT == TICKS_PER_COMPLAINT / 2) {
-      LOG.warn("topic {} is {}", log.topic(), waiting());
+      LOG.warn("topic {} is {}{}", log.topic(), waiting(), advice());
     }
     replica.salvage().tick();
     if (adoption != null) {
@@ -111,6 +123,13 @@ public final class Recovery implements Phase {
         giveBirthAsPair();
       }
     }
+  }
+
+  /** With topic 0 stopped, the node's own log may be all that an operator has. */
+  private String advice() {
+    return stored != null && !stored.forced() && silent().size() == 1 && lost.isEmpty()
+        ? ". If that node's disk is gone for good, run: skerry lost-disk " + silent().getFirst()
+        : "";
   }
 
   @Override
@@ -154,12 +173,18 @@ public final class Recovery implements Phase {
 
   private void decide() {
     Salvage salvage = replica.salvage();
-    if (awaitsWitness() || salvage.copying()) {
+    lost.clear();
+    if (stored != null && !stored.forced()) {
+      lost.addAll(silent());
+      lost.retainAll(replica.host().directory().lostDisks());
+    }
+    if (!lost.containsAll(silent()) || salvage.copying()) {
       return;
     }
     salvage.finish(
         responses.values().stream().mapToLong(PeerMessage.RecoveryResponse::term).max().orElse(0));
     List<String> blank = new ArrayList<>(log.whole() ? List.of() : List.of(replica.id()));
+    blank.addAll(lost);
     String source = replica.id();
     Position best = log.last();
     for (Map.Entry<String, PeerMessage.RecoveryResponse> peer : responses.entrySet()) {
@@ -173,11 +198,9 @@ public final class Recovery implements Phase {
     }
     Optional<Fork> fork = fork();
     Optional<String> holder = salvage.holder(responses, best);
-    disksTooOld = false;
     if (stored == null) {
       giveBirth(blank);
     } else if (blank.size() > 1 && !stored.forced()) {
-      disksTooOld = true;
       obstacle =
           "the disks of "
               + String.join(" and ", blank)
@@ -186,7 +209,6 @@ public final class Recovery implements Phase {
     } else if (fork.isPresent()) {
       resolve(fork.get(), stored.forced());
     } else if (!witnesses.isEmpty() && best.isBefore(stored.committed())) {
-      disksTooOld = true;
       obstacle =
           "every replica's disk is older than the last change of members"
               + replica.guard().wayOut();
@@ -211,19 +233,8 @@ public final class Recovery implements Phase {
     }
   }
 
-  /** Whether two or more of the voters' disks have been found to lack what they once held. */
-  public boolean disksTooOld() {
-    return disksTooOld;
-  }
-
-  /** Whether that is since they are empty or damaged. */
-  public boolean disksLost() {
-    return responses.values().stream().filter(peer -> !peer.whole()).count()
-        > (log.whole() ? 1 : 0);
-  }
-
-  public boolean awaitsWitness() {
-    return responses.size() < witnesses.size();
+  private List<String> silent() {
+    return witnesses.stream().filter(id -> !responses.containsKey(id)).toList();
   }
 
   private Optional<Fork> fork() {
@@ -332,7 +343,7 @@ public final class Recovery implements Phase {
     if (adoption != null) {
       return "recovering: copying the log of " + adoption.source();
     }
-    List<String> silent = witnesses.stream().filter(id -> !responses.containsKey(id)).toList();
+    List<String> silent = silent().stream().filter(id -> !lost.contains(id)).toList();
     return "recovering: "
         + (silent.isEmpty() ? obstacle : "no answer from " + String.join(" and ", silent));
   }

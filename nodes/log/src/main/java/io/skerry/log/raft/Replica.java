@@ -95,6 +95,9 @@ public final class Replica {
     if (!knowsTheVoters()) {
       host.directory().refresh();
     }
+    if (vouchedFor && !(phase instanceof Recovery)) {
+      log.setTrusted(true);
+    }
     guard.tick();
     phase.tick();
     snapshotRequests.tick(phase);
@@ -152,7 +155,6 @@ public final class Replica {
       case PeerMessage.FetchQueued(int region) -> backfill.onQueued(region);
       case PeerMessage.LinkTrial trial -> send(from, new PeerMessage.LinkTrialResponse(trial.id()));
       case PeerMessage.LinkTrialResponse(long id) -> host.links().onTrialAnswered(from, id);
-      case PeerMessage.Standings standings -> guard.onStandings(from, standings);
       case PeerMessage.MembershipChanged _ -> host.directory().refresh();
       case PeerMessage.PreVote request when !(phase instanceof Recovery) ->
           answerPreVote(from, request);
@@ -205,6 +207,7 @@ public final class Replica {
   /** Ends its part in the topic. The next reading of the directory has its log set aside. */
   void giveWay() {
     forked = true;
+    log.setTrusted(false);
     host.directory().refresh();
   }
 
@@ -323,6 +326,7 @@ public final class Replica {
     stored = now;
     if (before != null && now.forcedVersion() > before.version()) {
       vouchedFor = false;
+      log.setTrusted(false);
       guard.restart();
     }
     if (before == null || phase instanceof Recovery || now.forcedVersion() > before.version()) {

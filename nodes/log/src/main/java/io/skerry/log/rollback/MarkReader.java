@@ -4,12 +4,12 @@ import io.skerry.base.Invariant;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.RetriedJob;
+import io.skerry.log.members.StoredMembership;
 import io.skerry.log.raft.Replica;
 import io.skerry.log.state.HighWaterMark;
 import io.skerry.log.state.Position;
 import io.skerry.log.state.TopicState;
 import io.skerry.log.state.WitnessedCommits;
-import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -45,7 +45,6 @@ final class MarkReader {
   private long baselineEpoch;
   private int ticksUntilReading;
   private boolean failing;
-  private boolean malformed;
 
   /** {@code onWitnessed} gets the commits that an earlier leader was found to lack. */
   MarkReader(Replica replica, Consumer<Position> onWitnessed) {
@@ -107,11 +106,6 @@ final class MarkReader {
     return failing;
   }
 
-  /** Whether the last failure was not the store's, so that waiting would not help. */
-  boolean malformed() {
-    return malformed;
-  }
-
   private void read() {
     ticksUntilReading = 0;
     job.cancel();
@@ -124,11 +118,13 @@ final class MarkReader {
     }
     NodeContext context = replica.host().context();
     int topic = replica.log().topic();
-    boolean born = replica.stored() != null;
+    StoredMembership stored = replica.stored();
+    boolean born = stored != null;
+    long forcedTerm = stored == null ? 0 : stored.forcedTerm();
     job.attempt(
         () ->
             new Reading(
-                HighWaterMark.read(context.store(), context.cluster(), topic, born),
+                HighWaterMark.read(context.store(), context.cluster(), topic, born, forcedTerm),
                 born ? WitnessedCommits.load(context.store(), topic) : List.of()),
         this::onRead,
         (failure, _) -> {
@@ -136,7 +132,6 @@ final class MarkReader {
             LOG.warn("topic {} cannot list its manifests: {}", topic, failure.toString());
           }
           failing = true;
-          malformed = !(failure instanceof IOException);
         },
         this::attempt);
   }

@@ -3,11 +3,15 @@ package io.skerry.log.rollback;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
 import io.skerry.log.raft.Replica;
+import io.skerry.log.state.Position;
 import io.skerry.log.state.ProgressNote;
 import io.skerry.log.state.TopicRegions;
+import io.skerry.log.state.TopicState;
 import io.skerry.logclient.CheckpointNote;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -22,6 +26,7 @@ final class ProgressNotes {
   private static final Logger LOG = LoggerFactory.getLogger(ProgressNotes.class);
   private static final int FIRST_INTERVAL_TICKS = 5;
   private static final int LAST_INTERVAL_TICKS = 100;
+  private static final int TICKS_TO_COMMIT = 3;
 
   /** What a leader has to tell the store. One that equals the last is not stored again. */
   interface Note {
@@ -71,6 +76,22 @@ final class ProgressNotes {
         FIRST_INTERVAL_TICKS);
   }
 
+  /** Has the next note stored at once. */
+  void hurry() {
+    ticks = intervalTicks;
+  }
+
+  /** True once in each period, in time for an entry to be committed before the note is taken. */
+  boolean dueSoon() {
+    return !storing && ticks == intervalTicks - TICKS_TO_COMMIT;
+  }
+
+  /** Whether the note in the store names this position. */
+  boolean has(Position position) {
+    return stored instanceof OfState(ProgressNote note)
+        && note.committed().equals(Optional.of(position));
+  }
+
   void tick() {
     tick(() -> subject.apply(replica));
   }
@@ -87,11 +108,14 @@ final class ProgressNotes {
   }
 
   private static Note stateOf(Replica replica) {
-    int topic = replica.log().topic();
+    NodeContext context = replica.host().context();
+    TopicState state = replica.log().state();
     return new OfState(
         ProgressNote.of(
-            replica.log().state(),
-            TopicRegions.of(replica.host().context().cluster(), topic).ids()));
+            state,
+            TopicRegions.of(context.cluster(), replica.log().topic()).ids(),
+            Optional.of(state.applied())
+                .filter(_ -> context.formats().has(Feature.NOTED_POSITIONS))));
   }
 
   /** Stores this note instead of one of the replica's state. */

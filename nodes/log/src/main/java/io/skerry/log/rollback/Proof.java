@@ -8,6 +8,7 @@ import io.skerry.log.state.WitnessedCommits;
 import io.skerry.logclient.Sighting;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** What {@link Witnesses} have seen a topic commit, and a log lacks. */
 record Proof(List<Sighting> sightings, List<Position> commits) implements ProgressNotes.Note {
@@ -34,7 +35,8 @@ record Proof(List<Sighting> sightings, List<Position> commits) implements Progre
                   .map(
                       seen ->
                           new ProgressNote.Region(seen.region(), seen.epoch(), seen.nextSequence()))
-                  .toList())
+                  .toList(),
+              Optional.empty())
           .store(store, topic);
     }
   }

@@ -4,7 +4,6 @@ import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.log.raft.Guard;
 import io.skerry.log.raft.Leader;
-import io.skerry.log.raft.PeerMessage;
 import io.skerry.log.raft.Replica;
 import io.skerry.log.state.Command;
 import io.skerry.log.state.HighWaterMark;
@@ -13,15 +12,12 @@ import io.skerry.logclient.LogMessage;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a replica from serving clients until it has seen its state reach the store's {@link
- * HighWaterMark}, and all that its {@link Witnesses} have seen, and while the {@link
- * CrossTopicCheck} shows its disks to be old.
+ * HighWaterMark}, and all that its {@link Witnesses} have seen. Each topic is judged alone.
  *
  * <p>Peers cannot tell that they were all rolled back together, but a rollback restarts them all.
  * So the mark is read once at each start and forced recovery, and neither elections nor flushes
@@ -34,9 +30,6 @@ public final class RollbackGuard implements Guard {
 
   /** The same, while only its clients have the proof. */
   public static final String BEHIND_CLIENTS = "its log is behind what its clients have seen";
-
-  /** The same, while another topic has it. */
-  public static final String OLD_DISKS = "its log is on disks that are too old for topic ";
 
   /** One of these two is in every complaint that only an operator can end. */
   public static final String PUT_BACK = "Put back the log nodes' latest directories.";
@@ -51,7 +44,6 @@ public final class RollbackGuard implements Guard {
   private final Replica replica;
   private final Witnesses witnesses;
   private final MarkReader mark;
-  private final CrossTopicCheck crossCheck;
   private final ProgressNotes notes;
   private final ProgressNotes checkpointNotes;
   private final BaselineAdvance baselineAdvance;
@@ -74,32 +66,20 @@ public final class RollbackGuard implements Guard {
   private long advancedInTerm = -1;
   private String complaint = "";
 
-  /** {@code guards} gives those of all the replicas on the node. */
-  public RollbackGuard(
-      Replica replica,
-      Network.Channel<LogMessage> clients,
-      Supplier<Stream<RollbackGuard>> guards) {
+  public RollbackGuard(Replica replica, Network.Channel<LogMessage> clients) {
     this.replica = replica;
     witnesses = new Witnesses(replica, clients);
     mark = new MarkReader(replica, witnesses::onCommitSeen);
-    crossCheck =
-        new CrossTopicCheck(
-            replica, mark, witnesses, () -> guards.get().map(RollbackGuard::crossCheck));
     notes = ProgressNotes.ofEntries(replica);
     checkpointNotes = ProgressNotes.ofCheckpoints(replica);
     baselineAdvance = new BaselineAdvance(replica);
     losses = new LossNotes(replica);
   }
 
-  public CrossTopicCheck crossCheck() {
-    return crossCheck;
-  }
-
   @Override
   public void restart() {
     reached = false;
     witnesses.restart();
-    crossCheck.restart();
     complaint = "";
     askedInTerm = -1;
     mark.readAnew();
@@ -120,18 +100,9 @@ public final class RollbackGuard implements Guard {
   }
 
   @Override
-  public void onStandings(String from, PeerMessage.Standings standings) {
-    crossCheck.onStandings(from, standings);
-  }
-
-  @Override
   public void onElected() {
     losses = new LossNotes(replica);
-  }
-
-  @Override
-  public void onInService() {
-    crossCheck.onInService();
+    notes.hurry();
   }
 
   /**
@@ -151,7 +122,6 @@ public final class RollbackGuard implements Guard {
 
   @Override
   public void tick() {
-    crossCheck.tick();
     witnesses.tick(!reached);
     mark.tick();
   }
@@ -160,10 +130,11 @@ public final class RollbackGuard implements Guard {
   @Override
   public void noteProgress(Leader leader) {
     if (reached) {
-      notes.tick();
       checkpointNotes.tick();
       if (leader.established()) {
+        notes.tick();
         losses.tick();
+        proveProgressIfIdle(leader);
       }
       return;
     }
@@ -171,17 +142,28 @@ public final class RollbackGuard implements Guard {
         mark.reached() && leader.established()
             ? witnesses.against(mark.baselineEpoch())
             : beyondTheLog;
-    Optional<String> neighbour = proof.isEmpty() ? crossCheck.complaint() : Optional.empty();
-    ticksContradicted = proof.isEmpty() && neighbour.isEmpty() ? 0 : ticksContradicted + 1;
+    ticksContradicted = proof.isEmpty() ? 0 : ticksContradicted + 1;
     if (!proof.isEmpty()) {
       notes.tick(() -> proof);
     }
     if (ticksContradicted % MarkReader.TICKS_BETWEEN_READS == TICKS_UNTIL_COMPLAINT) {
       // Only the members in the store tell of a forced recovery.
       replica.host().directory().refresh();
-      complaint =
-          neighbour.orElseGet(() -> BEHIND_CLIENTS + ", such as " + proof.example() + wayOut());
+      complaint = BEHIND_CLIENTS + ", such as " + proof.example() + wayOut();
       LOG.error("topic {} serves nothing: {}", replica.log().topic(), complaint);
+    }
+  }
+
+  /**
+   * Logs an empty entry for the next note to name. An idle topic's old disks would otherwise be as
+   * good as its latest, and it would go on from them, so that the latest could not be put back.
+   */
+  private void proveProgressIfIdle(Leader leader) {
+    if (notes.dueSoon()
+        && notes.has(replica.log().last())
+        && !leader.transferring()
+        && replica.host().store().room().plenty()) {
+      leader.propose(new Command.Noop());
     }
   }
 
@@ -216,7 +198,7 @@ public final class RollbackGuard implements Guard {
       return false;
     }
     beyondTheLog = witnesses.against(mark.baselineEpoch()).beyond(state);
-    return witnesses.allHeard() && beyondTheLog.isEmpty() && crossCheck.allows();
+    return witnesses.allHeard() && beyondTheLog.isEmpty();
   }
 
   @Override
@@ -226,12 +208,8 @@ public final class RollbackGuard implements Guard {
     }
     mark.pending().ifPresent(stored -> compareWith(stored, leader));
     reached =
-        mark.reached()
-            && witnesses.allHeard()
-            && witnesses.against(mark.baselineEpoch()).isEmpty()
-            && crossCheck.allows();
+        mark.reached() && witnesses.allHeard() && witnesses.against(mark.baselineEpoch()).isEmpty();
     if (reached) {
-      crossCheck.onInService();
       ticksContradicted = 0;
       complaint = "";
     }
@@ -267,6 +245,7 @@ public final class RollbackGuard implements Guard {
       askedInTerm = replica.log().term();
       mark.readAnew();
     } else if (mark.readAgainLater()) {
+      replica.host().directory().refresh();
       int topic = replica.log().topic();
       complaint = BEHIND + ", which holds " + proof + wayOut();
       LOG.error("topic {} serves nothing: {}", topic, complaint);
@@ -275,10 +254,6 @@ public final class RollbackGuard implements Guard {
 
   @Override
   public String wayOut() {
-    return wayOut(replica);
-  }
-
-  static String wayOut(Replica replica) {
     return (". %s If it last served from other directories, skerry unflushed exports their writes."
             + " To keep all that was flushed and give up the rest, stop the storage nodes,"
             + " controllers and gateways and run: skerry force-recovery --store STORE --topic %d"
@@ -290,9 +265,8 @@ public final class RollbackGuard implements Guard {
   /** Why a leader serves nothing yet. */
   @Override
   public String waiting() {
-    if (!complaint.isEmpty()) {
-      return complaint;
-    }
-    return crossCheck.waiting().orElse("comparing its log with the object store and its clients");
+    return complaint.isEmpty()
+        ? "comparing its log with the object store and its clients"
+        : complaint;
   }
 }

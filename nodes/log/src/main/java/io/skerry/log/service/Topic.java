@@ -8,7 +8,6 @@ import io.skerry.log.raft.Replica;
 import io.skerry.log.rollback.RollbackGuard;
 import io.skerry.log.store.TopicLog;
 import io.skerry.logclient.LogMessage;
-import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** One replica, with the guard that judges its log and the service that it gives to clients. */
@@ -19,25 +18,21 @@ public final class Topic {
   private final FlushRequests flushRequests;
   private final Metrics.Counter fenced;
 
-  /** Starts the replica. {@code all} is a view of the node's topics. */
-  public Topic(Host host, TopicLog log, Clients clients, Collection<Topic> all) {
+  /** Starts the replica. */
+  public Topic(Host host, TopicLog log, Clients clients) {
     this.clients = clients;
     fenced =
         host.context()
             .metrics()
             .counter("skerry_log_fenced_total", "Appends and checkpoints refused for their epoch");
     replica = new Replica(host, log);
-    guard = new RollbackGuard(replica, clients, () -> all.stream().map(topic -> topic.guard));
+    guard = new RollbackGuard(replica, clients);
     flushRequests = new FlushRequests(replica, clients);
     replica.start(guard, leader -> new Requests(this, leader));
   }
 
   public Replica replica() {
     return replica;
-  }
-
-  public RollbackGuard guard() {
-    return guard;
   }
 
   Clients clients() {

@@ -49,21 +49,27 @@ public final class HighWaterMark {
     manifests.forEach(manifest -> keys.add(manifest.key()));
   }
 
-  /** Blocks. */
-  public static HighWaterMark read(ObjectStore store, ClusterSpec cluster, int topic, boolean born)
+  /**
+   * Blocks.
+   *
+   * @param forcedTerm an operator has given up the positions of earlier terms
+   */
+  public static HighWaterMark read(
+      ObjectStore store, ClusterSpec cluster, int topic, boolean born, long forcedTerm)
       throws IOException {
     List<Integer> regions = TopicRegions.of(cluster, topic).ids();
     List<ManifestKey> manifests =
         new ArrayList<>(ManifestKey.among(store.list(ManifestKey.topicPrefix(topic))));
     manifests.addAll(OldManifests.ofTopic(store, cluster, topic, regions, born));
     Baseline baseline = Baseline.load(store, topic);
+    ProgressNote note = ProgressNote.load(store, topic);
     return new HighWaterMark(
         topic,
         cluster.controlRegion(),
         regions,
         baseline,
         manifests,
-        ProgressNote.load(store, topic),
+        new ProgressNote(note.regions(), note.committed().filter(it -> it.term() >= forcedTerm)),
         CheckpointNote.committed(store, topic, baseline));
   }
 
@@ -171,9 +177,11 @@ public final class HighWaterMark {
   }
 
   private boolean isNoteAhead(TopicState state) {
-    return note.regions().stream()
-        .anyMatch(
-            noted -> noted.epoch() > baseline.epoch() && noted.isAheadOf(state.region(noted.id())));
+    return note.committed().filter(noted -> !state.lineage().holds(noted)).isPresent()
+        || note.regions().stream()
+            .anyMatch(
+                noted ->
+                    noted.epoch() > baseline.epoch() && noted.isAheadOf(state.region(noted.id())));
   }
 
   /**

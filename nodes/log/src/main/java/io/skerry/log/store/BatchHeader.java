@@ -70,6 +70,18 @@ record BatchHeader(long number, int length, int checksum, boolean endsBatch) {
         Bytes.getInt(array, from) == MAGIC);
   }
 
+  /** The same, if its records are sound too, and its number is at most so far beyond another. */
+  static @Nullable BatchHeader soundAt(
+      byte[] array, int from, long generation, long least, long mostBeyond) {
+    BatchHeader header = at(array, from, generation);
+    return header != null
+            && header.number >= least
+            && header.number <= least + mostBeyond
+            && header.recordsIntact(array, from)
+        ? header
+        : null;
+  }
+
   /** The number in the header after this one. */
   long nextNumber() {
     return endsBatch ? number + 1 : number;

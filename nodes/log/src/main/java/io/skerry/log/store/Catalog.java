@@ -291,6 +291,7 @@ final class Catalog {
 
   private boolean reusable(StoredFile file) {
     return file.kind == StoredFile.Kind.JOURNAL
+        && !file.unreadable
         && file.generation > unusableThrough
         && file.size >= segmentBytes()
         && file.size < 5L * segmentBytes() / 4;

@@ -4,9 +4,12 @@ import io.skerry.base.bytes.ByteReader;
 import io.skerry.base.cluster.ClusterSpec;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
+import io.skerry.base.env.Marker;
 import io.skerry.log.state.Entry;
+import io.skerry.log.state.Position;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,7 @@ public final class DiskContents implements TopicLog.Recorder {
   long imageGeneration;
 
   Set<Long> segmentsAwaited = Set.of();
+  DiskProof proof = new DiskProof(Marker.NONE, 0);
 
   private final Disk disk;
   private final ClusterSpec cluster;
@@ -48,6 +52,12 @@ public final class DiskContents implements TopicLog.Recorder {
 
   private final List<Cuts.Cut> cuts = new ArrayList<>();
   private final Remnants remnants;
+  private final BadSectors sectors;
+  private JournalEnds ends = new JournalEnds(0);
+
+  /** Whether an unreadable page has hidden entries that no other part of its file leads to. */
+  private boolean entriesHidden;
+
   private long nextBatch;
 
   /** Whether entries that may have been acknowledged are known to be gone. */
@@ -56,19 +66,33 @@ public final class DiskContents implements TopicLog.Recorder {
   private DiskContents(Disk disk, ClusterSpec cluster, LogSettings settings) {
     this.disk = disk;
     remnants = new Remnants(disk);
+    sectors = new BadSectors(disk, settings);
     floorFiles = new FloorFiles(disk);
     memory = new RunMemory(settings);
     this.cluster = cluster;
     this.settings = settings;
   }
 
-  /** Blocks. All that is loaded is durable on return, even what a killed process left unsynced. */
+  /** Reads a disk for a tool, and fails if a page is unreadable. Blocks. */
   public static DiskContents load(Disk disk, ClusterSpec cluster, LogSettings settings)
       throws IOException {
+    DiskContents contents = read(disk, cluster, settings);
+    if (!contents.unreadableFiles().isEmpty()) {
+      throw new IOException("cannot read a sector of " + contents.unreadableFiles());
+    }
+    contents.remnants.settle(contents.topics, contents::emptyLog);
+    return contents;
+  }
+
+  /**
+   * Blocks. All that is loaded is durable on return, even what a killed process left unsynced. An
+   * unreadable page counts as damage, but nothing is given up on the disk until {@link #accept}.
+   */
+  public static DiskContents read(Disk disk, ClusterSpec cluster, LogSettings settings)
+      throws IOException {
     DiskContents contents = new DiskContents(disk, cluster, settings);
-    List<Floors> floors = contents.floorFiles.load();
+    List<Floors> floors = contents.floorFiles.load(contents.sectors);
     contents.listFiles();
-    contents.freeBytes = disk.freeBytes();
     contents.loadImage();
     if (contents.imageGeneration > 0) {
       contents.replay();
@@ -77,12 +101,63 @@ public final class DiskContents implements TopicLog.Recorder {
             .ifPresent(log -> topic.applyTo(log.since(), log.regions()));
       }
       contents.loadExtents();
+      contents.allowForUnreadableSegments();
     }
     if (contents.damaged) {
       contents.topics.values().forEach(log -> log.restore(log.term(), false));
     }
-    contents.remnants.settle(contents.topics, contents::emptyLog);
     return contents;
+  }
+
+  /**
+   * Makes this what the node goes on from. Blocks.
+   *
+   * @param start the number of this process's incarnation
+   */
+  public void accept(long start) throws IOException {
+    RestartRoom.releaseIfShort(disk, settings);
+    floorFiles.deleteThoseAmong(sectors.files());
+    files.forEach(file -> file.unreadable = sectors.files().contains(file.name()));
+    remnants.settle(topics, this::emptyLog);
+    freeBytes = disk.freeBytes();
+    proof = new DiskProof(disk.takeMarker(), start);
+    List<Integer> proven = proof.provenBy(nextBatch);
+    topics.values().forEach(log -> log.setTrusted(log.whole() && proven.contains(log.topic())));
+  }
+
+  public Set<String> unreadableFiles() {
+    return sectors.files();
+  }
+
+  /**
+   * A position that no entry of the topic in or behind an unreadable page is beyond. Empty if
+   * nothing that is readable tells.
+   */
+  public Optional<Position> endOfUnreadable(int topic) {
+    if (!entriesHidden) {
+      return Optional.of(Position.START);
+    } else if (damaged || imageGeneration == 0) {
+      return ends.of(topic);
+    }
+    return Optional.of(
+        Optional.ofNullable(topics.get(topic)).map(TopicLog::last).orElse(Position.START));
+  }
+
+  /** A page of zeros at a journal's end looks like no damage at all. */
+  private void allowForUnreadableSegments() throws IOException {
+    entriesHidden |= segments.values().stream().anyMatch(this::isUnreadable);
+    Collection<StoredFile> replayed = segments.tailMap(imageGeneration).values();
+    damaged |= replayed.stream().anyMatch(this::isUnreadable);
+    if (damaged && entriesHidden) {
+      for (StoredFile segment : replayed) {
+        byte[] bytes = read(segment);
+        ends.scan(bytes, segment.generation, sectors.endOfLastIn(segment.name()));
+      }
+    }
+  }
+
+  private boolean isUnreadable(StoredFile file) {
+    return sectors.files().contains(file.name());
   }
 
   /** It begins with the next segment, so no file that is here belongs to it. */
@@ -121,16 +196,19 @@ public final class DiskContents implements TopicLog.Recorder {
   }
 
   private Optional<Layout> layoutOf(StoredFile file) throws IOException {
-    return Layout.read(
-        disk,
-        file,
-        () -> {
-          if (!file.needsTrailer) {
-            LOG.warn("{} is damaged, and is read by its trailer", file.name());
-            file.needsTrailer = true;
-            damagedFiles++;
-          }
-        });
+    Optional<Layout> layout =
+        Layout.read(
+            sectors,
+            file,
+            () -> {
+              if (!file.needsTrailer) {
+                LOG.warn("{} is damaged, and is read by its trailer", file.name());
+                file.needsTrailer = true;
+                damagedFiles++;
+              }
+            });
+    entriesHidden |= layout.isEmpty() && isUnreadable(file);
+    return layout;
   }
 
   private void loadImage() throws IOException {
@@ -151,6 +229,7 @@ public final class DiskContents implements TopicLog.Recorder {
     imageGeneration = newest.generation;
     segmentsAwaited = image.segmentsAwaited();
     nextBatch = image.nextBatch();
+    ends = new JournalEnds(nextBatch);
     // A segment with no slots was regrouped, so the scrub has not checked it. The image has the
     // entries too. One image may await segments of both kinds.
     List<Long> withSlots =
@@ -229,7 +308,7 @@ public final class DiskContents implements TopicLog.Recorder {
 
   private byte[] read(StoredFile segment) throws IOException {
     byte[] bytes = new byte[Math.toIntExact(segment.size)];
-    try (DiskFile file = disk.open(segment.name())) {
+    try (DiskFile file = sectors.open(segment.name())) {
       file.sync();
       file.read(0, bytes, 0, bytes.length);
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Records which entries are flushed, before their files are deleted. A restarted replica may not
@@ -34,10 +35,10 @@ final class FloorFiles {
     return 64 + topics.stream().mapToInt(log -> 32 + 10 * log.regionCount()).sum();
   }
 
-  List<Floors> load() throws IOException {
+  List<Floors> load(DiskRead.Opener opener) throws IOException {
     List<Floors> latest = List.of();
     for (int turn = 0; turn < 2; turn++) {
-      try (DiskFile file = disk.open(name(turn))) {
+      try (DiskFile file = opener.open(name(turn))) {
         file.sync();
         Optional<Content> content = Framed.read(file, List.of(FORMAT)).map(FORMAT::decode);
         if (content.isPresent() && content.get().serial > serial) {
@@ -47,6 +48,15 @@ final class FloorFiles {
       }
     }
     return latest;
+  }
+
+  /** A write in place to a page that cannot be read would fail for good. */
+  void deleteThoseAmong(Set<String> unreadable) throws IOException {
+    for (int turn = 0; turn < 2; turn++) {
+      if (unreadable.contains(name(turn))) {
+        disk.delete(name(turn));
+      }
+    }
   }
 
   void write(List<Floors> topics) throws IOException {

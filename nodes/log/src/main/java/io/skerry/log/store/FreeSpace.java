@@ -32,6 +32,10 @@ final class FreeSpace {
     return fullAtBytes - spentBytes;
   }
 
+  boolean measured() {
+    return fullAtBytes != Long.MAX_VALUE;
+  }
+
   void spend(long bytes) {
     spentBytes += bytes;
   }

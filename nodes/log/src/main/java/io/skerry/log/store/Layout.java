@@ -2,7 +2,6 @@ package io.skerry.log.store;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.codec.StoredFormat;
-import io.skerry.base.env.Disk;
 import io.skerry.base.env.DiskFile;
 import java.io.IOException;
 import java.util.List;
@@ -28,7 +27,7 @@ record Layout(Optional<Image> image, List<Placed> runs, long size) {
   }
 
   /** Reads a header, unless it is damaged and no {@link Trailer} makes up for that. Blocks. */
-  static Optional<Layout> read(Disk disk, StoredFile stored, Runnable onMadeUpFor)
+  static Optional<Layout> read(DiskRead.Opener disk, StoredFile stored, Runnable onMadeUpFor)
       throws IOException {
     try (DiskFile file = disk.open(stored.name())) {
       long size = file.size();

@@ -46,6 +46,8 @@ public final class LogStore {
   private final Cuts cuts;
   private final Wiper wiper;
   private final DamageCount damage;
+  private final DiskProof proof;
+  private final RestartRoom restartRoom;
   private final GroupCommitTimer releases;
   private final GroupCommitTimer syncs;
   private long uncommittedBytes;
@@ -88,6 +90,9 @@ public final class LogStore {
     cuts = new Cuts(context);
     aside = new Aside(context, this, catalog, contents.aside);
     wiper = new Wiper(catalog, trimmer, aside, () -> roll(false));
+    proof = contents.proof;
+    restartRoom = new RestartRoom(context, settings);
+    proof.note(journal.durableBatch(), topics.values());
     journal.roll(segment, true);
     images.capture(topics.values());
     space.measure();
@@ -266,7 +271,9 @@ public final class LogStore {
         log.recordCommits();
       }
     }
+    proof.note(journal.durableBatch(), topics.values());
     if (ticks++ % TICKS_PER_SPACE_CHECK == 0) {
+      restartRoom.holdIfRoomy(space.measured() ? room().freeBytes() : 0);
       space.measure();
       aside.lookAgain();
       if (catalog.imageOutdated(settings.segmentBytes(), _ -> false) || rollWouldFreeRoom()) {
@@ -361,6 +368,7 @@ public final class LogStore {
   }
 
   private void onDurable() {
+    proof.note(journal.durableBatch(), topics.values());
     images.proceed();
     resumeWriting();
     listener.onDurable();

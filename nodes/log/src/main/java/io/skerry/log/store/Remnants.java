@@ -22,7 +22,7 @@ public final class Remnants {
   private static final Logger LOG = LoggerFactory.getLogger(Remnants.class);
 
   /** More batches than can be lost in a row, and too few for a look-alike to guess a number. */
-  private static final long MAX_LOST_BATCHES = 1L << 28;
+  static final long MAX_LOST_BATCHES = 1L << 28;
 
   private final Map<Integer, NavigableMap<Long, Entry>> found = new TreeMap<>();
 
@@ -47,11 +47,8 @@ public final class Remnants {
     int at = from;
     int soundUntil = from;
     while (at < bytes.length) {
-      BatchHeader header = BatchHeader.at(bytes, at, generation);
-      if (header == null
-          || header.number() < next
-          || header.number() > next + maxLost
-          || !header.recordsIntact(bytes, at)) {
+      BatchHeader header = BatchHeader.soundAt(bytes, at, generation, next, maxLost);
+      if (header == null) {
         at++;
         continue;
       }

@@ -59,6 +59,9 @@ final class StoredFile {
   /** Whether damage has been found that its {@link Trailer} makes up for. */
   boolean needsTrailer;
 
+  /** Whether it has a sector that cannot be read, which a write of less than a page must do. */
+  boolean unreadable;
+
   /** For how many ticks the file has been over the budget. */
   int overdueTicks;
 

@@ -58,6 +58,7 @@ public final class TopicLog {
   private Membership membership;
   private long term;
   private boolean whole;
+  private boolean trusted;
   private boolean dropped;
   private long termBatch;
   private boolean commitUnrecorded;
@@ -154,6 +155,18 @@ public final class TopicLog {
       whole = true;
       wholeBatch = recorder.record(hardState(), false);
     }
+  }
+
+  /**
+   * Whether the log is known to hold all that its node has ever promised, as a running replica's
+   * does. It outlives the process only through a {@link DiskProof}.
+   */
+  public boolean trusted() {
+    return trusted;
+  }
+
+  public void setTrusted(boolean trusted) {
+    this.trusted = trusted;
   }
 
   /** The position before the oldest entry that can still be sent. */

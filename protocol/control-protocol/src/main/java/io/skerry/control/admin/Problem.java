@@ -13,7 +13,8 @@ public record Problem(boolean blocking, String what, String why, String remedy) 
               + " over.",
           "Either no controller runs, or log topic 0 has lost its quorum, without which none can"
               + " take over. In that case writes to the topic's regions fail too.",
-          "Start a controller. If one runs, start the log nodes that are down.");
+          "Start a controller. If one runs, start the log nodes that are down. For one whose disk"
+              + " is gone for good, run: skerry lost-disk NODE");
 
   public String text() {
     return what + " " + why + " " + remedy;

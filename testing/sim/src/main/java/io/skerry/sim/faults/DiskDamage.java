@@ -62,6 +62,9 @@ final class DiskDamage {
     LOG.info("{} on {}", fault, host.id());
     if (fault == Fault.CORRUPT_DISK && world.chance(0.5)) {
       latent |= host.equals(damagedLogNode);
+    } else if (host.equals(damagedLogNode) && world.chance(0.5)) {
+      // The machine keeps its marker.
+      host.kill();
     } else {
       host.losePower();
     }

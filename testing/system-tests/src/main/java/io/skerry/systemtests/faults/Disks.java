@@ -61,6 +61,7 @@ final class Disks {
     nodes.forEach(NodeProcess::sendKill);
     for (NodeProcess node : nodes) {
       node.kill();
+      Reboots.loseMarker(node);
       disks.add(node.id());
     }
     for (String disk : disks) {

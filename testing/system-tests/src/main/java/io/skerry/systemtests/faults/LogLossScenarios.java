@@ -1,5 +1,6 @@
 package io.skerry.systemtests.faults;
 
+import static io.skerry.systemtests.history.Expectation.OUTAGE;
 import static io.skerry.systemtests.history.Expectation.RESUMES_IN_10_S;
 import static io.skerry.systemtests.history.Expectation.RESUMES_IN_5_S;
 
@@ -17,8 +18,8 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A log node is dead, and then a second one fails too. Both hold topic 0, which the controller
- * itself needs.
+ * A log node is dead, and a second one fails too, later or at once. Both hold topic 0, which the
+ * controller itself needs.
  */
 final class LogLossScenarios {
   private static final int ZONES = 3;
@@ -34,6 +35,12 @@ final class LogLossScenarios {
     EMPTY
   }
 
+  private interface Harm {
+    void to(NodeProcess node) throws IOException, InterruptedException;
+  }
+
+  private record Two(NodeProcess dead, NodeProcess restarted) {}
+
   LogLossScenarios(LocalCluster cluster, Recorder recorder) {
     this.cluster = cluster;
     this.recorder = recorder;
@@ -43,7 +50,12 @@ final class LogLossScenarios {
     return List.of(
         new Scenario("dead-log-and-restart", RESUMES_IN_5_S, () -> besideDead(Disk.GOOD)),
         new Scenario("dead-log-and-roll-back", RESUMES_IN_5_S, () -> besideDead(Disk.OLD)),
-        new Scenario("dead-log-and-wipe", RESUMES_IN_5_S, () -> besideDead(Disk.EMPTY)));
+        new Scenario("dead-log-and-wipe", RESUMES_IN_5_S, () -> besideDead(Disk.EMPTY)),
+        new Scenario("two-logs-crash", RESUMES_IN_5_S, this::crashTwo),
+        new Scenario("two-logs-and-lost-disk", RESUMES_IN_10_S, this::loseDiskOfOne),
+        new Scenario("two-logs-and-old-disk", OUTAGE, () -> awaitTheDead(NodeProcess::rollBack)),
+        new Scenario("two-logs-and-empty-disk", OUTAGE, () -> awaitTheDead(NodeProcess::wipe)),
+        new Scenario("two-logs-and-reboot", OUTAGE, () -> awaitTheDead(Reboots::loseMarker)));
   }
 
   /** These need two log nodes for each zone. */
@@ -61,6 +73,50 @@ final class LogLossScenarios {
     dead.start();
   }
 
+  private void crashTwo() throws IOException, InterruptedException {
+    Two two = killTwo();
+    two.restarted.start();
+    recorder.endure(Duration.ofSeconds(1));
+    two.restarted.awaitReady();
+    two.dead.start();
+  }
+
+  private void loseDiskOfOne() throws IOException, InterruptedException {
+    Two two = killTwo();
+    Reboots.loseMarker(two.restarted);
+    two.restarted.start();
+    cluster.client().open("POST", "/admin/nodes/" + two.dead.id() + "/lost-disk").close();
+    recorder.endure(Duration.ofSeconds(1));
+    two.restarted.awaitReady();
+    two.dead.wipe();
+    two.dead.start();
+  }
+
+  private void awaitTheDead(Harm harm) throws IOException, InterruptedException {
+    Two two = killTwo();
+    harm.to(two.restarted);
+    int before = two.restarted.output().length();
+    two.restarted.start();
+    Await.until(
+        two.restarted + " waits for " + two.dead,
+        () -> two.restarted.output().substring(before).contains("lost-disk " + two.dead.id()));
+    two.dead.start();
+  }
+
+  /** Topic 0's leader and a follower, of whose directory there is a copy from a second before. */
+  private Two killTwo() throws IOException, InterruptedException {
+    NodeProcess leader = cluster.topicLeader(0);
+    NodeProcess follower =
+        cluster.nodes("log").stream().filter(it -> !it.equals(leader)).findFirst().orElseThrow();
+    follower.snapshot();
+    Thread.sleep(Duration.ofSeconds(1));
+    cluster.awaitHealthy();
+    leader.sendKill();
+    follower.kill();
+    leader.kill();
+    return new Two(leader, follower);
+  }
+
   private void restart(NodeProcess node, Disk disk) throws IOException, InterruptedException {
     if (disk == Disk.OLD) {
       node.snapshot();
@@ -68,7 +124,7 @@ final class LogLossScenarios {
     }
     node.kill();
     switch (disk) {
-      case GOOD -> {}
+      case GOOD -> Reboots.loseMarker(node);
       case OLD -> node.rollBack();
       case EMPTY -> node.wipe();
     }
