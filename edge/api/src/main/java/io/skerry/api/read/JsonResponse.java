@@ -21,9 +21,16 @@ public final class JsonResponse extends JsonWriter implements AutoCloseable {
   private final HttpExchange exchange;
   private String contentType;
   private final ScanGuard guard;
+  private final Runnable beforeAnswer;
   private @Nullable ResponseStream stream;
 
   public JsonResponse(HttpExchange exchange, String contentType, ScanGuard guard) {
+    this(exchange, contentType, guard, () -> {});
+  }
+
+  /** Runs {@code beforeAnswer} before it sends anything. That may wait, or throw. */
+  JsonResponse(HttpExchange exchange, String contentType, ScanGuard guard, Runnable beforeAnswer) {
+    this.beforeAnswer = beforeAnswer;
     this.guard = guard;
     this.exchange = exchange;
     this.contentType = contentType;
@@ -52,6 +59,7 @@ public final class JsonResponse extends JsonWriter implements AutoCloseable {
     if (bytes().size() >= BUFFERED_BYTES_MAX) {
       guard.check();
       if (stream == null) {
+        beforeAnswer.run();
         stream = exchange.stream(200, contentType);
       }
       stream.write(bytes().array(), 0, bytes().size());
@@ -88,6 +96,7 @@ public final class JsonResponse extends JsonWriter implements AutoCloseable {
 
   public void finish() throws IOException {
     if (stream == null) {
+      beforeAnswer.run();
       exchange.respond(200, contentType, bytes().toArray());
     } else {
       stream.write(bytes().array(), 0, bytes().size());

@@ -2,8 +2,6 @@ package io.skerry.api.read;
 
 import io.skerry.control.SettingsLease;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Has a request's thread wait until the gateway can vouch for the cluster's settings. */
@@ -19,21 +17,5 @@ public record LeaseWait(SettingsLease lease) {
       LockSupport.parkNanos(POLL_NANOS);
     }
     return true;
-  }
-
-  /** Then also waits for a renewal, in case the machine was suspended. That has its own limit. */
-  boolean untilConfirmed(long deadlineNanos) {
-    if (!until(deadlineNanos)) {
-      return false;
-    }
-    CountDownLatch confirmed = new CountDownLatch(1);
-    lease.confirm(confirmed::countDown);
-    try {
-      return confirmed.await(SettingsLease.CONFIRM_LIMIT.toNanos(), TimeUnit.NANOSECONDS)
-          && lease.held();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return false;
-    }
   }
 }

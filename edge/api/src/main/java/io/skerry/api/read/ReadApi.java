@@ -8,7 +8,6 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Metrics;
 import io.skerry.base.format.Feature;
 import io.skerry.control.GatewayLink;
-import io.skerry.control.SettingsLease;
 import io.skerry.logclient.Log;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
@@ -66,7 +65,17 @@ public final class ReadApi {
   /** What a request's thread does. */
   @FunctionalInterface
   private interface Job {
-    void run(Request request) throws IOException;
+    void run(Request request, Runnable beforeAnswer) throws IOException;
+  }
+
+  /** How a request runs. */
+  private enum Kind {
+    /**
+     * It answers only through its {@link JsonResponse}, so it need not wait for the lease first.
+     */
+    QUERY,
+    EXPORT,
+    OTHER
   }
 
   private final NodeContext context;
@@ -125,6 +134,7 @@ public final class ReadApi {
     replicas = ReplicaFilters.of(link.settings());
     link.watchSettings(changed -> replicas = ReplicaFilters.of(changed));
     clusterSettings = link.settings();
+    // Last, so that a read which sees a version has all that follows from it.
     link.watchSettings(changed -> clusterSettings = changed);
     memory = new QueryMemory(settings.memoryBytes());
     surplusDisk = new QueryMemory(QueryEndpoints.DISK_FACTOR * settings.memoryBytes());
@@ -208,20 +218,27 @@ public final class ReadApi {
    * @param export whether it has an export's limits, and so no deadline of its own, or a query's
    */
   public void inspect(HttpExchange exchange, boolean export, Inspection inspection) {
-    start(exchange, export, inspections, request -> inspection.run(new StoredPoints(request)));
+    Kind kind = export ? Kind.EXPORT : Kind.OTHER;
+    start(exchange, kind, inspections, (request, _) -> inspection.run(new StoredPoints(request)));
   }
 
   private HttpHandler handler(String path, Endpoint endpoint) {
-    boolean export = path.equals("export");
-    String type = export ? "application/stream+json" : HttpExchange.JSON;
+    Kind kind =
+        switch (path) {
+          case "query", "query_range" -> Kind.QUERY;
+          case "export" -> Kind.EXPORT;
+          default -> Kind.OTHER;
+        };
+    String type = kind == Kind.EXPORT ? "application/stream+json" : HttpExchange.JSON;
     Metrics.Durations durations = durations(context, path);
     return exchange ->
         start(
             exchange,
-            export,
+            kind,
             durations,
-            request -> {
-              try (var response = new JsonResponse(exchange, type, request.budget())) {
+            (request, beforeAnswer) -> {
+              try (var response =
+                  new JsonResponse(exchange, type, request.budget(), beforeAnswer)) {
                 endpoint.serve(request, response);
                 response.finish();
               } catch (QueryException e) {
@@ -236,7 +253,8 @@ public final class ReadApi {
         .durations("skerry_gateway_read_seconds", "Time to answer a read", "endpoint", endpoint);
   }
 
-  private void start(HttpExchange exchange, boolean export, Metrics.Durations durations, Job job) {
+  private void start(HttpExchange exchange, Kind kind, Metrics.Durations durations, Job job) {
+    boolean export = kind == Kind.EXPORT;
     Semaphore permits = export ? exports : queries;
     var limits = ReadLimits.of(exchange, clusterSettings);
     int kept = export || limits.client().rank().isUrgent() ? 0 : KEPT_FOR_RULES;
@@ -254,7 +272,7 @@ public final class ReadApi {
     pool.execute(
         () -> {
           try {
-            serve(exchange, limits, job, export);
+            serve(exchange, limits, job, kind);
           } finally {
             permits.release();
             durations.recordNanos(context.loop().nowNanos() - startNanos);
@@ -262,12 +280,31 @@ public final class ReadApi {
         });
   }
 
-  private void serve(HttpExchange exchange, ReadLimits limits, Job job, boolean export) {
-    if (!new LeaseWait(link.lease())
-        .untilConfirmed(System.nanoTime() + SettingsLease.TERM.toNanos())) {
-      fail(exchange, new QueryException(QueryException.Kind.UNAVAILABLE, SettingsLease.NOT_HELD));
-      return;
+  private void serve(HttpExchange exchange, ReadLimits limits, Job job, Kind kind) {
+    LeaseRenewal.Attempt attempt =
+        beforeAnswer -> attempt(exchange, limits, job, kind == Kind.EXPORT, beforeAnswer);
+    try {
+      LeaseRenewal renewal = LeaseRenewal.ask(link.lease(), () -> clusterSettings.version());
+      if (kind == Kind.QUERY) {
+        renewal.runBeside(attempt);
+      } else {
+        renewal.runAfter(attempt);
+      }
+    } catch (QueryException e) {
+      fail(exchange, e);
+    } catch (HttpException e) {
+      fail(exchange, QueryException.badRequest(String.valueOf(e.getMessage())));
+    } catch (IOException e) {
+      LOG.debug("A client left before its answer was complete", e);
+    } catch (RuntimeException | Error e) {
+      LOG.error("A read of {} failed", exchange.path(), e);
+      exchange.fail(500, "internal error: " + e);
     }
+  }
+
+  private void attempt(
+      HttpExchange exchange, ReadLimits limits, Job job, boolean export, Runnable beforeAnswer)
+      throws IOException {
     var request =
         new Request(
             exchange,
@@ -289,16 +326,7 @@ public final class ReadApi {
         throw QueryException.badRequest(Feature.REVISIONS.refusal(Parameters.MAX_REVISION));
       }
       request.startDeadline(deadlines, export);
-      job.run(request);
-    } catch (QueryException e) {
-      fail(exchange, e);
-    } catch (HttpException e) {
-      fail(exchange, QueryException.badRequest(String.valueOf(e.getMessage())));
-    } catch (IOException e) {
-      LOG.debug("A client left before its answer was complete", e);
-    } catch (RuntimeException | Error e) {
-      LOG.error("A read of {} failed", exchange.path(), e);
-      exchange.fail(500, "internal error: " + e);
+      job.run(request, beforeAnswer);
     } finally {
       unread.remove(request.budget());
     }
