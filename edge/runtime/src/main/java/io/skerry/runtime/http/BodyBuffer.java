@@ -79,8 +79,12 @@ final class BodyBuffer extends Holder {
         413, "unable to parse the request: the body is over the limit of " + limitBytes + " bytes");
   }
 
-  /** The whole body, valid until it is released. Throws the refusal if it has been evicted. */
-  HttpExchange.Body use() {
+  /** Takes the last part, and returns the whole body for one handler, or throws the refusal. */
+  HttpExchange.Body end(ByteBuf last) {
+    if (missingBytes == limitBytes && last.readableBytes() <= limitBytes) {
+      return WholeBody.of(last);
+    }
+    append(last);
     if (!setInUse(true)) {
       throw new HttpException(503, NO_ROOM);
     }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -21,6 +23,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.skerry.runtime.Sockets;
 import io.skerry.runtime.security.Access;
@@ -65,6 +68,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     final boolean mayBeFollowed;
 
     boolean keepAlive;
+
+    /** Whether it was sent a 100, which may still be on its way to the socket. */
+    boolean invited;
+
     boolean screened;
     boolean received;
     boolean written;
@@ -94,6 +101,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final HttpServer server;
   private final SocketChannel channel;
+  private final boolean plain;
   private final LoopChoice loops;
   private final UnreadBytes unread;
   private final RequestDecoder decoder;
@@ -122,6 +130,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         System.nanoTime() - Sockets.ageNanos(channel) - Sockets.handshakeNanos(channel);
     heads = new HeadMemory(server.headBudget(), () -> onLoop(this::closeForRoom));
     this.channel = channel;
+    plain = channel.pipeline().get(SslHandler.class) == null;
     unread = new UnreadBytes(channel);
     channel.pipeline().addFirst(unread);
     loops = new LoopChoice(channel.eventLoop(), server.batchingLoops(), server.bulkLoops());
@@ -292,9 +301,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (part instanceof HttpContent content) {
       current.received = part instanceof LastHttpContent;
       if (current.body != null) {
-        current.body.append(content.content());
         if (current.received) {
-          dispatch(current, requireNonNull(current.route), current.body.use());
+          dispatch(current, requireNonNull(current.route), current.body.end(content.content()));
+        } else {
+          current.body.append(content.content());
         }
       }
     }
@@ -342,6 +352,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             announced >= 0,
             () -> onLoop(() -> shed(current, BodyBuffer.NO_ROOM)));
     if (waitsForLeave) {
+      current.invited = true;
       var _ =
           channel.writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -414,15 +425,30 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Sends a whole answer. Called from any thread. */
   void send(HttpResponse response) {
-    Runnable write =
-        () -> {
-          markKeepAlive(response);
-          writeLast(response);
-        };
+    Runnable write = () -> onLoop(() -> writeWhole(response));
     if (channel.eventLoop() instanceof BatchingLoop loop && !loop.inEventLoop()) {
-      loop.answer(() -> onLoop(write));
+      loop.answer(write);
     } else {
-      onLoop(write);
+      write.run();
+    }
+  }
+
+  private void writeWhole(HttpResponse response) {
+    Call current = call;
+    markKeepAlive(response);
+    if (current == null
+        || !plain
+        || current.invited
+        || !response.status().equals(HttpResponseStatus.NO_CONTENT)) {
+      writeLast(response);
+      return;
+    }
+    ByteBuf rest = NoContent.send(channel, response.headers());
+    if (rest.isReadable()) {
+      awaitWritten(current, channel.pipeline().context(decoder).writeAndFlush(rest));
+    } else {
+      current.written = true;
+      endIfOver(current);
     }
   }
 
@@ -498,22 +524,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void writeLast(HttpObject last) {
     Call current = call;
-    if (current == null) {
-      return;
+    if (current != null) {
+      awaitWritten(current, channel.writeAndFlush(last));
     }
+  }
+
+  private void awaitWritten(Call current, ChannelFuture last) {
     allow(server.limits().transfer());
     var _ =
-        channel
-            .writeAndFlush(last)
-            .addListener(
-                write -> {
-                  if (write.isSuccess()) {
-                    current.written = true;
-                    endIfOver(current);
-                  } else {
-                    close();
-                  }
-                });
+        last.addListener(
+            write -> {
+              if (write.isSuccess()) {
+                current.written = true;
+                endIfOver(current);
+              } else {
+                close();
+              }
+            });
   }
 
   /**

@@ -324,7 +324,9 @@ public final class HttpExchange {
     if (status == 503 && !responseHeaders.contains(HttpHeaderNames.RETRY_AFTER)) {
       responseHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
     }
-    responseHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
+    if (status != 204) {
+      responseHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
+    }
     var response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,

@@ -48,7 +48,7 @@ class BodyBudgetTest {
         if (sent < length) {
           return;
         }
-        assertThat(body.use().length()).isEqualTo(length);
+        assertThat(body.end(Unpooled.EMPTY_BUFFER).length()).isEqualTo(length);
         ended++;
       } catch (HttpException refusal) {
         assertThat(refusal.status()).isEqualTo(503);

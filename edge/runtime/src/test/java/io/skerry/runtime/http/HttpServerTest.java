@@ -30,6 +30,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -364,6 +365,27 @@ class HttpServerTest {
   }
 
   @Test
+  void emptyAnswersThatFillTheSocketArriveWholeAndInOrder() throws Exception {
+    int count = 300;
+    String padding = "x".repeat(50_000);
+    try (Socket socket = send(server, (post("/upload", 0) + "\r\n").repeat(count))) {
+      AtomicInteger answered = new AtomicInteger();
+      for (HttpExchange next = uploads.take(); next != null; next = uploads.poll(1, SECONDS)) {
+        next.setHeader("n", answered.getAndIncrement() + padding).respond(204);
+      }
+      assertThat(answered).as("the socket is full").hasValueLessThan(count);
+      for (int number = 0; number < count; number++) {
+        if (number == answered.get()) {
+          uploads.take().setHeader("n", answered.getAndIncrement() + padding).respond(204);
+        }
+        String expected = "HTTP/1.1 204 No Content\r\nn: " + number + padding + "\r\n\r\n";
+        byte[] answer = socket.getInputStream().readNBytes(expected.length());
+        assertThat(new String(answer, UTF_8)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
   void aPipelinePastTheLimitIsToldWhereItEnds() throws Exception {
     // A large body makes the reads large, so that one of them has more requests than may wait.
     String request = "GET /later HTTP/1.1\r\n";
@@ -593,9 +615,16 @@ class HttpServerTest {
                 options, List.of(Route.post("/echo", Access.WRITE, HttpServerTest::echo)));
         Socket slow = send(full, post("/echo", 100_000) + CLOSE + "x".repeat(90_000))) {
       await(() -> full.bodyBytes() >= 100_000);
+      // One that comes whole needs no room.
       assertThat(ask(full, post("/echo", 2000) + CLOSE + "y".repeat(2000)))
           .startsWith("HTTP/1.1 200");
-      assertThat(new String(slow.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 503");
+      try (Socket nearer = send(full, post("/echo", 2001) + CLOSE + "y".repeat(2000))) {
+        assertThat(new String(slow.getInputStream().readNBytes(12), UTF_8))
+            .isEqualTo("HTTP/1.1 503");
+        nearer.getOutputStream().write('y');
+        assertThat(new String(nearer.getInputStream().readAllBytes(), UTF_8))
+            .startsWith("HTTP/1.1 200");
+      }
     }
   }
 

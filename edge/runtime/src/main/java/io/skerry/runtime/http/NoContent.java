@@ -1,0 +1,41 @@
+package io.skerry.runtime.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.skerry.runtime.Sockets;
+import java.nio.ByteBuffer;
+
+/**
+ * Gives a 204, which is what nearly every write gets, straight to the kernel. Netty's encoder,
+ * queue and promises would cost half as much again as the send itself.
+ */
+final class NoContent {
+  private static final FastThreadLocal<ByteBuffer> OF_THREAD = new FastThreadLocal<>();
+
+  private NoContent() {}
+
+  /**
+   * Returns what the socket did not take. The channel must have no TLS, and nothing unsent. The
+   * headers have checked their own names and values.
+   */
+  static ByteBuf send(Channel channel, HttpHeaders headers) {
+    StringBuilder text = new StringBuilder(128).append("HTTP/1.1 204 No Content\r\n");
+    for (var each = headers.iteratorCharSequence(); each.hasNext(); ) {
+      var header = each.next();
+      text.append(header.getKey()).append(": ").append(header.getValue()).append("\r\n");
+    }
+    byte[] bytes = text.append("\r\n").toString().getBytes(ISO_8859_1);
+    ByteBuffer buffer = OF_THREAD.get();
+    if (buffer == null || buffer.capacity() < bytes.length) {
+      buffer = ByteBuffer.allocateDirect(2 * bytes.length);
+      OF_THREAD.set(buffer);
+    }
+    int sent = Sockets.send(channel, buffer.clear().put(bytes));
+    return Unpooled.wrappedBuffer(bytes, sent, bytes.length - sent);
+  }
+}
