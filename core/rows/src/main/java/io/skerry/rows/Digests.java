@@ -38,8 +38,8 @@ public final class Digests {
   /** Fills in all but the partition. */
   void putKey(byte[] array, int offset, int length, KeyDigest key) {
     HashValue128 hash = hasher.hashBytesTo128Bits(array, offset, length);
-    key.low = hash.getLeastSignificantBits();
-    key.high = (hash.getMostSignificantBits() & HASH_MASK) | length;
+    key.setHash(hash.getLeastSignificantBits(), hash.getMostSignificantBits(), length);
+    key.entry = NumberCache.UNKNOWN;
   }
 
   /** Writes the two words. */

@@ -1,30 +1,38 @@
 package io.skerry.rows;
 
 import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
 
 /**
- * {@link NumberedRows} in one array that another process has numbered, with the texts that they
- * define, ready for a {@link Translation}. Reusable.
+ * {@link NumberedRows} in one array that another process has written, with the texts that they
+ * spell out. Reusable.
+ *
+ * <p>A number below a part's count of <i>known</i> texts is the region's own. The later ones stand
+ * for the part's texts in their order.
  */
 public final class ForeignRows {
-  static final int SCHEMA = 0;
-  static final int KEY = 1;
+  /** Some of the rows, and the texts that they spell out. */
+  public record Part(int firstRow, int endRow, int knownTexts, int firstText, int endText) {}
+
+  private static final int SCHEMA = 0;
+  private static final int KEY = 1;
 
   /** Where a row's values begin, and where they end. */
-  static final int VALUES = 2;
+  private static final int VALUES = 2;
 
-  static final int END = 3;
-  static final int ROW_INTS = 4;
+  private static final int END = 3;
+  private static final int ROW_INTS = 4;
 
   private static final int KEPT_ROWS = 1 << 16;
 
-  final HashedRows texts;
-  byte[] array = Slice.EMPTY.array();
-  int[] rows = new int[16 * ROW_INTS];
-  long[] nanos = new long[16];
+  private final HashedRows texts;
+  private byte[] array = Slice.EMPTY.array();
+  private int[] rows = new int[16 * ROW_INTS];
+  private long[] nanos = new long[16];
   private int count;
 
   public ForeignRows(Digests hasher) {
@@ -84,5 +92,48 @@ public final class ForeignRows {
       out[at + END] = in.position();
     }
     count += more;
+  }
+
+  /**
+   * Gives a part's rows the region's numbers for the texts that it spells out.
+   *
+   * @param definitions takes the texts that are new to the region
+   * @return four bytes for each text, which are its number
+   */
+  public Slice number(Part part, Numbering own, ByteWriter definitions) {
+    byte[] numbers = new byte[Integer.BYTES * (part.endText - part.firstText)];
+    for (int text = part.firstText, at = 0; text < part.endText; text++, at += Integer.BYTES) {
+      Bytes.putInt(numbers, at, own.number(texts, text, definitions));
+    }
+    for (int at = part.firstRow * ROW_INTS; at < part.endRow * ROW_INTS; at += ROW_INTS) {
+      for (int field = at + SCHEMA; field <= at + KEY; field++) {
+        if (rows[field] >= part.knownTexts) {
+          rows[field] = Bytes.getInt(numbers, Integer.BYTES * (rows[field] - part.knownTexts));
+        }
+      }
+    }
+    return Slice.of(numbers);
+  }
+
+  /** Writes rows that have only the region's numbers. */
+  public void write(int from, int to, DeltaRowsWriter out) {
+    int[] ints = rows;
+    for (int row = from, at = from * ROW_INTS; row < to; row++, at += ROW_INTS) {
+      out.add(
+          ints[at + SCHEMA], ints[at + KEY], nanos[row], array, ints[at + VALUES], ints[at + END]);
+    }
+  }
+
+  /** The same, as {@link NumberedRows}. */
+  public void write(int from, int to, ByteWriter out) {
+    int[] ints = rows;
+    for (int row = from, at = from * ROW_INTS; row < to; row++, at += ROW_INTS) {
+      int length = ints[at + END] - ints[at + VALUES];
+      long step = nanos[row] - (row == from ? 0 : nanos[row - 1]);
+      byte[] target = out.reserve(NumberedRows.HEAD_BYTES_MAX + length + Bytes.SHORT_COPY);
+      int values =
+          NumberedRows.putHead(target, out.size(), ints[at + SCHEMA], ints[at + KEY], length, step);
+      out.setSize(Bytes.copyWithSlack(array, ints[at + VALUES], target, values, length));
+    }
   }
 }

@@ -18,9 +18,16 @@ public final class Numbering {
   /** The most that one number takes. */
   private static final int ONE_VALUE_BYTES = 1 + Long.BYTES;
 
+  /** Reading so many takes a few milliseconds. */
+  private static final int READ_BACK_TEXTS_MAX = 1 << 14;
+
+  /** Undoes the multiplication in {@link NumberedTexts#checksumWith}. */
+  private static final int CHECKSUM_INVERSE = 0x0E8B_2F51;
+
   private long[] slots = NumberSlots.withRoomFor(0);
 
   private int count;
+  private int checksum;
   private int held;
 
   /** How many of those held it has no use for once the table has them. */
@@ -34,6 +41,7 @@ public final class Numbering {
     Numbering numbering = new Numbering();
     numbering.table = table;
     numbering.count = table.count();
+    numbering.checksum = table.checksum();
     numbering.definedBytes = table.spelledBytes();
     return numbering;
   }
@@ -60,6 +68,27 @@ public final class Numbering {
   /** How many texts have a number. */
   public int count() {
     return count;
+  }
+
+  /** As {@link NumberedTexts#checksum}, of all texts that have a number. */
+  public int checksum() {
+    return checksum;
+  }
+
+  /** Whether its first so many texts have this checksum. False also if that is hard to tell. */
+  public boolean beginsWith(int texts, int theirChecksum) {
+    if (table == null
+        || texts > table.count()
+        || texts < Math.max(0, table.count() - READ_BACK_TEXTS_MAX)) {
+      return false;
+    }
+    ByteWriter scratch = new ByteWriter();
+    int earlier = table.checksum();
+    for (int number = table.count() - 1; number >= texts; number--) {
+      int own = NumberedTexts.checksumWith(0, table.text(number, scratch));
+      earlier = CHECKSUM_INVERSE * (earlier - own);
+    }
+    return earlier == theirChecksum;
   }
 
   public long heapBytes() {
@@ -121,6 +150,7 @@ public final class Numbering {
   private int define(Slice text, ByteWriter definitions) {
     definitions.writeSized(text);
     definedBytes += text.length();
+    checksum = NumberedTexts.checksumWith(checksum, text);
     return count++;
   }
 

@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  * bytes of its own: a part is encoded from its writes at each sending.
  */
 final class Cut {
-  // A run is its write's place in this cut, and where that write's PackedRows have it.
-  static final int WRITE = 0;
-  static final int FIRST_PLACE = 1;
-  static final int END_PLACE = 2;
-  static final int OFFSET = 3;
-  static final int RUN_INTS = 4;
+  // A run is one word: its write's index in this cut, its first place there, and its length.
+  private static final int PLACE_BITS = 22;
+  private static final int PLACE_MASK = (1 << PLACE_BITS) - 1;
+
+  static final int ROWS_OF_WRITE_MAX = PLACE_MASK;
+  static final int WRITES_MAX = 1 << (Long.SIZE - 2 * PLACE_BITS);
 
   private static final int CLOSED = 0;
 
@@ -38,7 +38,7 @@ final class Cut {
   private final @Nullable Write[] writes;
 
   /** Part by part, and in the order of arrival within each. */
-  private int[] runs;
+  private long[] runs;
 
   // For each part, in the order of the regions. One more run ends the last.
   private int[] regions;
@@ -51,7 +51,7 @@ final class Cut {
       long number,
       long nanos,
       Write[] writes,
-      int[] runs,
+      long[] runs,
       int[] regions,
       int[] firstRuns,
       int[] bytes) {
@@ -64,6 +64,10 @@ final class Cut {
     this.firstRuns = firstRuns;
     this.bytes = bytes;
     openParts = regions.length;
+  }
+
+  static long run(int write, int firstPlace, int endPlace) {
+    return ((long) write << PLACE_BITS | firstPlace) << PLACE_BITS | (endPlace - firstPlace);
   }
 
   int parts() {
@@ -124,16 +128,11 @@ final class Cut {
   }
 
   int firstPlace(int run) {
-    return runs[run * RUN_INTS + FIRST_PLACE];
+    return (int) (runs[run] >>> PLACE_BITS) & PLACE_MASK;
   }
 
   int endPlace(int run) {
-    return runs[run * RUN_INTS + END_PLACE];
-  }
-
-  /** As {@link PackedRows#offset}. Only for the cut's first sending. */
-  int offset(int run) {
-    return runs[run * RUN_INTS + OFFSET];
+    return firstPlace(run) + length(run);
   }
 
   /**
@@ -152,7 +151,7 @@ final class Cut {
       }
       write.openRows -= length(run);
       if (write.openRows == 0) {
-        writes[runs[run * RUN_INTS + WRITE]] = null;
+        writes[writeIndex(run)] = null;
         onEnd.accept(write);
       }
     }
@@ -171,10 +170,9 @@ final class Cut {
     for (int i = 0; i < open.length; i++) {
       starts[i + 1] = starts[i] + endRun(open[i]) - firstRun(open[i]);
     }
-    int[] kept = new int[starts[open.length] * RUN_INTS];
+    long[] kept = new long[starts[open.length]];
     for (int i = 0; i < open.length; i++) {
-      int ints = (starts[i + 1] - starts[i]) * RUN_INTS;
-      System.arraycopy(runs, firstRun(open[i]) * RUN_INTS, kept, starts[i] * RUN_INTS, ints);
+      System.arraycopy(runs, firstRun(open[i]), kept, starts[i], starts[i + 1] - starts[i]);
     }
     runs = kept;
     firstRuns = starts;
@@ -190,7 +188,7 @@ final class Cut {
     for (int run = 0; run < firstRuns[parts()]; run++) {
       Write write = write(run);
       if (!write.inPieces && 2 * write.openRows <= write.rows.count()) {
-        int index = runs[run * RUN_INTS + WRITE];
+        int index = writeIndex(run);
         if (places[index] == null) {
           places[index] = new int[write.openRows];
         }
@@ -198,8 +196,7 @@ final class Cut {
         for (int place = firstPlace(run); place < endPlace(run); place++) {
           places[index][counts[index]++] = place;
         }
-        runs[run * RUN_INTS + FIRST_PLACE] = first;
-        runs[run * RUN_INTS + END_PLACE] = counts[index];
+        runs[run] = run(index, first, counts[index]);
       }
     }
     long freedBytes = 0;
@@ -222,7 +219,7 @@ final class Cut {
           int region = part == parent ? tree.regionOf(rows.partition(row)) : region(part);
           parts
               .computeIfAbsent(region, _ -> new NewPart())
-              .add(runs[run * RUN_INTS + WRITE], place, rows.weight(row));
+              .add(writeIndex(run), place, rows.weight(row));
         }
       }
     }
@@ -232,7 +229,7 @@ final class Cut {
     runs =
         parts.values().stream()
             .flatMap(part -> part.runs.stream())
-            .flatMapToInt(Arrays::stream)
+            .mapToLong(Long::longValue)
             .toArray();
     firstRuns = new int[openParts + 1];
     int next = 0;
@@ -244,23 +241,34 @@ final class Cut {
 
   /** A part that is being gathered row by row. */
   private static final class NewPart {
-    final List<int[]> runs = new ArrayList<>();
+    final List<Long> runs = new ArrayList<>();
     int bytes;
+    private int lastWrite = -1;
+    private int firstPlace;
+    private int endPlace;
 
     void add(int write, int place, int weight) {
       bytes += weight;
-      if (runs.isEmpty() || runs.getLast()[WRITE] != write || runs.getLast()[END_PLACE] != place) {
-        runs.add(new int[] {write, place, place, PackedRows.LOOSE});
+      if (write == lastWrite && place == endPlace) {
+        runs.removeLast();
+      } else {
+        lastWrite = write;
+        firstPlace = place;
       }
-      runs.getLast()[END_PLACE]++;
+      endPlace = place + 1;
+      runs.add(run(write, firstPlace, endPlace));
     }
   }
 
   private int length(int run) {
-    return endPlace(run) - firstPlace(run);
+    return (int) runs[run] & PLACE_MASK;
+  }
+
+  private int writeIndex(int run) {
+    return (int) (runs[run] >>> (2 * PLACE_BITS));
   }
 
   private Write write(int run) {
-    return Objects.requireNonNull(writes[runs[run * RUN_INTS + WRITE]]);
+    return Objects.requireNonNull(writes[writeIndex(run)]);
   }
 }

@@ -1,9 +1,9 @@
 package io.skerry.gateway;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /** Makes a tick's writes into cuts, by a counting sort of their runs. */
@@ -11,11 +11,14 @@ final class Cutter {
   /** Once a part is this large, later writes go in the next cut. */
   private static final int FULL_PART_BYTES = 1 << 20;
 
+  private static final int KEPT_WORDS = 2 * Admission.FULL_TICK_ROWS * PackedRun.HEAD_WORDS;
+
   /** The regions that the cut in hand touches. The two arrays are zero for all others. */
   private final BitSet touched = new BitSet();
 
   private int[] runsOfRegion = {};
   private int[] bytesOfRegion = {};
+  private long[] heads = {};
   private long lastNumber;
 
   void resize(int regions) {
@@ -23,37 +26,66 @@ final class Cutter {
     bytesOfRegion = new int[regions];
   }
 
-  /** Returns the cuts in the order in which they must be sent. There is nearly always one. */
-  List<Cut> cut(List<Write> writes, long nowNanos) {
-    List<Cut> cuts = new ArrayList<>(1);
+  /**
+   * Hands over the cuts in the order in which they must be sent. There is nearly always one.
+   * Returns how many parts they have.
+   */
+  int cut(List<Write> writes, long nowNanos, BiConsumer<Cut, StagedRuns> send) {
+    int parts = 0;
     int first = 0;
     for (int end = 1; end <= writes.size(); end++) {
       Write write = writes.get(end - 1);
       List<SortedMap<Integer, WritePieces.Span>> pieces = WritePieces.of(write.packed);
       if (!pieces.isEmpty()) {
         if (first < end - 1) {
-          cuts.add(sort(writes.subList(first, end - 1).toArray(new Write[0]), nowNanos));
+          parts += sortAndSend(writes.subList(first, end - 1), nowNanos, send);
         }
         write.inPieces = true;
-        pieces.forEach(piece -> cuts.add(cutOf(write, piece, nowNanos)));
+        for (SortedMap<Integer, WritePieces.Span> piece : pieces) {
+          send.accept(cutOf(write, piece, nowNanos), loose(piece.size()));
+          parts += piece.size();
+        }
         first = end;
-      } else if (count(write.packed) >= FULL_PART_BYTES || end == writes.size()) {
-        cuts.add(sort(writes.subList(first, end).toArray(new Write[0]), nowNanos));
+      } else if (count(write.packed) >= FULL_PART_BYTES
+          || end == writes.size()
+          || end - first == Cut.WRITES_MAX) {
+        parts += sortAndSend(writes.subList(first, end), nowNanos, send);
         first = end;
       }
     }
-    return cuts;
+    heads = heads.length > KEPT_WORDS ? new long[0] : heads;
+    return parts;
+  }
+
+  private int sortAndSend(List<Write> writes, long nowNanos, BiConsumer<Cut, StagedRuns> send) {
+    Cut cut = sort(writes.toArray(new Write[0]), nowNanos);
+    long oldestVersion = Long.MAX_VALUE;
+    for (Write write : writes) {
+      oldestVersion = Math.min(oldestVersion, write.packed.numbersVersion);
+    }
+    send.accept(cut, new StagedRuns(heads, oldestVersion));
+    return cut.parts();
+  }
+
+  private StagedRuns loose(int runs) {
+    reserveHeads(runs);
+    for (int run = 0; run < runs; run++) {
+      PackedRun.putLoose(heads, PackedRun.HEAD_WORDS * run);
+    }
+    return new StagedRuns(heads, 0);
+  }
+
+  private void reserveHeads(int runs) {
+    if (heads.length < PackedRun.HEAD_WORDS * runs) {
+      heads = new long[PackedRun.HEAD_WORDS * (runs + runs / 4)];
+    }
   }
 
   private Cut cutOf(Write write, SortedMap<Integer, WritePieces.Span> piece, long nowNanos) {
-    int[] runs = new int[piece.size() * Cut.RUN_INTS];
-    int at = 0;
-    for (WritePieces.Span span : piece.values()) {
-      runs[at + Cut.FIRST_PLACE] = span.firstPlace();
-      runs[at + Cut.END_PLACE] = span.endPlace();
-      runs[at + Cut.OFFSET] = PackedRows.LOOSE;
-      at += Cut.RUN_INTS;
-    }
+    long[] runs =
+        piece.values().stream()
+            .mapToLong(span -> Cut.run(0, span.firstPlace(), span.endPlace()))
+            .toArray();
     return new Cut(
         ++lastNumber,
         nowNanos,
@@ -91,7 +123,8 @@ final class Cutter {
       // From here on, the place of the region's next run.
       runsOfRegion[region] = firstRuns[part];
     }
-    int[] sorted = new int[firstRuns[parts] * Cut.RUN_INTS];
+    long[] sorted = new long[firstRuns[parts]];
+    reserveHeads(sorted.length);
     for (int write = 0; write < writes.length; write++) {
       place(write, writes[write].packed, sorted);
     }
@@ -104,13 +137,13 @@ final class Cutter {
     return new Cut(++lastNumber, nowNanos, writes, sorted, regions, firstRuns, bytes);
   }
 
-  private void place(int write, PackedRows rows, int[] sorted) {
+  private void place(int write, PackedRows rows, long[] sorted) {
+    long[] from = rows.heads;
+    long[] to = heads;
     for (int run = 0; run < rows.runs(); run++) {
-      int at = Cut.RUN_INTS * runsOfRegion[rows.region(run)]++;
-      sorted[at + Cut.WRITE] = write;
-      sorted[at + Cut.FIRST_PLACE] = rows.firstPlace(run);
-      sorted[at + Cut.END_PLACE] = rows.endPlace(run);
-      sorted[at + Cut.OFFSET] = rows.offset(run);
+      int at = runsOfRegion[rows.region(run)]++;
+      sorted[at] = Cut.run(write, rows.firstPlace(run), rows.endPlace(run));
+      PackedRun.copyHead(from, PackedRun.HEAD_WORDS * run, to, PackedRun.HEAD_WORDS * at);
     }
   }
 }

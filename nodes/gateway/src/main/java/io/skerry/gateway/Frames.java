@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Packs a cut's parts into one frame for each storage node, and sends probes. */
 final class Frames {
@@ -89,9 +90,8 @@ final class Frames {
   }
 
   /** Sends the parts that were added, of a cut that has just been made. */
-  void send(Cut cut, TickTimer.Timing timing) {
-    flush(cut, timing, true);
-    numbers.endCut(cut.number);
+  void send(Cut cut, StagedRuns staged, TickTimer.Timing timing) {
+    flush(cut, timing, staged);
   }
 
   /**
@@ -99,22 +99,24 @@ final class Frames {
    * dozens of cuts to every node, so a node's frames leave together, at the turn's end.
    */
   void resend(Cut cut) {
-    flush(cut, TickTimer.Timing.AT_ONCE, false);
+    flush(cut, TickTimer.Timing.AT_ONCE, null);
   }
 
-  /** The leader may have missed some of the region's numbers, or be another node. */
-  void forgetNumbers(int region) {
-    numbers.forget(region);
+  /** The leader may have another table, or be another node. */
+  void doubtNumbers(int region) {
+    numbers.doubt(region);
   }
 
-  private void flush(Cut cut, TickTimer.Timing timing, boolean isNew) {
+  /** Only a new cut has staged runs. */
+  private void flush(Cut cut, TickTimer.Timing timing, @Nullable StagedRuns staged) {
     // All gateways take the nodes in one order, so that each node hears them at one moment.
     begun.sort(Peer.SENDING_ORDER);
     for (Peer peer : begun) {
       int count = takeParts(peer);
       for (int next = 0; next < count; ) {
-        next = pack(cut, next, count, isNew && peer.takesNumbers);
-        sendFrame(peer, cut, writer.parts(), timing, !isNew || timing == TickTimer.Timing.WAVE);
+        next = pack(cut, next, count, staged);
+        sendFrame(
+            peer, cut, writer.parts(), timing, staged == null || timing == TickTimer.Timing.WAVE);
       }
       partsSent.add(count);
     }
@@ -131,17 +133,17 @@ final class Frames {
   }
 
   /** Packs as many of the parts as fit a frame, and returns the index of the next. */
-  private int pack(Cut cut, int first, int end, boolean keepsNumbers) {
+  private int pack(Cut cut, int first, int end, @Nullable StagedRuns staged) {
     writer.beginFrame();
     int index = first;
     for (int warm = first; index < end && writer.size() < FULL_FRAME_BYTES; index++) {
-      if (index == warm && keepsNumbers) {
-        warm = prefetcher.fetch(cut, parts, index, end);
+      if (index == warm && staged != null) {
+        warm = prefetcher.fetch(cut, staged, parts, index, end);
       }
       int part = parts[index];
       long gap = previousCuts[part] == 0 ? 0 : cut.number - previousCuts[part];
-      if (keepsNumbers) {
-        writer.write(cut, part, gap);
+      if (staged != null) {
+        writer.write(cut, staged, part, gap);
       } else {
         writer.writeAlone(cut, part, gap);
       }
@@ -161,7 +163,8 @@ final class Frames {
             packed,
             timing != TickTimer.Timing.AT_ONCE,
             wantedPeriods.getAsInt(),
-            formats.has(Feature.FIXED_RANK));
+            formats.has(Feature.FIXED_RANK),
+            writer.requests());
     WriteMessage message = new WriteMessage.Numbered(content);
     if (together) {
       channel.send(peer.address, message);
@@ -171,7 +174,7 @@ final class Frames {
     }
     framesSent.increment();
     peer.sentFrame(cut.nanos);
-    bytesSent.add(packed.length());
+    bytesSent.add(packed.length() + content.requests().length());
   }
 
   /** Asks about a node's unconfirmed regions before a write needs them, once in this turn. */

@@ -18,6 +18,7 @@ import io.skerry.rows.Digests;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.write.NodeClock;
+import io.skerry.write.NumberAnswer;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,7 +96,7 @@ public final class GatewayNode implements Node {
     link.onSpread(partitioner::spreadOver);
     destinations = new Destinations(link.lease().clocks());
     cutter = new Cutter();
-    numbers = new KeyNumbers(loop, this::numberBytesMax);
+    numbers = new KeyNumbers(routes().tree(), this::numberBytesMax);
     resize();
     routing = currentRouting();
     packer = newPacker();
@@ -259,12 +260,12 @@ public final class GatewayNode implements Node {
     Sender current = sender;
     List<Write> admitted = admission.admit(nowNanos, current != null && !superseded);
     if (current != null && !admitted.isEmpty()) {
-      int parts = 0;
       int rows = admitted.stream().mapToInt(write -> write.openRows).sum();
-      for (Cut cut : cutter.cut(admitted, nowNanos)) {
-        parts += cut.parts();
-        current.retransmitter.send(cut, ticks.timing());
-      }
+      int parts =
+          cutter.cut(
+              admitted,
+              nowNanos,
+              (cut, staged) -> current.retransmitter.send(cut, staged, ticks.timing()));
       int nodesReached = destinations.reachedSince(nowNanos - FAN_OUT_WINDOW_NANOS);
       ticks.ticked(nowNanos, writesOpen, nodesReached, parts, rows);
       if (rows >= Admission.FULL_TICK_ROWS && admission.waitingWrites() > 0) {
@@ -301,6 +302,7 @@ public final class GatewayNode implements Node {
       }
     }
     retryWaiting();
+    numbers.fit();
     meters.show(admission, numbers.heapBytes());
     if (writesOpen > 0) {
       sweepSoon();
@@ -367,11 +369,11 @@ public final class GatewayNode implements Node {
 
   private void onSplit(int parent) {
     resize();
+    numbers.onSplit(parent);
     if (sender != null) {
       sender.retransmitter.onSplit(parent, routes().tree());
     }
     destinations.retire(parent);
-    numbers.forget(parent);
     admission.onSplit(parent);
     link.setReady(serves());
     retryWaiting();
@@ -410,7 +412,7 @@ public final class GatewayNode implements Node {
       missingRoutes.onFirstRoute();
     }
     unconfirmedRoutes.watch(region);
-    numbers.forget(region);
+    numbers.doubt(region);
     Peer leader = destinations.route(region, Objects.requireNonNull(routes().leader(region)));
     if (sender != null) {
       sender.retransmitter.resendSoon(region);
@@ -449,13 +451,12 @@ public final class GatewayNode implements Node {
     }
     commits.witness(reply.points());
     retransmitter.acknowledge(reply.done());
+    learnNumbers(from, reply.numbers());
     reply.notices().forEach(notice -> onNotice(from, notice, retransmitter));
     // After the notices, since this room no longer closes the regions that they send elsewhere.
     Peer node = destinations.peer(from);
     if (node != null) {
       node.heard(reply.room());
-      node.takesNumbers = reply.takesNumbers();
-
       if (node.clock.isFirst(reply)) {
         meet(node, reply.wallMillis());
       }
@@ -469,6 +470,17 @@ public final class GatewayNode implements Node {
       ticks.readClock(reply.room().incarnation(), reply.clockNanos(), reply.periods());
     }
     retryWaiting();
+  }
+
+  private void learnNumbers(Address from, Slice packed) {
+    if (packed.length() > 0) {
+      List<NumberAnswer> answers = NumberAnswer.readAll(packed);
+      answers.removeIf(
+          answer ->
+              !from.equals(routes().leader(answer.region()))
+                  || routes().tree().isSplit(answer.region()));
+      numbers.learn(answers);
+    }
   }
 
   private void onNotice(Address from, WriteMessage.Notice notice, Retransmitter retransmitter) {
@@ -494,7 +506,7 @@ public final class GatewayNode implements Node {
           retransmitter.pause(region);
         }
       }
-      case WriteMessage.Renumber _ -> numbers.renumber(region);
+      case WriteMessage.Renumber _ -> numbers.forget(region);
       case WriteMessage.Split split -> {
         partitioner.spreadOver(split.spread());
         routes().split(region, split.firstChild());
@@ -526,6 +538,7 @@ public final class GatewayNode implements Node {
       Peer peer = destinations.peer(address);
       if (peer != null && peer.reachable && sender != null) {
         destinations.disconnected(peer);
+        destinations.forEachRegionOf(peer, numbers::doubt);
         sender.frames.probe(peer);
       }
     }

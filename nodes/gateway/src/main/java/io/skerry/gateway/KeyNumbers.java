@@ -1,147 +1,256 @@
 package io.skerry.gateway;
 
-import io.skerry.base.Invariant;
-import io.skerry.base.env.Loop;
-import io.skerry.rows.NumberSlots;
-import io.skerry.write.WriteMessage;
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Bytes;
+import io.skerry.base.bytes.Slice;
+import io.skerry.control.RegionTree;
+import io.skerry.rows.NumberCache;
+import io.skerry.write.NumberAnswer;
+import io.skerry.write.NumberRequest;
+import io.skerry.write.TablePrefix;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Each region's numbers for keys and schemas, so that its leader is sent a text once and not with
- * every row. The numbers mean something only between this process and that leader, and either may
- * forget them at any time: the leader then drops the part, and a resend stands alone.
+ * The numbers that regions' tables have for keys and schemas, as their leaders have told them. So a
+ * text is spelled out once, and not with every row.
  *
- * <p>Only the loop gives and forgets numbers. Any thread may look them up in {@link #tables}.
+ * <p>All entries with a region's present <i>stamp</i> are numbers within one {@link TablePrefix}.
+ * When its leader changes they are in doubt, and parts spell everything out. The new leader's first
+ * answer says whether its table begins with that prefix. If so they are used again, and otherwise
+ * the region gets the next stamp.
+ *
+ * <p>Only the loop changes anything. Any thread may look numbers up, if it first notes the {@link
+ * #version}.
  */
 final class KeyNumbers {
-  private static final int MAX_DEFINED_BYTES = 64 << 20;
+  static final int ABSENT = -1;
 
-  /** By then the leader has long forgotten, even if it was held up. */
-  private static final long ALONE_NANOS = WriteMessage.Renumber.NOTICE.toNanos() * 10;
+  /** In a tag, it stands where a key has its length. */
+  private static final int OF_SCHEMA = 0xFFFF;
 
-  /** The table of every region that has no numbering. Nothing is added to it. */
-  private static final long[] NONE = NumberSlots.withRoomFor(0);
+  private static final int TAG_HIGH = Long.BYTES;
+  private static final int TAG_PARTITION = TAG_HIGH + Integer.BYTES;
+  private static final int TAG_LENGTH = TAG_PARTITION + Integer.BYTES;
 
-  private final Loop loop;
+  /** The cache misses of so many texts overlap. */
+  private static final int TEXTS_PER_STEP = 128;
+
+  // What every part needs of its region.
+  private static final int NUMBERING_AND_COUNT = 0;
+  private static final int STAMPED_AT = 1;
+  private static final int USE_WORDS = 2;
+
+  private final RegionTree tree;
   private final LongSupplier limitBytes;
 
-  private volatile long[][] tables = {};
-  private volatile long lastCut;
+  /** A key's home is its partition, and a schema's its region. */
+  private final NumberCache keys;
 
-  // By region: its numbering's texts, their size, and the cut that began it.
-  private int[] counts = {};
-  private int[] definedBytes = {};
-  private long[] firstCuts = {};
+  private final NumberCache schemas;
 
-  /** By region, until when each part must stand alone. */
-  private long[] aloneUntilNanos = {};
+  private volatile long version;
 
-  private long heapBytes;
-  private int nextToForget;
+  // By region.
+  private volatile int[] stamps = {};
+  private TablePrefix[] prefixes = {};
 
-  KeyNumbers(Loop loop, LongSupplier limitBytes) {
-    this.loop = loop;
+  /** The count is zero while the numbers are in doubt. */
+  private long[] uses = {};
+
+  /** Keeps the reads that warm the cache from being dropped. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmed;
+
+  KeyNumbers(RegionTree tree, LongSupplier limitBytes) {
+    this.tree = tree;
     this.limitBytes = limitBytes;
+    keys = new NumberCache((partition, entry) -> isCurrent(tree.regionOf(partition), entry));
+    schemas = new NumberCache(this::isCurrent);
   }
 
-  /** By region, its {@link NumberSlots}. Safe to read from any thread. */
-  long[][] tables() {
-    return tables;
+  NumberCache keys() {
+    return keys;
   }
 
-  /**
-   * The last cut that has been sent. A thread reads it before it looks numbers up, so that the loop
-   * can tell whether they are {@linkplain #isUnchangedSince still good}.
-   */
-  long lastCut() {
-    return lastCut;
+  /** It rises whenever a region's numbers end. */
+  long version() {
+    return version;
   }
 
-  /** Whether the numbering that the region's part continues is the one that it had after a cut. */
-  boolean isUnchangedSince(int region, long cut) {
-    return firstCuts[region] <= cut;
+  /** Whether numbers that were looked up after noting a version still hold. */
+  boolean isUnchangedSince(int region, long notedVersion) {
+    return uses[USE_WORDS * region + STAMPED_AT] <= notedVersion;
   }
 
-  void resize(int regions) {
-    int known = counts.length;
-    long[][] more = Arrays.copyOf(tables, regions);
-    Arrays.fill(more, known, regions, NONE);
-    tables = more;
-    counts = Arrays.copyOf(counts, regions);
-    definedBytes = Arrays.copyOf(definedBytes, regions);
-    firstCuts = Arrays.copyOf(firstCuts, regions);
-    aloneUntilNanos = Arrays.copyOf(aloneUntilNanos, regions);
-    Arrays.fill(aloneUntilNanos, known, regions, loop.nowNanos());
+  /** The number in an entry for one of a region's texts, or {@link #ABSENT}. */
+  int numberIn(int region, long entry) {
+    return isCurrent(region, entry) ? NumberCache.number(entry) : ABSENT;
+  }
+
+  int keyNumber(int region, long low, long high, int partition) {
+    return numberIn(region, keys.find(low, high, partition));
+  }
+
+  int schemaNumber(int region, long low, long high) {
+    return numberIn(region, schemas.find(inRegion(low, region), high, region));
+  }
+
+  long warmSchema(int region, long low) {
+    return schemas.warm(inRegion(low, region));
+  }
+
+  /** What a part must name to use the region's numbers. */
+  int numbering(int region) {
+    return (int) (uses[USE_WORDS * region + NUMBERING_AND_COUNT] >>> Integer.SIZE);
+  }
+
+  /** All of the region's numbers are below this. It is 0 while none may be used. */
+  int usableCount(int region) {
+    return (int) uses[USE_WORDS * region + NUMBERING_AND_COUNT];
+  }
+
+  TablePrefix prefix(int region) {
+    return prefixes[region];
+  }
+
+  int regions() {
+    return stamps.length;
   }
 
   long heapBytes() {
-    return heapBytes;
+    return keys.heapBytes() + schemas.heapBytes();
   }
 
-  /** The region's next part begins a new numbering. */
+  void resize(int regions) {
+    int known = prefixes.length;
+    int[] more = Arrays.copyOf(stamps, regions);
+    Arrays.fill(more, known, regions, 1);
+    stamps = more;
+    prefixes = Arrays.copyOf(prefixes, regions);
+    Arrays.fill(prefixes, known, regions, TablePrefix.NONE);
+    uses = Arrays.copyOf(uses, USE_WORDS * regions);
+  }
+
+  /** The region may have another leader or table. Its numbers rest until the next answer. */
+  void doubt(int region) {
+    use(region, numbering(region), 0);
+  }
+
   void forget(int region) {
-    if (counts[region] > 0) {
-      heapBytes -= (long) Long.BYTES * tables[region].length;
-      tables[region] = NONE;
-      counts[region] = 0;
-      definedBytes[region] = 0;
+    restamp(region, stamps[region]);
+  }
+
+  /** A key's entry does not name its region, so a child must not take its parent's stamps. */
+  void onSplit(int parent) {
+    forget(parent);
+    tree.leavesUnder(parent)
+        .forEach(child -> restamp(child, Math.max(stamps[parent], stamps[child])));
+  }
+
+  static void writeKeyTag(long low, long high, int partition, int length, ByteWriter out) {
+    out.writeLong(low);
+    out.writeInt((int) (high >>> Integer.SIZE));
+    out.writeInt(partition);
+    out.writeByte(length);
+    out.writeByte(length >>> Byte.SIZE);
+  }
+
+  static void writeSchemaTag(int region, long low, long high, ByteWriter out) {
+    writeKeyTag(inRegion(low, region), high, region, OF_SCHEMA, out);
+  }
+
+  /** Takes in answers from the regions' present leaders. */
+  void learn(List<NumberAnswer> answers) {
+    fit();
+    for (int first = 0, end = 0; first < answers.size(); first = end) {
+      for (int texts = 0; end < answers.size() && texts < TEXTS_PER_STEP; end++) {
+        warm(answers.get(end).request(), 0);
+        texts += answers.get(end).request().texts();
+      }
+      answers.subList(first, end).forEach(this::learn);
     }
   }
 
-  /** See {@link WriteMessage.Renumber}. */
-  void renumber(int region) {
-    forget(region);
-    aloneUntilNanos[region] = loop.nowNanos() + ALONE_NANOS;
+  /** Lets go of as many numbers as the limit calls for. */
+  void fit() {
+    long limit = limitBytes.getAsLong();
+    schemas.fitInto(Math.min(limit / 2, Math.max(limit / 8, limit - keys.heapBytes())));
+    keys.fitInto(limit - Math.max(limit / 8, schemas.heapBytes()));
   }
 
-  /** Readies a region's numbering for a part, and returns how many cuts ago it began. */
-  int beginPart(int region, long cut) {
-    if (counts[region] == 0 || cut - firstCuts[region] > Integer.MAX_VALUE) {
+  private void learn(NumberAnswer answer) {
+    int region = answer.region();
+    NumberRequest request = answer.request();
+    if (answer.numbering() != numbering(region) && !request.known().equals(prefixes[region])) {
       forget(region);
-      firstCuts[region] = cut;
     }
-    return (int) (cut - firstCuts[region]);
-  }
-
-  /** Reads what every part of the region needs. See {@link Prefetcher}. */
-  long touch(int region) {
-    return counts[region] + firstCuts[region];
-  }
-
-  /** How many texts have a number. */
-  int count(int region) {
-    return counts[region];
-  }
-
-  /**
-   * Takes in the texts that a new cut's part has defined.
-   *
-   * @param table the region's own with those added, or another that replaces it
-   */
-  void keep(int region, Cut cut, long[] table, int count, int textBytes) {
-    Invariant.check(cut.number > lastCut, "only a new cut gives numbers that last");
-    if (count >= NumberSlots.FULL_COUNT
-        || textBytes >= MAX_DEFINED_BYTES - definedBytes[region]
-        || cut.nanos - aloneUntilNanos[region] < 0) {
-      forget(region);
+    if (stamps[region] > NumberCache.STAMP_MAX) {
       return;
     }
-    int wordsBefore = counts[region] == 0 ? 0 : tables[region].length;
-    if (table.length != wordsBefore) {
-      heapBytes += (long) Long.BYTES * (table.length - wordsBefore);
-      tables[region] = table;
+    // One leader's answers may come in any order.
+    if (answer.table().count() > prefixes[region].count()) {
+      prefixes[region] = answer.table();
     }
-    counts[region] = count;
-    definedBytes[region] += textBytes;
+    use(region, answer.numbering(), prefixes[region].count());
+
+    byte[] tags = request.tags().array();
+    for (int text = 0; text < request.texts(); text++) {
+      if (text > 0 && text % TEXTS_PER_STEP == 0) {
+        warm(request, text);
+      }
+      int tag = tagAt(request.tags(), text);
+      int length = lengthAt(tags, tag);
+      cacheFor(length)
+          .put(
+              Bytes.getLong(tags, tag),
+              (long) Bytes.getInt(tags, tag + TAG_HIGH) << Integer.SIZE,
+              Bytes.getInt(tags, tag + TAG_PARTITION),
+              NumberCache.entry(
+                  stamps[region], answer.number(text), length == OF_SCHEMA ? 0 : length));
+    }
   }
 
-  /** Ends a new cut, and lets go of as many numberings as the limit calls for. */
-  void endCut(long cut) {
-    long limit = limitBytes.getAsLong();
-    for (; heapBytes > limit; nextToForget = (nextToForget + 1) % counts.length) {
-      forget(nextToForget);
+  private void warm(NumberRequest request, int first) {
+    byte[] tags = request.tags().array();
+    for (int text = first; text < Math.min(request.texts(), first + TEXTS_PER_STEP); text++) {
+      int tag = tagAt(request.tags(), text);
+      warmed += cacheFor(lengthAt(tags, tag)).warm(Bytes.getLong(tags, tag));
     }
-    lastCut = cut;
+  }
+
+  private NumberCache cacheFor(int length) {
+    return length == OF_SCHEMA ? schemas : keys;
+  }
+
+  /** Stamps never repeat. A region that has used them all up spells its keys out for good. */
+  private void restamp(int region, int after) {
+    stamps[region] = Math.min(after, NumberCache.STAMP_MAX) + 1;
+    prefixes[region] = TablePrefix.NONE;
+    use(region, 0, 0);
+    long next = version + 1;
+    uses[USE_WORDS * region + STAMPED_AT] = next;
+    version = next;
+  }
+
+  private void use(int region, int numbering, int count) {
+    uses[USE_WORDS * region + NUMBERING_AND_COUNT] = (long) numbering << Integer.SIZE | count;
+  }
+
+  private boolean isCurrent(int region, long entry) {
+    return NumberCache.stamp(entry) == stamps[region];
+  }
+
+  private static long inRegion(long low, int region) {
+    return low + region * 0x9E37_79B9_7F4A_7C15L;
+  }
+
+  private static int tagAt(Slice tags, int text) {
+    return tags.offset() + NumberRequest.TAG_BYTES * text;
+  }
+
+  private static int lengthAt(byte[] tags, int tag) {
+    return Bytes.getInt(tags, tag + TAG_LENGTH - Short.BYTES) >>> Short.SIZE;
   }
 }

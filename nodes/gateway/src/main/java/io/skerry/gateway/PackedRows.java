@@ -4,32 +4,33 @@ import io.skerry.rows.RoutedRows;
 import java.util.Arrays;
 
 /**
- * One request's rows as a {@link Packer} leaves them: grouped by region, in <i>runs</i>. If the
- * numbers of a run's keys and schemas were known, it is already in the form of a frame's rows. So
- * the loop works on runs, and reads a row only to give a number. Immutable.
+ * One request's rows as a {@link Packer} leaves them: in <i>runs</i> of one region. If the numbers
+ * of a run's keys and schemas were known, it is a {@link PackedRun}, and otherwise <i>loose</i>. So
+ * the loop works on runs, and reads a row only to spell a text out. Immutable.
  *
- * <p>A row's <i>place</i> is its position in the grouped order, which keeps each region's rows in
- * the order that they were sent.
+ * <p>A row's <i>place</i> is its position in the runs, which keep each region's rows in the order
+ * that they were sent. A region's runs are neighbours if the rows may be {@linkplain WritePieces
+ * divided}.
  */
 public final class PackedRows {
-  /** The offset of a run that is not packed. */
-  static final int LOOSE = -1;
+  /** The order of rows whose places are their indexes. */
+  static final int[] AS_SENT = {};
 
   // For each run. One more first place ends the last.
   static final int FIRST_PLACE = 0;
   static final int REGION = 1;
   static final int WEIGHT = 2;
-  static final int OFFSET = 3;
-  static final int RUN_INTS = 4;
+  static final int RUN_INTS = 3;
 
   /** By which its rows were given their regions. */
   final Packer.Routing routing;
 
-  /** See {@link KeyNumbers#lastCut}. */
-  final long lookedUpAfterCut;
+  /** See {@link KeyNumbers#version}. */
+  final long numbersVersion;
 
-  /** The packed runs, each a {@link PackedRun}. */
-  final byte[] bytes;
+  // See PackedRun.
+  final long[] heads;
+  final byte[] tails;
 
   /** Two words for each of the rows' schemas. */
   final long[] schemaHashes;
@@ -41,18 +42,20 @@ public final class PackedRows {
   PackedRows(
       RoutedRows rows,
       Packer.Routing routing,
-      long lookedUpAfterCut,
+      long numbersVersion,
       long[] schemaHashes,
       int[] rowsByPlace,
       int[] runs,
-      byte[] bytes) {
+      long[] heads,
+      byte[] tails) {
     this.rows = rows;
     this.routing = routing;
-    this.lookedUpAfterCut = lookedUpAfterCut;
+    this.numbersVersion = numbersVersion;
     this.schemaHashes = schemaHashes;
     this.rowsByPlace = rowsByPlace;
     this.runs = runs;
-    this.bytes = bytes;
+    this.heads = heads;
+    this.tails = tails;
   }
 
   public RoutedRows rows() {
@@ -62,8 +65,8 @@ public final class PackedRows {
   /** The heap that it keeps alive, its {@link #rows} included. */
   public long heapBytes() {
     return rows.heapBytes()
-        + bytes.length
-        + (long) Long.BYTES * schemaHashes.length
+        + tails.length
+        + (long) Long.BYTES * (schemaHashes.length + heads.length)
         + (long) Integer.BYTES * (rowsByPlace.length + runs.length);
   }
 
@@ -80,9 +83,8 @@ public final class PackedRows {
     return runs[run * RUN_INTS + WEIGHT];
   }
 
-  /** Where the run is in {@link #bytes}, or {@link #LOOSE}. */
-  int offset(int run) {
-    return runs[run * RUN_INTS + OFFSET];
+  boolean isLoose(int run) {
+    return PackedRun.isLoose(heads, PackedRun.HEAD_WORDS * run);
   }
 
   int firstPlace(int run) {
@@ -95,7 +97,11 @@ public final class PackedRows {
 
   /** The index in {@link #rows} of the row at a place. */
   int row(int place) {
-    return rowsByPlace[place];
+    return row(rowsByPlace, place);
+  }
+
+  static int row(int[] order, int place) {
+    return order.length == 0 ? place : order[place];
   }
 
   /** A copy of some rows, with no runs. Their new places are their positions in the argument. */
@@ -103,6 +109,13 @@ public final class PackedRows {
     int[] kept = Arrays.stream(places).map(this::row).sorted().toArray();
     int[] order = Arrays.stream(places).map(at -> Arrays.binarySearch(kept, row(at))).toArray();
     return new PackedRows(
-        rows.only(kept), routing, lookedUpAfterCut, schemaHashes, order, new int[0], new byte[0]);
+        rows.only(kept),
+        routing,
+        numbersVersion,
+        schemaHashes,
+        order,
+        new int[0],
+        new long[0],
+        new byte[0]);
   }
 }

@@ -1,13 +1,12 @@
 package io.skerry.gateway;
 
-import static io.skerry.gateway.PackedRows.LOOSE;
 import static io.skerry.gateway.PackedRows.RUN_INTS;
+import static io.skerry.gateway.PackedRun.HEAD_WORDS;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.RegionTree;
-import io.skerry.rows.NumberSlots;
 import io.skerry.rows.NumberedRows;
 import io.skerry.rows.RoutedRows;
 import java.util.Arrays;
@@ -30,7 +29,10 @@ public final class Packer {
   record Routing(RegionTree tree, boolean spreads) {}
 
   /** The cache misses of so many look-ups overlap. What they fetch fits the first-level cache. */
-  private static final int ROWS_PER_STEP = 128;
+  private static final int ROWS_PER_STEP = 64;
+
+  /** Rows are grouped by region if that leaves the loop so many times fewer runs. */
+  private static final int GROUPING_GAIN_MIN = 4;
 
   private static final int KEPT_ROWS = 1 << 16;
   private static final int KEPT_BYTES = 2 << 20;
@@ -38,18 +40,16 @@ public final class Packer {
   private final Supplier<Routing> routing;
   private final KeyNumbers numbers;
 
-  /** By region, its batch in the request in hand. It counts only if that batch names it back. */
-  private int[] batchOfRegion = {};
+  // By row.
+  private int[] regions = {};
+  private long[] rowNumbers = {};
 
-  private int[] regionOfBatch = {};
-  private int[] nextPlaceOfBatch = {};
-  private int[] batchOfRow = {};
-  private int[] regionOfPlace = {};
+  /** By region, its rows in the request in hand. All are zero between requests. */
+  private int[] rowsOfRegion = {};
 
   private int[] runs = {0};
-  private int runInts;
-  private ByteWriter bytes = new ByteWriter();
-  private long lastNanos;
+  private long[] heads = {};
+  private ByteWriter tails = new ByteWriter();
 
   /** Keeps the reads that warm the cache from being dropped. */
   @SuppressWarnings("UnusedVariable")
@@ -64,72 +64,53 @@ public final class Packer {
   public PackedRows pack(RoutedRows rows) {
     // In this order: what is read later is then at least as new as what it is checked by.
     Routing routedBy = routing.get();
-    long lastCut = numbers.lastCut();
-    long[][] tables = numbers.tables();
+    long version = numbers.version();
 
     int count = rows.count();
-    if (count > batchOfRow.length) {
+    if (count > regions.length) {
       resize(count);
     }
-    if (tables.length > batchOfRegion.length) {
-      batchOfRegion = new int[tables.length];
-    }
-    int[] order = group(rows, routedBy.tree());
+    int changes = route(rows, routedBy.tree());
     long[] schemaHashes = hashSchemas(rows);
-    runInts = 0;
-    bytes.reset();
     for (int from = 0; from < count; from += ROWS_PER_STEP) {
-      int to = Math.min(count, from + ROWS_PER_STEP);
-      warm(rows, order, schemaHashes, tables, from, to);
-      addRows(rows, order, schemaHashes, tables, from, to);
+      lookUp(rows, schemaHashes, from, Math.min(count, from + ROWS_PER_STEP));
     }
-    runs[runInts + PackedRows.FIRST_PLACE] = count;
-    int[] ownRuns = Arrays.copyOf(runs, runInts + 1);
+    int[] order = group(rows, changes);
+    int runCount = addRuns(rows, order);
     var packed =
-        new PackedRows(rows, routedBy, lastCut, schemaHashes, order, ownRuns, bytes.toArray());
-    if (count > KEPT_ROWS || bytes.size() > KEPT_BYTES) {
+        new PackedRows(
+            rows,
+            routedBy,
+            version,
+            schemaHashes,
+            order,
+            Arrays.copyOf(runs, RUN_INTS * runCount + 1),
+            Arrays.copyOf(heads, HEAD_WORDS * runCount),
+            tails.toArray());
+    if (count > KEPT_ROWS || tails.size() > KEPT_BYTES) {
       resize(0);
-      bytes = new ByteWriter();
+      tails = new ByteWriter();
     }
     return packed;
   }
 
   private void resize(int rows) {
-    regionOfBatch = new int[rows];
-    nextPlaceOfBatch = new int[rows];
-    batchOfRow = new int[rows];
-    regionOfPlace = new int[rows];
+    regions = new int[rows];
+    rowNumbers = new long[rows];
     runs = new int[rows * RUN_INTS + 1];
+    heads = new long[rows * HEAD_WORDS];
   }
 
-  /** Returns the rows by place, from a counting sort. */
-  private int[] group(RoutedRows rows, RegionTree tree) {
-    int count = rows.count();
-    int batches = 0;
-    for (int row = 0; row < count; row++) {
+  /** Returns how many rows have another region than the one before. */
+  private int route(RoutedRows rows, RegionTree tree) {
+    int changes = 0;
+    for (int row = 0, last = -1; row < rows.count(); row++) {
       int region = tree.regionOf(rows.partition(row));
-      int batch = batchOfRegion[region];
-      if (batch >= batches || regionOfBatch[batch] != region) {
-        batch = batches++;
-        batchOfRegion[region] = batch;
-        regionOfBatch[batch] = region;
-        nextPlaceOfBatch[batch] = 0;
-      }
-      batchOfRow[row] = batch;
-      nextPlaceOfBatch[batch]++;
+      changes += region == last ? 0 : 1;
+      regions[row] = region;
+      last = region;
     }
-    for (int batch = 0, place = 0; batch < batches; batch++) {
-      int size = nextPlaceOfBatch[batch];
-      nextPlaceOfBatch[batch] = place;
-      place += size;
-    }
-    int[] order = new int[count];
-    for (int row = 0; row < count; row++) {
-      int place = nextPlaceOfBatch[batchOfRow[row]]++;
-      order[place] = row;
-      regionOfPlace[place] = regionOfBatch[batchOfRow[row]];
-    }
-    return order;
+    return changes;
   }
 
   private static long[] hashSchemas(RoutedRows rows) {
@@ -143,69 +124,121 @@ public final class Packer {
     return hashes;
   }
 
-  /** Each loop follows one more pointer for every row, so that their cache misses overlap. */
-  private void warm(
-      RoutedRows rows, int[] order, long[] schemaHashes, long[][] tables, int from, int to) {
-    long sum = 0;
-    for (int place = from; place < to; place++) {
-      sum += tables[regionOfPlace[place]].length;
-    }
+  private void lookUp(RoutedRows rows, long[] schemaHashes, int from, int to) {
     int[] schemaIndexes = rows.schemaIndexes();
-    for (int place = from; place < to; place++) {
-      long[] table = tables[regionOfPlace[place]];
-      sum += NumberSlots.touch(table, rows.keyHashLow(order[place]));
-      sum += NumberSlots.touch(table, schemaHashes[2 * schemaIndexes[order[place]]]);
+    long sum = 0;
+    for (int row = from; row < to; row++) {
+      sum += numbers.warmSchema(regions[row], schemaHashes[2 * schemaIndexes[row]]);
+      sum += numbers.keys().warm(rows.keyHashLow(row));
     }
     warmed = sum;
+    for (int row = from; row < to; row++) {
+      int hash = 2 * schemaIndexes[row];
+      int schema = numbers.schemaNumber(regions[row], schemaHashes[hash], schemaHashes[hash + 1]);
+      int key =
+          numbers.keyNumber(
+              regions[row], rows.keyHashLow(row), rows.keyHashHigh(row), rows.partition(row));
+      rowNumbers[row] = PackedRun.numbers(schema, key);
+    }
   }
 
-  private void addRows(
-      RoutedRows rows, int[] order, long[] schemaHashes, long[][] tables, int from, int to) {
-    int[] schemaIndexes = rows.schemaIndexes();
-    for (int place = from; place < to; place++) {
-      int row = order[place];
-      long[] table = tables[regionOfPlace[place]];
-      int hash = 2 * schemaIndexes[row];
-      int schema = NumberSlots.find(table, schemaHashes[hash], schemaHashes[hash + 1]);
-      int key = NumberSlots.find(table, rows.keyHashLow(row), rows.keyHashHigh(row));
-      boolean known = (schema | key) >= 0;
-      int run = runFor(place, known);
-      runs[run + PackedRows.WEIGHT] += rows.weight(row);
-      if (known) {
-        packRow(rows, row, runs[run + PackedRows.OFFSET], schema, key);
+  /** Returns the rows by place, from a counting sort, or else {@link PackedRows#AS_SENT}. */
+  private int[] group(RoutedRows rows, int changes) {
+    boolean mustGroup = rows.batchBytesMax() != RoutedRows.UNDIVIDED;
+    if (!mustGroup && changes < GROUPING_GAIN_MIN) {
+      return PackedRows.AS_SENT;
+    }
+    if (rowsOfRegion.length < numbers.regions()) {
+      rowsOfRegion = new int[numbers.regions()];
+    }
+    int count = rows.count();
+    int batchesMax = mustGroup ? count : changes / GROUPING_GAIN_MIN;
+    // The runs are not made yet, so their array can list the regions.
+    int[] touched = runs;
+    int batches = 0;
+    for (int row = 0; row < count && batches <= batchesMax; row++) {
+      touched[batches] = regions[row];
+      batches += rowsOfRegion[regions[row]]++ == 0 ? 1 : 0;
+    }
+    int[] order = batches <= batchesMax ? sort(count, touched, batches) : PackedRows.AS_SENT;
+    for (int batch = 0; batch < batches; batch++) {
+      rowsOfRegion[touched[batch]] = 0;
+    }
+    return order;
+  }
+
+  private int[] sort(int count, int[] touched, int batches) {
+    for (int batch = 0, place = 0; batch < batches; batch++) {
+      int size = rowsOfRegion[touched[batch]];
+      // From here on, the place of the region's next row.
+      rowsOfRegion[touched[batch]] = place;
+      place += size;
+    }
+    int[] order = new int[count];
+    for (int row = 0; row < count; row++) {
+      order[rowsOfRegion[regions[row]]++] = row;
+    }
+    return order;
+  }
+
+  /** Returns how many there are. */
+  private int addRuns(RoutedRows rows, int[] order) {
+    tails.reset();
+    int count = rows.count();
+    int run = 0;
+    for (int first = 0, end; first < count; first = end, run++) {
+      int row = PackedRows.row(order, first);
+      int weight = rows.weight(row);
+      for (end = first + 1; end < count && joins(row, PackedRows.row(order, end)); end++) {
+        weight += rows.weight(PackedRows.row(order, end));
+      }
+      runs[RUN_INTS * run + PackedRows.FIRST_PLACE] = first;
+      runs[RUN_INTS * run + PackedRows.REGION] = regions[row];
+      runs[RUN_INTS * run + PackedRows.WEIGHT] = weight;
+
+      int head = HEAD_WORDS * run;
+      int valuesBytes = rows.valuesLength(row);
+      if (rowNumbers[row] < 0) {
+        PackedRun.putLoose(heads, head);
+      } else if (end == first + 1 && valuesBytes > 0 && valuesBytes <= PackedRun.SHORT_BYTES) {
+        PackedRun.putShort(
+            heads,
+            head,
+            rowNumbers[row],
+            rows.nanos(row),
+            rows.bodies(),
+            rows.valuesOffset(row),
+            valuesBytes);
+      } else {
+        PackedRun.putLong(heads, head, rowNumbers[row], rows.nanos(row), tails.size());
+        addTail(rows, order, first, end);
       }
     }
-  }
-
-  /** Where in {@link #runs} a row's run is: the last one if the row can join it, or a new one. */
-  private int runFor(int place, boolean packed) {
-    int region = regionOfPlace[place];
-    int run = runInts - RUN_INTS;
-    if (run < 0
-        || runs[run + PackedRows.REGION] != region
-        || (runs[run + PackedRows.OFFSET] != LOOSE) != packed) {
-      run = runInts;
-      runInts += RUN_INTS;
-      runs[run + PackedRows.FIRST_PLACE] = place;
-      runs[run + PackedRows.REGION] = region;
-      runs[run + PackedRows.WEIGHT] = 0;
-      runs[run + PackedRows.OFFSET] = packed ? bytes.size() : LOOSE;
-    }
+    runs[RUN_INTS * run + PackedRows.FIRST_PLACE] = count;
     return run;
   }
 
-  private void packRow(RoutedRows rows, int row, int runOffset, int schema, int key) {
-    int valuesBytes = rows.valuesLength(row);
-    long nanos = rows.nanos(row);
-    byte[] out = bytes.reserve(PackedRun.HEADER_BYTES + valuesBytes + Bytes.SHORT_COPY);
-    int at = bytes.size();
-    at =
-        at == runOffset
-            ? PackedRun.begin(out, at, schema, key, valuesBytes, nanos)
-            : NumberedRows.putHead(out, at, schema, key, valuesBytes, nanos - lastNanos);
-    at = Bytes.copyWithSlack(rows.bodies(), rows.valuesOffset(row), out, at, valuesBytes);
-    PackedRun.extend(out, runOffset, at, nanos);
-    bytes.setSize(at);
-    lastNanos = nanos;
+  private boolean joins(int row, int other) {
+    return regions[row] == regions[other] && (rowNumbers[row] ^ rowNumbers[other]) >= 0;
+  }
+
+  private void addTail(RoutedRows rows, int[] order, int first, int end) {
+    int tail = tails.size();
+    long lastNanos = 0;
+    for (int place = first; place < end; place++) {
+      int row = PackedRows.row(order, place);
+      int valuesBytes = rows.valuesLength(row);
+      long nanos = rows.nanos(row);
+      byte[] out = tails.reserve(NumberedRows.HEAD_BYTES_MAX + valuesBytes + Bytes.SHORT_COPY);
+      int at =
+          place == first
+              ? PackedRun.beginTail(out, tail, valuesBytes)
+              : PackedRun.putRowHead(
+                  out, tails.size(), rowNumbers[row], valuesBytes, nanos - lastNanos);
+      tails.setSize(
+          Bytes.copyWithSlack(rows.bodies(), rows.valuesOffset(row), out, at, valuesBytes));
+      lastNanos = nanos;
+    }
+    PackedRun.endTail(tails.array(), tail, tails.size(), lastNanos);
   }
 }

@@ -6,21 +6,29 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.NumberSlots;
 import io.skerry.rows.NumberedRows;
 import io.skerry.rows.RoutedRows;
+import io.skerry.write.NumberRequest;
 import io.skerry.write.NumberedFrameWriter;
 
 /**
- * Writes a frame's parts. It copies the runs that were packed with numbers that are still good, and
- * numbers the other rows itself.
+ * Writes a frame's parts. It copies the runs that were packed with numbers that are still good. Of
+ * other rows it spells out the texts that have no number, once in a part, and asks for their
+ * numbers.
  */
 final class PartWriter {
-  private static final long[] NO_TABLE = {};
+  /** So that a part of very many new keys still fits a message. The rest is asked for next time. */
+  private static final int ASKED_TEXTS_MAX = 1 << 17;
+
+  private static final long[] NONE_SPELLED = NumberSlots.withRoomFor(0);
 
   private final KeyNumbers numbers;
   private final NumberedFrameWriter frame = new NumberedFrameWriter();
+  private final ByteWriter tags = new ByteWriter();
 
-  // The numbering of the part in hand, once it has had a row that was not packed.
-  private long[] table = NO_TABLE;
-  private int count;
+  // The part in hand.
+  private int region;
+  private int knownTexts;
+  private long[] spelled = NONE_SPELLED;
+  private int spelledTexts;
 
   PartWriter(KeyNumbers numbers) {
     this.numbers = numbers;
@@ -39,52 +47,66 @@ final class PartWriter {
     return frame.parts();
   }
 
-  /** Writes a part of a new cut, which builds on the region's numbering and adds to it. */
-  void write(Cut cut, int part, long gap) {
-    int region = cut.region(part);
-    int age = numbers.beginPart(region, cut.number);
-    int known = numbers.count(region);
-    begin(cut, part, gap, age, known);
-    long lastNanos = 0;
-    for (int run = cut.firstRun(part); run < cut.endRun(part); run++) {
-      PackedRows rows = cut.rows(run);
-      int offset = cut.offset(run);
-      if (offset != PackedRows.LOOSE && numbers.isUnchangedSince(region, rows.lookedUpAfterCut)) {
-        lastNanos = PackedRun.copy(rows.bytes, offset, lastNanos, frame.rows());
-      } else {
-        if (table.length == 0) {
-          table = known == 0 ? NumberSlots.withRoomFor(0) : numbers.tables()[region];
-        }
-        lastNanos = writeRows(cut, run, lastNanos);
-      }
-    }
-    if (table.length > 0) {
-      numbers.keep(region, cut, table, count, frame.definitions().size());
-      table = NO_TABLE;
-    }
-    frame.endPart();
+  /** The same of its requests for numbers. */
+  Slice requests() {
+    return frame.requests();
   }
 
-  /** Writes a part that defines all its numbers. They replace the leader's, and are not kept. */
+  /** Writes a part of a cut that has just been made. */
+  void write(Cut cut, StagedRuns staged, int part, long gap) {
+    int known = numbers.usableCount(cut.region(part));
+    if (known == 0) {
+      writeAlone(cut, part, gap);
+      return;
+    }
+    begin(cut, part, gap, known);
+    boolean allHold = numbers.isUnchangedSince(region, staged.oldestVersion());
+    long[] heads = staged.heads();
+    ByteWriter out = frame.rows();
+    long lastNanos = 0;
+    for (int run = cut.firstRun(part), end = cut.endRun(part); run < end; run++) {
+      int head = PackedRun.HEAD_WORDS * run;
+      if (PackedRun.isLoose(heads, head)
+          || !(allHold || numbers.isUnchangedSince(region, cut.rows(run).numbersVersion))) {
+        lastNanos = writeRows(cut, run, lastNanos);
+      } else if (PackedRun.isShort(heads, head)) {
+        lastNanos = PackedRun.copyShort(heads, head, lastNanos, out);
+      } else {
+        lastNanos = PackedRun.copyLong(heads, head, cut.rows(run).tails, lastNanos, out);
+      }
+    }
+    end();
+  }
+
+  /** Writes a part that spells out all its texts, so that any leader can take it. */
   void writeAlone(Cut cut, int part, long gap) {
-    numbers.forget(cut.region(part));
-    begin(cut, part, gap, 0, 0);
-    table = NumberSlots.withRoomFor(0);
+    begin(cut, part, gap, 0);
     long lastNanos = 0;
     for (int run = cut.firstRun(part); run < cut.endRun(part); run++) {
       lastNanos = writeRows(cut, run, lastNanos);
     }
-    table = NO_TABLE;
-    frame.endPart();
+    end();
   }
 
-  private void begin(Cut cut, int part, long gap, int age, int known) {
+  private void begin(Cut cut, int part, long gap, int known) {
     int rows = cut.rowCount(part);
-    count = known;
-    frame.beginPart(cut.region(part), gap, rows, cut.bytes(part), age, known);
+    region = cut.region(part);
+    knownTexts = known;
+    int numbering = known == 0 ? 0 : numbers.numbering(region);
+    frame.beginPart(region, gap, rows, cut.bytes(part), numbering, known);
     while (frame.wantsSample()) {
       frame.addSample(cut.key(part, frame.rowToSample(rows)));
     }
+  }
+
+  private void end() {
+    if (spelledTexts > 0) {
+      frame.ask(new NumberRequest(numbers.prefix(region), tags.slice()));
+      tags.reset();
+      spelled = NONE_SPELLED;
+      spelledTexts = 0;
+    }
+    frame.endPart();
   }
 
   /** Returns the time of the run's last row. */
@@ -112,25 +134,38 @@ final class PartWriter {
   private int schemaNumber(PackedRows packed, int index) {
     long low = packed.schemaHashes[2 * index];
     long high = packed.schemaHashes[2 * index + 1];
-    int number = NumberSlots.find(table, low, high);
-    return number != NumberSlots.ABSENT
-        ? number
-        : define(low, high, packed.rows().schemas()[index].bytes());
+    int number = knownTexts == 0 ? KeyNumbers.ABSENT : numbers.schemaNumber(region, low, high);
+    number = number >= 0 ? number : NumberSlots.find(spelled, low, high);
+    if (number >= 0) {
+      return number;
+    } else if (spelledTexts < ASKED_TEXTS_MAX) {
+      KeyNumbers.writeSchemaTag(region, low, high, tags);
+    }
+    return spell(low, high, packed.rows().schemas()[index].bytes());
   }
 
   private int keyNumber(RoutedRows rows, int row) {
     long low = rows.keyHashLow(row);
     long high = rows.keyHashHigh(row);
-    int number = NumberSlots.find(table, low, high);
-    return number != NumberSlots.ABSENT ? number : define(low, high, rows.key(row));
+    int partition = rows.partition(row);
+    int number =
+        knownTexts == 0 ? KeyNumbers.ABSENT : numbers.keyNumber(region, low, high, partition);
+    number = number >= 0 ? number : NumberSlots.find(spelled, low, high);
+    if (number >= 0) {
+      return number;
+    } else if (spelledTexts < ASKED_TEXTS_MAX) {
+      KeyNumbers.writeKeyTag(low, high, partition, rows.keyLength(row), tags);
+    }
+    return spell(low, high, rows.key(row));
   }
 
-  private int define(long low, long high, Slice text) {
+  private int spell(long low, long high, Slice text) {
     frame.definitions().writeSized(text);
-    NumberSlots.add(table, low, high, count);
-    if (NumberSlots.isCrowded(table, count + 1)) {
-      table = NumberSlots.copy(table, 0, NumberSlots.withRoomFor(count + 1));
+    if (spelledTexts == 0 || NumberSlots.isCrowded(spelled, spelledTexts + 1)) {
+      spelled = NumberSlots.copy(spelled, 0, NumberSlots.withRoomFor(spelledTexts + 1));
     }
-    return count++;
+    int number = knownTexts + spelledTexts++;
+    NumberSlots.add(spelled, low, high, number);
+    return number;
   }
 }

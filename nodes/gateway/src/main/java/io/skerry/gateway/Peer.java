@@ -42,9 +42,6 @@ final class Peer {
   /** False from a broken connection until the next reply. */
   boolean reachable = true;
 
-  /** Whether it has said that it keeps numbers from one part to the next. */
-  boolean takesNumbers;
-
   /** Whether it has replied on this connection. Otherwise overdue parts are sent again unasked. */
   boolean hasReplied;
 
@@ -256,7 +253,6 @@ final class Peer {
 
   void disconnected() {
     reachable = false;
-    takesNumbers = false;
     hasReplied = false;
     lostLimits = limits;
     setRoom(Room.INITIAL);

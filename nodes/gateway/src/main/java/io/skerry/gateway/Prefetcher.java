@@ -1,6 +1,5 @@
 package io.skerry.gateway;
 
-import io.skerry.rows.NumberSlots;
 import io.skerry.rows.RoutedRows;
 
 /**
@@ -29,25 +28,28 @@ final class Prefetcher {
   }
 
   /** Fetches for some of a new cut's parts, at least one, and returns the index of the next. */
-  int fetch(Cut cut, int[] parts, int first, int end) {
+  int fetch(Cut cut, StagedRuns staged, int[] parts, int first, int end) {
     looseRows = 0;
     long sum = 0;
     int index = first;
     for (int count = 0; index < end && count < RUNS; index++) {
       int part = parts[index];
       count += cut.endRun(part) - cut.firstRun(part);
-      sum += fetchRuns(cut, part);
+      sum += fetchRuns(cut, staged.heads(), part);
     }
     fetched = sum + fetchLooseRows(cut);
     return index;
   }
 
-  private long fetchRuns(Cut cut, int part) {
+  private long fetchRuns(Cut cut, long[] heads, int part) {
     int region = cut.region(part);
-    long sum = numbers.touch(region);
+    long sum = numbers.usableCount(region);
     for (int run = cut.firstRun(part); run < cut.endRun(part); run++) {
-      if (cut.offset(run) != PackedRows.LOOSE) {
-        sum += PackedRun.touch(cut.rows(run).bytes, cut.offset(run));
+      int head = PackedRun.HEAD_WORDS * run;
+      if (PackedRun.isShort(heads, head)) {
+        continue;
+      } else if (!PackedRun.isLoose(heads, head)) {
+        sum += PackedRun.touchTail(heads, head, cut.rows(run).tails);
         continue;
       }
       for (int place = cut.firstPlace(run); place < cut.endPlace(run) && looseRows < RUNS; ) {
@@ -60,10 +62,9 @@ final class Prefetcher {
   }
 
   private long fetchLooseRows(Cut cut) {
-    long[][] tables = numbers.tables();
     long sum = 0;
     for (int index = 0; index < looseRows; index++) {
-      sum += tables[regions[index]].length + cut.rows(runs[index]).row(places[index]);
+      sum += cut.rows(runs[index]).row(places[index]);
     }
     for (int index = 0; index < looseRows; index++) {
       PackedRows packed = cut.rows(runs[index]);
@@ -75,9 +76,8 @@ final class Prefetcher {
       PackedRows packed = cut.rows(runs[index]);
       int row = packed.row(places[index]);
       RoutedRows rows = packed.rows();
-      long[] table = tables[regions[index]];
-      sum += NumberSlots.touch(table, rows.keyHashLow(row));
-      sum += NumberSlots.touch(table, packed.schemaHashes[2 * rows.schemaIndexes()[row]]);
+      sum += numbers.keys().warm(rows.keyHashLow(row));
+      sum += numbers.warmSchema(regions[index], packed.schemaHashes[2 * rows.schemaIndexes()[row]]);
       sum += rows.bodies()[rows.valuesOffset(row)];
     }
     return sum;

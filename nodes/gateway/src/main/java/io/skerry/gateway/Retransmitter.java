@@ -127,7 +127,7 @@ final class Retransmitter {
   }
 
   /** Sends a new cut. */
-  void send(Cut cut, TickTimer.Timing timing) {
+  void send(Cut cut, StagedRuns staged, TickTimer.Timing timing) {
     Invariant.check(cuts.put(cut.number, cut) == null, "a cut is new when it is first sent");
     for (int part = 0; part < cut.parts(); part++) {
       int region = cut.region(part);
@@ -140,7 +140,7 @@ final class Retransmitter {
         addToFrame(cut, part);
       }
     }
-    frames.send(cut, timing);
+    frames.send(cut, staged, timing);
   }
 
   private void addToFrame(Cut cut, int part) {
@@ -424,7 +424,7 @@ final class Retransmitter {
             region -> {
               newestCuts[region] = 0;
               delayOf(region, nowNanos).resentNanos = nowNanos;
-              frames.forgetNumbers(region);
+              frames.doubtNumbers(region);
             });
     resends.add(regions.cardinality());
     for (Cut cut : cuts.values()) {

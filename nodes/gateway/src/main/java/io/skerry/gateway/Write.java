@@ -1,5 +1,6 @@
 package io.skerry.gateway;
 
+import io.skerry.base.Invariant;
 import io.skerry.rows.Freshness;
 import io.skerry.rows.RoutedRows;
 import java.util.List;
@@ -12,7 +13,7 @@ final class Write {
   private static final int OVERHEAD_BYTES = 1024;
 
   /** In the arrays of its {@link Cut}, if each run is a part. */
-  private static final int BYTES_PER_RUN = 28;
+  private static final int BYTES_PER_RUN = 20;
 
   /** Rises with the order of arrival. */
   final long number;
@@ -64,6 +65,7 @@ final class Write {
     this.number = number;
     this.packed = packed;
     rows = packed.rows();
+    Invariant.check(rows.count() <= Cut.ROWS_OF_WRITE_MAX, "parsers limit a request's rows");
     this.listener = listener;
     this.arrivedNanos = arrivedNanos;
     backFill = Freshness.of(rows, wallMillis).isBackFill();

@@ -6,13 +6,20 @@ import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Network;
 import io.skerry.logclient.ReceiptRecords;
+import io.skerry.rows.Digests;
 import io.skerry.write.DeadlineClock;
+import io.skerry.write.NumberAnswer;
+import io.skerry.write.NumberRequest;
+import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.Room;
+import io.skerry.write.TablePrefix;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A storage node that keeps to the write protocol, over regions that all such nodes share. */
 final class FakeStorage implements Network.Receiver<WriteMessage> {
@@ -21,20 +28,43 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     final List<Long> timestamps = new ArrayList<>();
     final List<Slice> keys = new ArrayList<>();
 
-    /** The gateway's numbering, and the cut that began it. */
+    /** Its table. */
     final List<Slice> texts = new ArrayList<>();
 
-    long numbering;
+    private final Map<Slice, Integer> numbers = new HashMap<>();
     Address leader;
     long epoch = 1;
     long mark;
     boolean opening;
+
+    /** Has a new leader go on without the table's last texts, as after a forced recovery. */
+    void loseTextsFrom(int number) {
+      numbers.values().removeIf(known -> known >= number);
+      texts.subList(number, texts.size()).clear();
+      epoch++;
+    }
+
+    private int numberOf(Slice text) {
+      return numbers.computeIfAbsent(
+          text,
+          _ -> {
+            texts.add(text);
+            return texts.size() - 1;
+          });
+    }
+
+    private TablePrefix prefix(int count) {
+      return count == 0 || count > texts.size()
+          ? TablePrefix.NONE
+          : new TablePrefix(1, count, texts.subList(0, count).hashCode());
+    }
   }
 
   private final NodeContext context;
   private final DeadlineClock clock;
   private final List<Region> regions;
   private final Network.Channel<WriteMessage> channel;
+  private final ByteWriter answers = new ByteWriter();
   private Room room;
   int frames;
   int framesWithRows;
@@ -45,7 +75,9 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
 
   boolean supersedes;
   boolean keepsDeadlines;
-  boolean takesNumbers = true;
+
+  /** False for a node of 0.8.0. */
+  boolean tellsNumbers = true;
 
   long behindMillis;
 
@@ -122,7 +154,11 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
   private void answerFrame(Address from, WriteMessage.Frame frame) {
     ByteWriter done = new ByteWriter();
     List<WriteMessage.Notice> notices = new ArrayList<>();
+    var reader = new NumberedFrameReader(new Digests(0));
+    reader.read(frame);
+    int index = 0;
     for (SentPart part : SentPart.allOf(frame)) {
+      NumberRequest request = reader.request(index++);
       int id = part.region();
       Region region = regions.get(id);
       if (supersedes) {
@@ -135,9 +171,28 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
         notices.add(new WriteMessage.Wait(id));
       } else {
         ReceiptRecords.write(done, id, frame.cut());
+        if (request != null && tellsNumbers) {
+          answer(id, part, request);
+        }
       }
     }
     reply(from, frame.slot(), frame.generation(), logStalls ? Slice.EMPTY : done.slice(), notices);
+  }
+
+  private void answer(int id, SentPart part, NumberRequest request) {
+    Region region = regions.get(id);
+    ByteWriter numbers = new ByteWriter();
+    part.definitions().stream()
+        .limit(request.texts())
+        .forEach(text -> numbers.writeInt(region.numberOf(text)));
+    boolean continues = region.prefix(request.known().count()).equals(request.known());
+    new NumberAnswer(
+            id,
+            (int) region.epoch,
+            region.prefix(region.texts.size()),
+            continues ? request : new NumberRequest(TablePrefix.NONE, request.tags()),
+            numbers.slice())
+        .writeTo(answers);
   }
 
   private boolean isLate(WriteMessage.Frame frame) {
@@ -157,10 +212,12 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             room,
             clockNanos,
             periods,
-            takesNumbers,
+            !tellsNumbers,
             true,
             List.of(),
-            context.loop().wallMillis() - behindMillis));
+            context.loop().wallMillis() - behindMillis,
+            Slice.of(answers.toArray())));
+    answers.reset();
   }
 
   private WriteMessage.Notice whoLeads(int id) {
@@ -175,17 +232,17 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
     if (cut <= region.mark) {
       return true;
     }
-    if (part.known() == 0) {
-      region.texts.clear();
-      region.numbering = part.numbering();
-    } else if (part.numbering() != region.numbering || part.known() != region.texts.size()) {
+    if (part.known() > 0 && part.numbering() != region.epoch) {
       return false;
     }
     region.mark = cut;
-    region.texts.addAll(part.definitions());
+    part.definitions().forEach(region::numberOf);
     for (SentPart.Row row : part.rows()) {
       region.timestamps.add(Rig.numberOf(row.nanos()));
-      region.keys.add(region.texts.get(row.key()));
+      region.keys.add(
+          row.key() < part.known()
+              ? region.texts.get(row.key())
+              : part.definitions().get(row.key() - part.known()));
     }
     return true;
   }

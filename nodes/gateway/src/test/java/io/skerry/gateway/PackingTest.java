@@ -35,20 +35,61 @@ class PackingTest {
 
     PackedRows again = packer.pack(rows);
     assertThat(again.runs()).isEqualTo(Rig.REGIONS);
-    assertThat(IntStream.range(0, again.runs()).map(again::offset))
-        .doesNotContain(PackedRows.LOOSE);
+    assertThat(IntStream.range(0, again.runs())).noneMatch(again::isLoose);
     store(again);
     assertRegionsHoldWhatWasWritten();
   }
 
   @Test
-  void numbersThatWereLookedUpBeforeAMoveAreNotUsedAfterIt() {
+  void numbersThatWereLookedUpBeforeANewTableAreNotUsedAfterIt() {
     store(packer.pack(rows(500, 100)));
     PackedRows early = packer.pack(rows(500, 100));
+    rig.regions.forEach(region -> region.loseTextsFrom(0));
     moveAll(0);
     store(packer.pack(rows(500, 100)));
 
     store(early);
+    assertRegionsHoldWhatWasWritten();
+  }
+
+  @Test
+  void numbersOutliveAMove() {
+    RoutedRows all = rows(500, 100);
+    store(packer.pack(all));
+    moveAll(0);
+    store(packer.pack(all.only(IntStream.range(0, 60).toArray())));
+
+    List<Slice> spelled = spelledFromNowOn();
+    store(packer.pack(all));
+    assertThat(spelled).isEmpty();
+    assertRegionsHoldWhatWasWritten();
+  }
+
+  @Test
+  void numbersOfTextsThatATableHasLostAreNotUsedForItsNewOnes() {
+    RoutedRows early = rows(500, 100);
+    store(packer.pack(early));
+    // Another gateway's keys take the numbers, so the table is as long as before.
+    for (FakeStorage.Region region : rig.regions) {
+      int count = region.texts.size();
+      region.loseTextsFrom(count - 3);
+      IntStream.range(0, 3).forEach(other -> region.texts.add(Slice.of(new byte[other + 1])));
+    }
+    moveAll(1);
+    store(packer.pack(rows(100, 100)));
+
+    store(packer.pack(early));
+    assertRegionsHoldWhatWasWritten();
+  }
+
+  @Test
+  void shuffledSamplesStayInTheirOrderAndAreStoredInIt() {
+    store(packer.pack(rows(500, 100)));
+    for (int write = 0; write < 50; write++) {
+      PackedRows few = packer.pack(rows(12, 120));
+      assertThat(IntStream.range(0, 12)).allMatch(place -> few.row(place) == place);
+      store(few);
+    }
     assertRegionsHoldWhatWasWritten();
   }
 
@@ -73,16 +114,7 @@ class PackingTest {
   @Test
   void rowsThatArePackedAndNeverSentDefineNothing() {
     store(packer.pack(rows(500, 10)));
-    List<Slice> definitions = new ArrayList<>();
-    rig.world
-        .network()
-        .addFilter(
-            (_, _, message) -> {
-              if (message instanceof WriteMessage.Numbered(var frame)) {
-                SentPart.allOf(frame).forEach(part -> definitions.addAll(part.definitions()));
-              }
-              return true;
-            });
+    List<Slice> definitions = spelledFromNowOn();
 
     assertThat(packer.pack(rows(500, 1000)).runs()).isPositive();
     store(packer.pack(rows(500, 10)));
@@ -90,11 +122,11 @@ class PackingTest {
   }
 
   @Test
-  void aNodeThatKeepsNoNumbersIsSentPartsThatStandAlone() {
-    rig.nodes.forEach(node -> node.takesNumbers = false);
+  void aNodeThatTellsNoNumbersIsSentPartsThatStandAlone() {
+    rig.nodes.forEach(node -> node.tellsNumbers = false);
     for (int write = 0; write < 4; write++) {
       store(packer.pack(rows(500, 100)));
-      rig.regions.forEach(region -> region.texts.clear());
+      rig.regions.forEach(region -> region.loseTextsFrom(0));
     }
 
     assertThat(rig.nodes).allMatch(node -> node.framesWithRows == 4);
@@ -112,11 +144,26 @@ class PackingTest {
           store(packing.removeFirst().get());
         }
         if (write % 50 == 0) {
+          rig.regions.get(write / 50 % Rig.REGIONS).loseTextsFrom(0);
           moveAll(write / 50 % 2);
         }
       }
     }
     assertRegionsHoldWhatWasWritten();
+  }
+
+  private List<Slice> spelledFromNowOn() {
+    List<Slice> definitions = new ArrayList<>();
+    rig.world
+        .network()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof WriteMessage.Numbered(var frame)) {
+                SentPart.allOf(frame).forEach(part -> definitions.addAll(part.definitions()));
+              }
+              return true;
+            });
+    return definitions;
   }
 
   private RoutedRows rows(int count, int keys) {

@@ -11,7 +11,7 @@ import java.util.List;
 record SentPart(
     int region,
     long previousCut,
-    long numbering,
+    int numbering,
     int known,
     List<Slice> definitions,
     List<Row> rows) {
@@ -24,7 +24,7 @@ record SentPart(
       long gap = in.readVarLong();
       int rows = in.readVarInt();
       in.readVarInt();
-      long numbering = frame.cut() - in.readVarInt();
+      int numbering = in.readVarInt();
       int known = in.readVarInt();
       in.readSized();
       List<Slice> definitions = new ArrayList<>();

@@ -78,6 +78,17 @@ class SuspendedStorageTest {
   private WriteMessage.Reply reply() {
     Room room = new Room(node.incarnation(), 0, 0, List.of(), 0);
     return new WriteMessage.Reply(
-        0, 1, Slice.EMPTY, List.of(), room, clock.nowNanos(), 1, true, true, List.of(), 0);
+        0,
+        1,
+        Slice.EMPTY,
+        List.of(),
+        room,
+        clock.nowNanos(),
+        1,
+        true,
+        true,
+        List.of(),
+        0,
+        Slice.EMPTY);
   }
 }

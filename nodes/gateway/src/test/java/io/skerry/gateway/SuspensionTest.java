@@ -202,7 +202,18 @@ class SuspensionTest {
     Room room = new Room(incarnation, 0, 0, List.of(), 0);
     long nanos = ofSeconds(seconds).toNanos();
     return new WriteMessage.Reply(
-        0, 1, Slice.EMPTY, List.of(), room, nanos, 1, true, true, List.of(), wallSeconds * 1000);
+        0,
+        1,
+        Slice.EMPTY,
+        List.of(),
+        room,
+        nanos,
+        1,
+        true,
+        true,
+        List.of(),
+        wallSeconds * 1000,
+        Slice.EMPTY);
   }
 
   private void assertNeitherIsStored() {

@@ -193,7 +193,16 @@ final class Sender {
               stream.leader,
               new WriteMessage.Numbered(
                   new WriteMessage.Frame(
-                      0, generation, part, deadline, Slice.EMPTY, packed, false, 1, false)));
+                      0,
+                      generation,
+                      part,
+                      deadline,
+                      Slice.EMPTY,
+                      packed,
+                      false,
+                      1,
+                      false,
+                      Slice.EMPTY)));
         });
   }
 

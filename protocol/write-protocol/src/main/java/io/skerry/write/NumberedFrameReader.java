@@ -1,26 +1,34 @@
 package io.skerry.write;
 
 import io.skerry.base.bytes.ByteReader;
+import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Digests;
 import io.skerry.rows.ForeignRows;
+import io.skerry.rows.Numbering;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Takes apart what a {@link NumberedFrameWriter} built. Reusable. */
 public final class NumberedFrameReader {
   // For each part. One more first text ends the last.
-  private static final int AGE = 0;
+  private static final int NUMBERING = 0;
   private static final int KNOWN_TEXTS = 1;
   private static final int FIRST_TEXT = 2;
   private static final int SAMPLE = 3;
   private static final int SAMPLE_BYTES = 4;
-  private static final int PART_INTS = 5;
+
+  /** Where its request is, plus one, or else 0. */
+  private static final int REQUEST = 5;
+
+  private static final int PART_INTS = 6;
 
   private final ForeignRows rows;
   private int[] heads = new int[16 * PART_INTS];
   private long cut;
   private final ByteReader in = new ByteReader(Slice.EMPTY);
+  private Slice requests = Slice.EMPTY;
   private int[] regions = new int[16];
   private long[] previousCuts = new long[16];
   private int[] firstRows = new int[17];
@@ -38,11 +46,21 @@ public final class NumberedFrameReader {
     for (reset(frame.parts()); in.hasRemaining(); ) {
       readPart();
     }
+    requests = frame.requests();
+    for (ByteReader next = new ByteReader(requests); next.hasRemaining(); ) {
+      int part = next.readVarInt();
+      int offset = next.position() - requests.offset();
+      if (part < 0 || part >= parts || NumberRequest.read(next).texts() > spelledTexts(part)) {
+        throw new MalformedException("a request is for texts that no part spells out");
+      }
+      heads[part * PART_INTS + REQUEST] = offset + 1;
+    }
   }
 
   /** Lets go of the frame. */
   public void clear() {
     reset(Slice.EMPTY);
+    requests = Slice.EMPTY;
     parts = 0;
     rows.clear();
   }
@@ -77,22 +95,40 @@ public final class NumberedFrameReader {
     return rows;
   }
 
-  /** The cut with which the gateway began the part's numbering. */
-  public long numbering(int part) {
-    return cut - heads[part * PART_INTS + AGE];
+  /** The {@link NumberAnswer#numbering} whose numbers the part uses. */
+  public int numbering(int part) {
+    return heads[part * PART_INTS + NUMBERING];
   }
 
-  /** How many texts that numbering had before the part. With none, the part stands alone. */
+  /** How many of those numbers it may use. With none, the part stands alone. */
   public int knownTexts(int part) {
     return heads[part * PART_INTS + KNOWN_TEXTS];
   }
 
-  public int firstText(int part) {
+  /** See {@link ForeignRows#number}. It must be called once, before the part's rows are written. */
+  public Slice number(int part, Numbering own, ByteWriter definitions) {
+    if (spelledTexts(part) == 0) {
+      return Slice.EMPTY;
+    }
+    var range =
+        new ForeignRows.Part(
+            firstRow(part), endRow(part), knownTexts(part), firstText(part), firstText(part + 1));
+    return rows.number(range, own, definitions);
+  }
+
+  public @Nullable NumberRequest request(int part) {
+    int offset = heads[part * PART_INTS + REQUEST] - 1;
+    return offset < 0
+        ? null
+        : NumberRequest.read(new ByteReader(requests.slice(offset, requests.length() - offset)));
+  }
+
+  private int firstText(int part) {
     return heads[part * PART_INTS + FIRST_TEXT];
   }
 
-  public int endText(int part) {
-    return firstText(part + 1);
+  private int spelledTexts(int part) {
+    return firstText(part + 1) - firstText(part);
   }
 
   public boolean hasSample(int part) {
@@ -113,12 +149,16 @@ public final class NumberedFrameReader {
     beginPart();
     int count = in.readCount();
     int spelledBytes = in.readVarInt();
-    heads[at + AGE] = in.readVarInt();
+    heads[at + NUMBERING] = in.readVarInt();
     heads[at + KNOWN_TEXTS] = in.readVarInt();
+    heads[at + REQUEST] = 0;
     heads[at + SAMPLE_BYTES] = in.readVarInt();
     heads[at + SAMPLE] = in.skip(heads[at + SAMPLE_BYTES]);
     rows.readTexts(in, in.readCount());
     heads[at + PART_INTS + FIRST_TEXT] = rows.textCount();
+    if (heads[at + KNOWN_TEXTS] < 0) {
+      throw new MalformedException("a part knows more texts than a table holds");
+    }
     rows.readRows(in, count, heads[at + KNOWN_TEXTS] + rows.textCount() - heads[at + FIRST_TEXT]);
     endPart(spelledBytes, rows.count());
   }

@@ -9,14 +9,15 @@ import io.skerry.rows.NumberedRows;
  * Builds the parts of a {@link WriteMessage.Numbered} frame. Reusable.
  *
  * <pre>
- * part = region:varint gap:varint rows:varint spelled:varint age:varint known:varint
- *        sample:sized definitions:sized row*
+ * part    = region:varint gap:varint rows:varint spelled:varint numbering:varint known:varint
+ *           sample:sized definitions:sized row*
+ * request = part:varint {@link NumberRequest}
  * </pre>
  *
- * <p>The rows are {@link NumberedRows}, in a numbering that the gateway began {@code age} cuts ago
- * and that had {@code known} texts before this part's definitions. A gap is the frame's cut less
- * that of the part which this one follows, or 0 for none. {@code spelled} is the size that the rows
- * would have with their keys, and the sample has some of those keys.
+ * <p>The rows are {@link NumberedRows}. Numbers below {@code known} are those that the leader has
+ * told under the id {@code numbering}, and the later ones stand for the part's definitions. A gap
+ * is the frame's cut less that of the part which this one follows, or 0 for none. {@code spelled}
+ * is the size that the rows would have with their keys, and the sample has some of those keys.
  */
 public final class NumberedFrameWriter {
   /** A leader learns which keys are hot from one key in so many spelled bytes. */
@@ -30,6 +31,8 @@ public final class NumberedFrameWriter {
   private ByteWriter parts = new ByteWriter();
   private ByteWriter definitions = new ByteWriter();
   private final ByteWriter sample = new ByteWriter();
+  private ByteWriter requests = new ByteWriter();
+  private int partCount;
   private int rowsOffset;
   private int bytesUntilSample = BYTES_PER_SAMPLE;
   private int samples;
@@ -38,17 +41,22 @@ public final class NumberedFrameWriter {
     if (parts.array().length > KEPT_BYTES) {
       parts = new ByteWriter();
       definitions = new ByteWriter();
+      requests = new ByteWriter();
     }
     parts.reset();
+    requests.reset();
+    partCount = 0;
   }
 
   /** The part's samples, definitions and rows follow in any order, and then {@link #endPart}. */
-  public void beginPart(int region, long gap, int rows, int spelledBytes, int age, int known) {
+  public void beginPart(
+      int region, long gap, int rows, int spelledBytes, int numbering, int known) {
+    partCount++;
     parts.writeVarInt(region);
     parts.writeVarLong(gap);
     parts.writeVarInt(rows);
     parts.writeVarInt(spelledBytes);
-    parts.writeVarInt(age);
+    parts.writeVarInt(numbering);
     parts.writeVarInt(known);
     parts.writeByte(0);
     parts.writeByte(0);
@@ -74,6 +82,12 @@ public final class NumberedFrameWriter {
   /** Takes the texts that get a number, each after its length. */
   public ByteWriter definitions() {
     return definitions;
+  }
+
+  /** Asks for the numbers of the part's first definitions. */
+  public void ask(NumberRequest request) {
+    requests.writeVarInt(partCount - 1);
+    request.writeTo(requests);
   }
 
   /** Takes the part's rows, after what it holds. */
@@ -105,5 +119,10 @@ public final class NumberedFrameWriter {
   /** Valid until the next {@link #reset}. */
   public Slice parts() {
     return parts.slice();
+  }
+
+  /** Valid until the next {@link #reset}. */
+  public Slice requests() {
+    return requests.slice();
   }
 }

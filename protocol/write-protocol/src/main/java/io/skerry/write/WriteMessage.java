@@ -37,6 +37,7 @@ public sealed interface WriteMessage {
    * @param ranked whether its parts must be logged as {@linkplain PartEntry#isRanked ranked}. A
    *     gateway that takes writes knows of every finalize that has been answered, and a storage
    *     node may not
+   * @param requests for the numbers of the texts that its parts spell out
    */
   @Tag(1)
   record Frame(
@@ -48,7 +49,8 @@ public sealed interface WriteMessage {
       Slice parts,
       boolean aligned,
       int periods,
-      boolean ranked)
+      boolean ranked,
+      Slice requests)
       implements WriteMessage {}
 
   /**
@@ -65,11 +67,11 @@ public sealed interface WriteMessage {
    *     whoever leads the regions by now
    * @param clockNanos the node's monotonic clock, for {@link NodeClock}
    * @param periods the most that an active gateway would like, so that all can tick together
-   * @param takesNumbers whether the node has the memory to give notice before it forgets a
-   *     gateway's numbers. If not, each part stands alone
+   * @param takesNumbers false, or a gateway of 0.8.0 would send numbers of its own
    * @param takesInquiries true, or a gateway of 0.8.0 would send no {@link Inquiry}
    * @param points how far the topics of the parts that are done have committed
    * @param wallMillis the node's wall clock
+   * @param numbers {@link NumberAnswer}s, which come before the notices
    */
   @Tag(2)
   record Reply(
@@ -83,7 +85,8 @@ public sealed interface WriteMessage {
       boolean takesNumbers,
       boolean takesInquiries,
       List<CommitPoint> points,
-      long wallMillis)
+      long wallMillis,
+      Slice numbers)
       implements WriteMessage {}
 
   /**
@@ -132,8 +135,8 @@ public sealed interface WriteMessage {
   record Split(int region, int firstChild, long spread) implements Notice {}
 
   /**
-   * The leader is about to flush the region, and will then have forgotten the gateway's numbers. So
-   * the gateway has each part stand alone for a while, and then begins a new numbering.
+   * The leader is about to start the region's table again, and tells no numbers until then. So the
+   * gateway forgets those that it has.
    */
   @Tag(5)
   record Renumber(int region) implements Notice {

@@ -25,10 +25,14 @@
  *
  * <h2>Keys</h2>
  *
- * <p>A {@link io.skerry.write.WriteMessage.Numbered} frame spells a key once, and then gives the
- * gateway's number for it. The leader turns those into the numbers of its log entries, so nothing
- * that is stored depends on a gateway. It says wait to a part whose numbers it lacks, and a part
- * that is sent again defines all its numbers.
+ * <p>A part spells out the keys and schemas whose numbers the gateway lacks, with a {@link
+ * io.skerry.write.NumberRequest}. The leader's {@link io.skerry.write.NumberAnswer} has their
+ * numbers in the region's table, which later parts use, and which go into the log as they are. A
+ * leader says wait to a part with numbers that it has not told or confirmed itself. A part that is
+ * sent again spells everything out, and so does any until the region's present leader has answered.
+ *
+ * <p>A node of 0.8.0 skips requests, so it gets only such parts. Its gateways send only such parts
+ * too, since replies say that they may not number keys themselves.
  *
  * <h2>Admission</h2>
  *

@@ -13,7 +13,6 @@ import io.skerry.rows.DeltaRowsWriter;
 import io.skerry.rows.Digests;
 import io.skerry.rows.HashedRows;
 import io.skerry.rows.Numbering;
-import io.skerry.rows.Translation;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -33,6 +32,10 @@ class WriteMessageTest {
     writer.endPart();
     writer.beginPart(3, 28, 1, 30, 0, 0);
     new Numbering().write(rows, 0, 1, writer.definitions(), writer.rows());
+    var request =
+        new NumberRequest(
+            new TablePrefix(-7, 300, -9), Slice.of(new byte[2 * NumberRequest.TAG_BYTES]));
+    writer.ask(request);
     writer.endPart();
     var sent =
         new WriteMessage.Frame(
@@ -44,7 +47,8 @@ class WriteMessageTest {
             writer.parts(),
             true,
             3,
-            true);
+            true,
+            writer.requests());
     var frame = ((WriteMessage.Numbered) overTheWire(new WriteMessage.Numbered(sent))).frame();
 
     NumberedFrameReader reader = new NumberedFrameReader(new Digests(1));
@@ -54,13 +58,14 @@ class WriteMessageTest {
         .isEqualTo(List.of(79_999, 0L, 2));
     assertThat(List.of(reader.region(1), reader.previousCut(1), reader.endRow(1)))
         .isEqualTo(List.of(3, 100L, 3));
+    assertThat(reader.request(0)).isNull();
+    assertThat(reader.request(1)).isEqualTo(request);
 
     ByteWriter definitions = new ByteWriter();
     ByteWriter numbered = new ByteWriter();
-    Translation translation = new Translation(reader.numbering(0));
-    translation.define(
-        reader.rows(), reader.firstText(0), reader.endText(0), new Numbering(), definitions);
-    translation.write(reader.rows(), 0, 2, numbered);
+    assertThat(reader.number(0, new Numbering(), definitions).length())
+        .isEqualTo(2 * Integer.BYTES);
+    reader.rows().write(0, 2, numbered);
     ByteWriter out = new ByteWriter();
     PartEntry.write(out, frame, true, new PartEntry.Place(1, 0), definitions, numbered);
     PartEntry entry = new PartEntry();
@@ -81,7 +86,16 @@ class WriteMessageTest {
     new Numbering().write(HashedRows.of(batch.build()), 0, 100, new ByteWriter(), rows);
     var frame =
         new WriteMessage.Frame(
-            1, 1, 1, new Deadline(0, 0, 0, 0, 0), Slice.EMPTY, Slice.EMPTY, false, 1, false);
+            1,
+            1,
+            1,
+            new Deadline(0, 0, 0, 0, 0),
+            Slice.EMPTY,
+            Slice.EMPTY,
+            false,
+            1,
+            false,
+            Slice.EMPTY);
     var place = new PartEntry.TablePlace(PartEntry.Start.BUFFER, 7, 0, 7, 0);
     ByteWriter out = new ByteWriter();
     DeltaRowsWriter deltas = new DeltaRowsWriter();
@@ -114,7 +128,8 @@ class WriteMessageTest {
             true,
             true,
             List.of(new CommitPoint(13, 14, 15)),
-            16);
+            16,
+            Slice.of(new byte[] {17}));
     assertThat(overTheWire(reply)).isEqualTo(reply);
   }
 

@@ -24,6 +24,7 @@ public final class Arrival {
   private Gateways.@Nullable Session session;
   private @Nullable Recipient recipient;
   private boolean late;
+  private Slice spelledNumbers = Slice.EMPTY;
 
   public Arrival(Digests hasher) {
     parts = new NumberedFrameReader(hasher);
@@ -50,6 +51,7 @@ public final class Arrival {
   public void end() {
     parts.clear();
     frame = null;
+    spelledNumbers = Slice.EMPTY;
     if (entry.array().length > KEPT_BYTES) {
       definitions = new ByteWriter();
       rows = new ByteWriter();
@@ -92,8 +94,13 @@ public final class Arrival {
     definitions.reset();
     rows.reset();
     entry.reset();
-    numbers.write(this, part, nextNumbering, definitions, rows, entry);
+    spelledNumbers = numbers.write(this, part, nextNumbering, definitions, rows, entry);
     return entry.slice();
+  }
+
+  /** The numbers of the texts that the last part which it encoded spells out. */
+  Slice spelledNumbers() {
+    return spelledNumbers;
   }
 
   /** Whether the last entry that it {@linkplain #encode encoded} has definitions. */

@@ -10,6 +10,7 @@ import io.skerry.logclient.ReceiptRecords;
 import io.skerry.logclient.Recipient;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.write.DeadlineClock;
+import io.skerry.write.NumberAnswer;
 import io.skerry.write.PartEntry;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
@@ -30,6 +31,9 @@ public final class Gateways {
   /** Frames this close are of one tick. It is for each base period between ticks, and one more. */
   private static final long TICK_SPREAD_NANOS = 4_500_000;
 
+  /** A reply costs about as much as spelling so many texts out once more. */
+  private static final int TEXTS_WORTH_REPLY = 64;
+
   private static final long DISTRUST_NANOS = 3_000_000_000L;
   private static final long ACTIVE_NANOS = 2_000_000_000L;
   private static final long FORGET_NANOS = 600_000_000_000L;
@@ -43,6 +47,8 @@ public final class Gateways {
     private final ByteWriter done = new ByteWriter();
     private final Set<Integer> topicsDone = new TreeSet<>();
     private final List<Notice> notices = new ArrayList<>();
+    private ByteWriter numbers = new ByteWriter(0);
+    private int textsAnswered;
     private long heardNanos;
     private long repliedNanos;
     private long bytesUntilReply;
@@ -95,6 +101,17 @@ public final class Gateways {
       ReceiptRecords.write(done, region, cut);
       topicsDone.add(context.cluster().topicOf(region));
       oweReply();
+    }
+
+    /**
+     * A few answers wait for the next reply, unless the gateway can use no numbers without them.
+     */
+    void answer(NumberAnswer answer, boolean isAwaited) {
+      answer.writeTo(numbers);
+      textsAnswered += answer.request().texts();
+      if (isAwaited || textsAnswered >= TEXTS_WORTH_REPLY) {
+        oweReply();
+      }
     }
 
     public void tell(Notice notice) {
@@ -169,14 +186,6 @@ public final class Gateways {
         && session.generation == part.generation()
         && (!receiptSent || session.distrustsReceipts)) {
       session.acknowledge(region, part.cut());
-    }
-  }
-
-  /** Tells the gateway in a slot, if it is still of that generation. */
-  void tell(int slot, long generation, Notice notice) {
-    Session session = bySlot.get(slot);
-    if (session != null && session.generation == generation) {
-      session.tell(notice);
     }
   }
 
@@ -288,10 +297,13 @@ public final class Gateways {
               room,
               clockNanos,
               periods,
-              true,
+              false,
               true,
               session.topicsDone.stream().flatMap(topic -> log.lastCommit(topic).stream()).toList(),
-              context.loop().wallMillis()));
+              context.loop().wallMillis(),
+              session.numbers.slice()));
+      session.numbers = new ByteWriter(0);
+      session.textsAnswered = 0;
       session.done.reset();
       session.topicsDone.clear();
       session.notices.clear();

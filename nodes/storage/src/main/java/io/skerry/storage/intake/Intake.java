@@ -15,6 +15,7 @@ import io.skerry.storage.data.RegionData;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
 import io.skerry.storage.services.StorageMetrics;
+import io.skerry.write.NumberRequest;
 import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.PartEntry;
 import io.skerry.write.WriteMessage;
@@ -60,6 +61,9 @@ public final class Intake {
 
   /** Runs while gateways are being told that their numbers will end. */
   private Loop.@Nullable Timer renumbering;
+
+  /** Whether a gateway may have numbers, of whose end it has not been told. */
+  private boolean toldNumbers;
 
   /** Null while all that is committed is applied. */
   private @Nullable Backlog backlog;
@@ -188,7 +192,7 @@ public final class Intake {
    *
    * @return a sum of what was read, which the caller must keep so that the reads are not dropped
    */
-  public static long warm(@Nullable Intake[] byPart, NumberedFrameReader frame, int slot) {
+  public static long warm(@Nullable Intake[] byPart, int slot) {
     long sum = 0;
     @Nullable Numbers[] numbers = new Numbers[byPart.length];
     for (Intake intake : byPart) {
@@ -204,7 +208,7 @@ public final class Intake {
         sum += intake.writer.touch();
       }
     }
-    return sum + Numbers.warm(numbers, frame, slot);
+    return sum + Numbers.warm(numbers);
   }
 
   /** Logs a part of the frame in hand, unless it is a repeat or must be sent again. */
@@ -220,7 +224,7 @@ public final class Intake {
         || (vouched != null && !vouched.contains(from.identity()))
         || arrival.late()
         || !memory.mayLog()
-        || !numbers.canWrite(arrival.parts(), part, from.slot())) {
+        || !numbers.canWrite(arrival.parts(), part)) {
       metrics.partsDropped.increment();
       from.tell(new WriteMessage.Wait(region));
     } else {
@@ -263,7 +267,6 @@ public final class Intake {
     if (streams[stream + GENERATION] < generation) {
       Arrays.fill(streams, stream, stream + LONGS_PER_SLOT, 0);
       streams[stream + GENERATION] = generation;
-      numbers.forget(from.slot());
     }
     long mark = data.marks().sequence(from.slot(), generation);
     streams[stream + LOGGED_CUT] = Math.max(streams[stream + LOGGED_CUT], mark);
@@ -310,6 +313,19 @@ public final class Intake {
     }
     writtenBytes += arrival.parts().bytes(part);
     takeSample(arrival.parts(), part);
+    answerRequest(arrival, part);
+  }
+
+  private void answerRequest(Arrival arrival, int part) {
+    NumberRequest request = arrival.parts().request(part);
+    if (request != null && renumbering == null && numbers.mayTell()) {
+      boolean standsAlone = arrival.parts().knownTexts(part) == 0;
+      arrival
+          .session()
+          .answer(
+              numbers.answer(region, request, standsAlone, arrival.spelledNumbers()), standsAlone);
+      toldNumbers = true;
+    }
   }
 
   private void onDefining() {
@@ -369,23 +385,19 @@ public final class Intake {
   }
 
   /**
-   * Says whether {@link #endNumbering} may be called now. Otherwise it tells the gateways that
-   * number their rows, whose next parts would be dropped, and runs {@code retry} once they have
+   * Says whether {@link #endNumbering} may be called now. Otherwise it tells the gateways that may
+   * have its numbers, whose next parts would be dropped, and runs {@code retry} once they have
    * heard.
    */
   public boolean mayEndNumbering(Runnable retry) {
-    if (renumbering == null && numbers.translatedSlots().findAny().isPresent()) {
-      var notice = new WriteMessage.Renumber(region);
-      numbers
-          .translatedSlots()
-          .forEach(
-              slot -> gateways.tell(slot, streams[slot * LONGS_PER_SLOT + GENERATION], notice));
+    if (toldNumbers) {
+      toldNumbers = false;
+      gateways.tellAll(new WriteMessage.Renumber(region));
       renumbering =
           loop.after(
               WriteMessage.Renumber.NOTICE,
               () -> {
                 renumbering = null;
-                numbers.forgetTranslations();
                 retry.run();
               });
     }

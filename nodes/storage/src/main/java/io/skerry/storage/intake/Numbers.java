@@ -6,33 +6,29 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.rows.HashedRows;
-import io.skerry.rows.NumberedTexts;
 import io.skerry.rows.Numbering;
-import io.skerry.rows.Translation;
 import io.skerry.storage.services.MemoryBudget;
 import io.skerry.storage.services.Services;
+import io.skerry.write.NumberAnswer;
+import io.skerry.write.NumberRequest;
 import io.skerry.write.NumberedFrameReader;
 import io.skerry.write.PartEntry;
 import io.skerry.write.PartEntry.Start;
+import io.skerry.write.TablePrefix;
 import io.skerry.write.WriteMessage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The numbers that a leader's log entries use for keys and schemas, and what each gateway's own
- * numbers mean in them.
+ * The numbers that a leader's log entries use for keys and schemas.
  *
  * <p>They are those of the region's table, which outlive flushes. But a new leader takes writes
  * before it knows that table, and until then its numbers are <i>provisional</i>. If there is no
- * table to go on with, they stay so until its first flush.
+ * table to go on with, they stay so until its first flush. Gateways are told only the table's.
  */
 final class Numbers {
-  private static final Translation[] NONE = {};
-
   /** So many of a leader's first entries name the table, and then each whose count is 2^n. */
   private static final int ENTRIES_NAMING_TABLE = 16;
 
@@ -43,9 +39,6 @@ final class Numbers {
 
   /** Null if the next entry starts the numbers again. */
   private @Nullable Numbering own;
-
-  /** By gateway slot. */
-  private @Nullable Translation[] translations = NONE;
 
   private long heapBytes;
 
@@ -129,33 +122,26 @@ final class Numbers {
     }
     Numbering continued = Numbering.continuing(table.texts());
     tableStart = table.startedBy();
-    checksum = table.texts().checksum();
-    int[] numbers = new int[own == null ? 0 : own.count()];
     HashedRows hashed = new HashedRows(services.hasher());
     ByteWriter added = new ByteWriter();
     ByteWriter joined = new ByteWriter();
     for (int number = stated; number < table.count(); number++) {
       joined.writeSized(table.texts().text(number, added));
     }
-    for (int number = 0; number < numbers.length; number++) {
+    while (texts.hasRemaining()) {
       Slice text = texts.readSized();
       hashed.clear();
       hashed.addSchema(text.array(), text.offset(), text.length());
       added.reset();
-      numbers[number] = continued.number(hashed, 0, added);
-      checksum = added.size() > 0 ? NumberedTexts.checksumWith(checksum, text) : checksum;
+      var _ = continued.number(hashed, 0, added);
       joined.write(added.slice());
     }
 
+    checksum = continued.checksum();
     unstated = joined.slice();
     firstUnstated = stated;
     continuedFor = 0;
 
-    for (Translation each : translations) {
-      if (each != null) {
-        each.renumber(number -> numbers[number]);
-      }
-    }
     memory.addNumbers(-heapBytes);
     own = continued;
     ofTable = true;
@@ -252,50 +238,58 @@ final class Numbers {
     return PartEntry.startingTable(id);
   }
 
-  /**
-   * See {@link Intake#warm}. The loops are short, so that many parts' misses fit in the processor's
-   * window.
-   */
-  static long warm(@Nullable Numbers[] byPart, NumberedFrameReader frame, int slot) {
+  /** See {@link Intake#warm}. */
+  static long warm(@Nullable Numbers[] byPart) {
     long sum = 0;
     for (Numbers numbers : byPart) {
-      sum += numbers == null ? 0 : numbers.heapBytes + numbers.translations.length;
+      sum += numbers == null ? 0 : numbers.heapBytes + numbers.continuedFor;
     }
-    @Nullable Translation[] known = new Translation[byPart.length];
-    for (int part = 0; part < known.length; part++) {
-      Numbers numbers = byPart[part];
-      if (numbers != null && numbers.own != null) {
-        sum += numbers.own.count();
-        known[part] = numbers.translationOf(slot);
-      }
-    }
-    for (Translation translation : known) {
-      sum += translation == null ? 0 : translation.touch();
-    }
-    for (int part = 0; part < known.length; part++) {
-      Translation translation = known[part];
-      sum +=
-          translation == null
-              ? 0
-              : translation.warm(frame.rows(), frame.firstRow(part), frame.endRow(part));
+    for (Numbers numbers : byPart) {
+      sum += numbers == null || numbers.own == null ? 0 : numbers.own.count();
     }
     return sum;
   }
 
-  /** Whether a part stands alone, or builds on numbers that are known here. */
-  boolean canWrite(NumberedFrameReader frame, int part, int slot) {
-    if (frame.knownTexts(part) > 0) {
-      Translation known = translationOf(slot);
-      return known != null && known.isAt(frame.numbering(part), frame.knownTexts(part));
-    }
-    return true;
+  /** Whether a part stands alone, or uses only numbers that this numbering has told. */
+  boolean canWrite(NumberedFrameReader frame, int part) {
+    return frame.knownTexts(part) == 0
+        || (mayTell()
+            && frame.numbering(part) == id
+            && frame.knownTexts(part) <= Objects.requireNonNull(own).count());
+  }
+
+  /** Whether the numbers are the table's, and have an id. */
+  boolean mayTell() {
+    return ofTable && !begin();
+  }
+
+  /**
+   * Answers the request of the part that was just written. Its definitions may never be committed,
+   * but then no later leader's table has the prefix that the gateway is told.
+   *
+   * @param checksPrefix whether the gateway may have its numbers from an earlier leader
+   */
+  NumberAnswer answer(int region, NumberRequest request, boolean checksPrefix, Slice numbers) {
+    Invariant.check(mayTell(), "provisional numbers are not told");
+    Numbering table = Objects.requireNonNull(own);
+    TablePrefix known = request.known();
+    boolean continues =
+        checksPrefix
+            && known.table() == tableStart
+            && table.beginsWith(known.count(), known.checksum());
+    return new NumberAnswer(
+        region,
+        id,
+        new TablePrefix(tableStart, table.count(), table.checksum()),
+        continues ? request : new NumberRequest(TablePrefix.NONE, request.tags()),
+        numbers.slice(0, Integer.BYTES * request.texts()));
   }
 
   /**
    * Writes the entry of a part that will be logged, with the help of two empty writers. Numbers
-   * that {@link #begin} take the given id.
+   * that {@link #begin} take the given id. Returns those of the texts that the part spells out.
    */
-  void write(
+  Slice write(
       Arrival arrival,
       int part,
       int nextId,
@@ -303,8 +297,6 @@ final class Numbers {
       ByteWriter rows,
       ByteWriter entry) {
     if (own == null) {
-      Invariant.check(
-          translations.length == 0, "no translation outlives the numbers that it gives");
       own = new Numbering();
       ofTable = provisionalTexts == null;
     }
@@ -313,7 +305,8 @@ final class Numbers {
     tableStart = start == Start.AFRESH ? id : tableStart;
     int first = numbering.count();
     WriteMessage.Frame frame = arrival.frame();
-    boolean grew = writeRows(numbering, arrival, part, definitions, rows);
+    NumberedFrameReader parts = arrival.parts();
+    Slice numbers = parts.number(part, numbering, definitions);
     boolean defines = definitions.size() > 0;
     boolean repeats = unrepeated.length() > 0;
     if (provisionalTexts != null && defines) {
@@ -323,8 +316,10 @@ final class Numbers {
     }
     int from = repeatLastDefinitions(first, definitions);
     if (ofTable) {
+      parts.rows().write(parts.firstRow(part), parts.endRow(part), arrival.deltas());
       PartEntry.write(entry, frame, place(nextStart(), from), definitions, arrival.deltas());
     } else {
+      parts.rows().write(parts.firstRow(part), parts.endRow(part), rows);
       PartEntry.write(entry, frame, begin(), new PartEntry.Place(id, from), definitions, rows);
     }
     start = Start.NOTHING;
@@ -332,9 +327,10 @@ final class Numbers {
         && numbering.isFull(
             ofTable ? memory.tableTextBytes() : memory.definitionsPerRegionBytes())) {
       end();
-    } else if (grew || defines || repeats) {
+    } else if (defines || repeats) {
       measure();
     }
+    return numbers;
   }
 
   /**
@@ -359,47 +355,6 @@ final class Numbers {
     return from;
   }
 
-  /** Returns whether a translation's memory has changed. */
-  private boolean writeRows(
-      Numbering numbering, Arrival arrival, int part, ByteWriter definitions, ByteWriter rows) {
-    NumberedFrameReader frame = arrival.parts();
-    int from = frame.firstRow(part);
-    int to = frame.endRow(part);
-    boolean grew = false;
-
-    Translation translation = translationFor(frame, part, arrival.frame().slot());
-    if (frame.endText(part) > frame.firstText(part)) {
-      long bytesBefore = frame.knownTexts(part) == 0 ? 0 : translation.heapBytes();
-      translation.define(
-          frame.rows(), frame.firstText(part), frame.endText(part), numbering, definitions);
-      grew = translation.heapBytes() != bytesBefore;
-    }
-    if (ofTable) {
-      translation.write(frame.rows(), from, to, arrival.deltas());
-    } else {
-      translation.write(frame.rows(), from, to, rows);
-    }
-    return grew;
-  }
-
-  /** The slots of the gateways whose numbers are known. */
-  IntStream translatedSlots() {
-    return IntStream.range(0, translations.length).filter(slot -> translations[slot] != null);
-  }
-
-  /** Another process has taken the slot. */
-  void forget(int slot) {
-    if (slot < translations.length) {
-      translations[slot] = null;
-      measure();
-    }
-  }
-
-  void forgetTranslations() {
-    translations = NONE;
-    measure();
-  }
-
   void end() {
     provisionalTexts = null;
     unstated = Slice.EMPTY;
@@ -407,31 +362,14 @@ final class Numbers {
     continuedFor = -1;
     start = Start.AFRESH;
     own = null;
-    forgetTranslations();
+    measure();
     ofTable = false;
-  }
-
-  private @Nullable Translation translationOf(int slot) {
-    return slot < translations.length ? translations[slot] : null;
-  }
-
-  private Translation translationFor(NumberedFrameReader frame, int part, int slot) {
-    if (frame.knownTexts(part) == 0) {
-      if (slot >= translations.length) {
-        translations = Arrays.copyOf(translations, slot + 1);
-      }
-      translations[slot] = new Translation(frame.numbering(part));
-    }
-    return Objects.requireNonNull(translations[slot]);
   }
 
   private void measure() {
     long bytes = own == null ? 0 : own.heapBytes();
     bytes += unstated.length() + unrepeated.length();
     bytes += provisionalTexts == null ? 0 : provisionalTexts.array().length;
-    for (Translation each : translations) {
-      bytes += each == null ? 0 : each.heapBytes();
-    }
     memory.addNumbers(ofTable ? 0 : bytes - heapBytes);
     heapBytes = bytes;
   }

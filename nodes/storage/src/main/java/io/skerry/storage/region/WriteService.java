@@ -132,7 +132,7 @@ public final class WriteService {
     for (int part = 0; part < byPart.length; part++) {
       byPart[part] = intakeOf(parts.region(part));
     }
-    warmed = Intake.warm(byPart, parts, frame.slot());
+    warmed = Intake.warm(byPart, frame.slot());
     for (int part = 0; part < byPart.length; part++) {
       Intake intake = byPart[part];
       if (intake == null) {

@@ -62,7 +62,9 @@ class KnownNumbersTest {
       rows.write(Slice.of(new byte[] {key, key, 1, (byte) (row == 0 ? 0 : 2)}));
     }
     ByteWriter entry = new ByteWriter();
-    var frame = new WriteMessage.Frame(0, 1, 1, null, Slice.EMPTY, Slice.EMPTY, false, 1, false);
+    var frame =
+        new WriteMessage.Frame(
+            0, 1, 1, null, Slice.EMPTY, Slice.EMPTY, false, 1, false, Slice.EMPTY);
     if (id == UNPLACED) {
       // Version 2, as releases up to 0.5.0 logged it.
       entry.write(Slice.of(new byte[] {2, 0, 1, 1}));

@@ -1,0 +1,104 @@
+package io.skerry.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NumberCacheTest {
+  private static final int TEXTS = 50_000;
+
+  private final long[] lows = new SplittableRandom(1).longs(4 * TEXTS).toArray();
+  private int stamp = 1;
+  private final NumberCache cache =
+      new NumberCache((_, entry) -> NumberCache.stamp(entry) == stamp);
+
+  @Test
+  void itFindsEveryTextWhileItHasRoomAndOnlyUnderItsHome() {
+    putAll(0, TEXTS);
+
+    assertThat(found(0, TEXTS)).isEqualTo(TEXTS);
+    assertThat(found(TEXTS, 2 * TEXTS)).isZero();
+    assertThat(cache.find(lows[5], ~lows[5], 6)).isEqualTo(NumberCache.UNKNOWN);
+    assertThat(cache.find(lows[5], lows[5], 5)).isEqualTo(NumberCache.UNKNOWN);
+    assertThat(cache.heapBytes()).isBetween(24L * TEXTS, 56L * TEXTS);
+  }
+
+  @Test
+  void entriesThatAreOfNoUseMakeRoom() {
+    for (; stamp <= 4; stamp++) {
+      putAll((stamp - 1) * TEXTS, stamp * TEXTS);
+      assertThat(found((stamp - 1) * TEXTS, stamp * TEXTS)).isEqualTo(TEXTS);
+    }
+    assertThat(cache.heapBytes()).isLessThan(60L * TEXTS);
+  }
+
+  @Test
+  void aFleetThatIsTooLargeIsStillFoundInPartAndAnotherTakesItsPlace() {
+    int limit = 24 * TEXTS;
+    cache.fitInto(limit);
+    for (int round = 0; round < 5; round++) {
+      putAll(0, TEXTS);
+    }
+    assertThat(found(0, TEXTS)).isGreaterThan(TEXTS * 6 / 10);
+
+    for (int round = 0; round < 40; round++) {
+      putAll(TEXTS, TEXTS + TEXTS / 10);
+    }
+    assertThat(found(TEXTS, TEXTS + TEXTS / 10)).isGreaterThan(TEXTS / 10 * 8 / 10);
+    assertThat(cache.heapBytes()).isLessThanOrEqualTo(limit);
+  }
+
+  @Test
+  void itShrinksToAnyLimit() {
+    putAll(0, TEXTS);
+    for (long limit = cache.heapBytes(); limit > 0; ) {
+      limit /= 3;
+      cache.fitInto(limit);
+      putAll(0, TEXTS);
+      assertThat(cache.heapBytes()).isLessThanOrEqualTo(limit);
+    }
+    assertThat(found(0, TEXTS)).isZero();
+  }
+
+  @Test
+  void aReaderNeverGetsAnotherTextsEntry() {
+    cache.fitInto(20_000);
+    var done = new AtomicBoolean();
+    var reader =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!done.get()) {
+                found(0, 2000);
+              }
+            });
+    for (int round = 0; round < 500; round++) {
+      putAll(0, 2000);
+    }
+    done.set(true);
+    reader.join();
+  }
+
+  private void putAll(int from, int to) {
+    for (int text = from; text < to; text++) {
+      cache.put(lows[text], ~lows[text], text, NumberCache.entry(stamp, text, text % 1000));
+    }
+  }
+
+  /** Checks each entry that it finds. */
+  private long found(int from, int to) {
+    return IntStream.range(from, to).filter(this::isFound).count();
+  }
+
+  private boolean isFound(int text) {
+    long entry = cache.find(lows[text], ~lows[text], text);
+    if (entry != NumberCache.UNKNOWN) {
+      assertThat(NumberCache.number(entry)).isEqualTo(text);
+      assertThat(NumberCache.keyLength(entry)).isEqualTo(text % 1000);
+    }
+    return entry != NumberCache.UNKNOWN;
+  }
+}
