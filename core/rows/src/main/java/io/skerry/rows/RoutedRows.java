@@ -42,9 +42,12 @@ public final class RoutedRows {
   /** The most that a row needs besides body and schema: a version byte and two varints. */
   static final int FRAMING_BYTES = 8;
 
+  static final long[] NO_ENTRIES = {};
+
   private final byte[] bodies;
   private final long[] words;
   private final int[] schemaIndexes;
+  private final long[] entries;
   private final Schema[] schemas;
   private final int points;
   private final long bytes;
@@ -60,6 +63,7 @@ public final class RoutedRows {
       byte[] bodies,
       long[] words,
       int[] schemaIndexes,
+      long[] entries,
       Schema[] schemas,
       int points,
       long bytes,
@@ -71,6 +75,7 @@ public final class RoutedRows {
     this.bodies = bodies;
     this.words = words;
     this.schemaIndexes = schemaIndexes;
+    this.entries = entries;
     this.schemas = schemas;
     this.points = points;
     this.bytes = bytes;
@@ -108,6 +113,7 @@ public final class RoutedRows {
    */
   public long heapBytes() {
     long heap = bodies.length + keyHeapBytes + (long) HEAP_PER_ROW * count();
+    heap += (long) Long.BYTES * entries.length;
     for (Schema schema : schemas) {
       heap += HEAP_PER_SCHEMA + schema.bytes().length();
     }
@@ -142,7 +148,12 @@ public final class RoutedRows {
     return (int) words[WORDS * row + HIGH] & Rows.MAX_KEY_BYTES;
   }
 
-  /** The low half of the key's hash by the partitioner's {@link Digests}. */
+  /** What a {@link NumberCache} had of the key, if its parser has looked there. */
+  public long keyEntry(int row) {
+    return entries.length == 0 ? NumberCache.UNKNOWN : entries[row];
+  }
+
+  /** See {@link KeyDigest#low}. */
   public long keyHashLow(int row) {
     return words[WORDS * row + LOW];
   }
@@ -266,6 +277,7 @@ public final class RoutedRows {
         newBodies,
         newWords,
         indexes,
+        NO_ENTRIES,
         schemas,
         points,
         bytes,

@@ -33,6 +33,8 @@ public final class RowsBuilder {
 
   private long[] words = new long[16 * RoutedRows.WORDS];
   private int[] schemaIndexes = new int[16];
+  private long[] entries = new long[16];
+  private boolean anyEntry;
   private Schema[] schemas = new Schema[16];
   private int count;
   private int schemaCount;
@@ -130,7 +132,7 @@ public final class RowsBuilder {
    * Takes in a key that was written at {@link #end} in the form in which it was sent. That has from
    * one to {@link Rows#MAX_KEY_BYTES} bytes.
    *
-   * @param known what {@link #key} was after an earlier {@link #addKey} of the same key
+   * @param known what a {@link NumberCache} has of it
    */
   public void addSentKey(int length, KeyDigest known) {
     textOffset = bodies.size();
@@ -140,6 +142,8 @@ public final class RowsBuilder {
     key.low = known.low;
     key.high = known.high;
     key.partition = known.partition;
+    key.entry = known.entry;
+    anyEntry = true;
   }
 
   /** The digest of the key that was added last. */
@@ -160,6 +164,7 @@ public final class RowsBuilder {
     out[at + RoutedRows.NANOS] = nanos;
     out[at + RoutedRows.TEXT] = word(textOffset, key.partition);
     out[at + RoutedRows.VALUES] = word(offset, length << Rows.KEY_BITS | sentLength);
+    entries[count] = key.entry;
     schemaIndexes[count++] = indexOf(schema);
     bodies.setSize(offset + length);
     points += values;
@@ -174,6 +179,7 @@ public final class RowsBuilder {
   private void resize(int rows) {
     words = Arrays.copyOf(words, RoutedRows.WORDS * rows);
     schemaIndexes = Arrays.copyOf(schemaIndexes, rows);
+    entries = Arrays.copyOf(entries, rows);
   }
 
   private int indexOf(Schema schema) {
@@ -205,7 +211,7 @@ public final class RowsBuilder {
   public long heapBytes() {
     return bodies.size()
         + keyHeapBytes()
-        + (long) RoutedRows.HEAP_PER_ROW * count
+        + (long) (RoutedRows.HEAP_PER_ROW + (anyEntry ? Long.BYTES : 0)) * count
         + schemaHeapBytes;
   }
 
@@ -235,6 +241,7 @@ public final class RowsBuilder {
             Arrays.copyOf(bodies.array(), bodies.size() + RoutedRows.SLACK_BYTES),
             Arrays.copyOf(words, RoutedRows.WORDS * count),
             Arrays.copyOf(schemaIndexes, count),
+            anyEntry ? Arrays.copyOf(entries, count) : RoutedRows.NO_ENTRIES,
             Arrays.copyOf(schemas, schemaCount),
             points,
             bytes,
@@ -256,6 +263,7 @@ public final class RowsBuilder {
     bodies.reset();
     abridged = null;
     Arrays.fill(schemas, 0, schemaCount, null);
+    anyEntry = false;
     count = 0;
     schemaCount = 0;
     points = 0;

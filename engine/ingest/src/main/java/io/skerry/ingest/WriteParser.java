@@ -13,7 +13,6 @@ import io.skerry.ingest.otlp.OtlpParser;
 import io.skerry.ingest.otlp.OtlpSettings;
 import io.skerry.ingest.output.Output;
 import io.skerry.ingest.output.RevisedKeys;
-import io.skerry.ingest.remote.KnownLabels;
 import io.skerry.ingest.remote.RemoteWriteParser;
 import io.skerry.ingest.request.BodyException;
 import io.skerry.ingest.request.Expiry;
@@ -21,6 +20,7 @@ import io.skerry.ingest.request.Limits;
 import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.Precision;
 import io.skerry.ingest.request.RequestLabels;
+import io.skerry.rows.NumberCache;
 import io.skerry.rows.Partitioner;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ public final class WriteParser {
   private final LineParser lines;
   private final RemoteWriteParser remoteWrite;
   private final OtlpParser otlp;
-  private @Nullable KnownLabels knownLabels;
+  private @Nullable NumberCache knownKeys;
 
   private boolean ranksCopies;
   private int revision = RevisionMarks.PLAIN;
@@ -83,8 +83,8 @@ public final class WriteParser {
   }
 
   /** From now on, remote write's labels that this table knows are parsed only if a key is read. */
-  public void setKnownLabels(@Nullable KnownLabels table) {
-    knownLabels = table;
+  public void setKnownKeys(@Nullable NumberCache table) {
+    knownKeys = table;
   }
 
   /** From now on this runs many times a second while a request is parsed. It may throw. */
@@ -116,7 +116,7 @@ public final class WriteParser {
     input.unsnappy(body);
     input.finish(labels);
     output.allowRows(repeatingRowsBytes);
-    return revised(remoteWrite.parse(version2, knownLabels));
+    return revised(remoteWrite.parse(version2, knownKeys));
   }
 
   /** Parses the JSON lines of an export. */

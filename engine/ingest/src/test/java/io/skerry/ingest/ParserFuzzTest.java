@@ -10,7 +10,6 @@ import io.skerry.ingest.body.Input;
 import io.skerry.ingest.otlp.OtlpEncoding;
 import io.skerry.ingest.otlp.OtlpJson;
 import io.skerry.ingest.otlp.OtlpNaming;
-import io.skerry.ingest.remote.KnownLabels;
 import io.skerry.ingest.request.BodyException;
 import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.Precision;
@@ -30,10 +29,7 @@ class ParserFuzzTest {
   private static final String DURATION = "2m";
   private static final RequestLabels GRID = RequestLabels.of(Map.of("db", "grid", "k", "v"));
   private static final WriteParser USED = new WriteParser(Point.PARTITIONER);
-
-  static {
-    USED.setKnownLabels(new KnownLabels(1 << 16));
-  }
+  private static final KnownKeys KNOWN = new KnownKeys(USED, 1 << 16);
 
   static Stream<byte[]> lines() {
     return Stream.of(
@@ -118,7 +114,8 @@ class ParserFuzzTest {
   }
 
   private static void check(Function<WriteParser, Parsed> parse) {
-    assertThat(outcome(USED, parse)).isEqualTo(outcome(new WriteParser(Point.PARTITIONER), parse));
+    assertThat(outcome(USED, parse.andThen(KNOWN::learn)))
+        .isEqualTo(outcome(new WriteParser(Point.PARTITIONER), parse));
   }
 
   private static Object outcome(WriteParser parser, Function<WriteParser, Parsed> parse) {

@@ -15,6 +15,7 @@ import io.skerry.logclient.LogClient;
 import io.skerry.logclient.Receipts;
 import io.skerry.logclient.WitnessFile;
 import io.skerry.rows.Digests;
+import io.skerry.rows.NumberCache;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.write.NodeClock;
@@ -150,6 +151,11 @@ public final class GatewayNode implements Node {
   /** Safe to use from any thread. */
   public GatewaySettings settings() {
     return settings;
+  }
+
+  /** Any thread may look keys up in it. */
+  public NumberCache knownKeys() {
+    return numbers.keys();
   }
 
   /** Safe to call from any thread, which may then use the result. */

@@ -7,6 +7,7 @@ import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.control.RegionTree;
+import io.skerry.rows.NumberCache;
 import io.skerry.rows.NumberedRows;
 import io.skerry.rows.RoutedRows;
 import java.util.Arrays;
@@ -129,15 +130,19 @@ public final class Packer {
     long sum = 0;
     for (int row = from; row < to; row++) {
       sum += numbers.warmSchema(regions[row], schemaHashes[2 * schemaIndexes[row]]);
-      sum += numbers.keys().warm(rows.keyHashLow(row));
+      sum +=
+          rows.keyEntry(row) == NumberCache.UNKNOWN ? numbers.keys().warm(rows.keyHashLow(row)) : 0;
     }
     warmed = sum;
     for (int row = from; row < to; row++) {
       int hash = 2 * schemaIndexes[row];
       int schema = numbers.schemaNumber(regions[row], schemaHashes[hash], schemaHashes[hash + 1]);
+      long entry = rows.keyEntry(row);
       int key =
-          numbers.keyNumber(
-              regions[row], rows.keyHashLow(row), rows.keyHashHigh(row), rows.partition(row));
+          entry != NumberCache.UNKNOWN
+              ? numbers.numberIn(regions[row], entry)
+              : numbers.keyNumber(
+                  regions[row], rows.keyHashLow(row), rows.keyHashHigh(row), rows.partition(row));
       rowNumbers[row] = PackedRun.numbers(schema, key);
     }
   }

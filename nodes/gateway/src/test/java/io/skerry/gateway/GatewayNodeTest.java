@@ -352,8 +352,8 @@ class GatewayNodeTest {
   @Test
   void aWriteThatWaitsForOneNodeHoldsOnlyItsRowsForThatNode() {
     rig.hosts.getFirst().pause();
-    // Once its keys have numbers, it also holds its rows packed.
-    int rows = rig.rowsHolding(80_000);
+    // Once its keys have numbers, it also holds its rows packed, and their order.
+    int rows = rig.rowsHolding(74_000);
     int[] regions =
         IntStream.range(0, rows).map(row -> row % 100 == 0 ? 0 : 1 + 2 * (row % 4)).toArray();
     List<Sent> all = new ArrayList<>();

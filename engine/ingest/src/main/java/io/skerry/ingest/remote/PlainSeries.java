@@ -8,14 +8,15 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Digests;
 import io.skerry.rows.KeyDigest;
+import io.skerry.rows.NumberCache;
 
 /**
  * A run of remote write 1.0's series that look as nearly all are sent: the metric name, other
- * labels, and one sample. Their labels are hashed unread, and looked up among {@link KnownLabels}
+ * labels, and one sample. Their labels are hashed unread, and looked up in a {@link NumberCache}
  * together, so that the cache misses overlap.
  *
  * <p>The sample is found from the series' end, which is a guess. It is right for every series that
- * is known, since only bytes that have been parsed as whole labels are remembered.
+ * is known, since a key goes by the hash of such bytes only if they were parsed as whole labels.
  */
 final class PlainSeries {
   static final int SERIES = 1 << 3 | SIZED;
@@ -24,14 +25,6 @@ final class PlainSeries {
   static final int SAMPLE_TIME = 2 << 3 | VARINT;
 
   private static final int RUN_MAX = 32;
-
-  /**
-   * The table pays if it knows a third of the series. After a trial in which it was too full for
-   * that, it rests.
-   */
-  static final int TRIAL_SERIES = 1 << 16;
-
-  static final int REST_SERIES = 7 * TRIAL_SERIES;
 
   /** A tag, and milliseconds from 1971 to 2109. Of these bytes, the tag and the varint's marks. */
   private static final int TIME_BYTES = 7;
@@ -54,7 +47,7 @@ final class PlainSeries {
   private static final int METRIC_HEAD = PlainLabel.HEAD | Long.BYTES << 24;
 
   private final Digests digests;
-  private KnownLabels known = new KnownLabels(0);
+  private NumberCache known = new NumberCache((_, _) -> false);
   private byte[] text = Slice.EMPTY.array();
 
   // For each series, where its fields, its other labels and its sample start, and where it ends.
@@ -65,13 +58,6 @@ final class PlainSeries {
 
   private final long[] hashes = new long[2 * RUN_MAX];
   private final long[] contextHash = new long[2];
-  private int offers;
-
-  /** The series of this trial so far, and how many of them the table had no room for. */
-  private int tried;
-
-  private int crowdedOut;
-  private int restsLeft;
 
   /** Keeps the reads that warm the cache from being dropped. */
   @SuppressWarnings("UnusedVariable")
@@ -82,7 +68,7 @@ final class PlainSeries {
   }
 
   /** The context is all besides a series' own labels that decides its key. */
-  void beginRequest(byte[] body, KnownLabels table, Slice context) {
+  void beginRequest(byte[] body, NumberCache table, Slice context) {
     text = body;
     known = table;
     digests.putText(context.array(), context.offset(), context.length(), contextHash, 0);
@@ -90,15 +76,6 @@ final class PlainSeries {
 
   /** Takes in the run of series that starts with a field of the request, and returns its length. */
   int scan(int position, int limit) {
-    if (tried >= TRIAL_SERIES) {
-      restsLeft = 3 * crowdedOut > 2 * tried ? REST_SERIES : 0;
-      tried = 0;
-      crowdedOut = 0;
-    }
-    if (restsLeft > 0) {
-      restsLeft--;
-      return 0;
-    }
     int count = 0;
     while (count < RUN_MAX && position < limit && frame(count, position, limit)) {
       position = ends[count++];
@@ -111,7 +88,6 @@ final class PlainSeries {
       sum += known.warm(low(series));
     }
     warmed = sum;
-    tried += count;
     return count;
   }
 
@@ -155,15 +131,16 @@ final class PlainSeries {
 
   /** Says whether a series' labels are known, and if so fills in their key's digest. */
   boolean find(int series, KeyDigest key) {
-    return known.find(low(series), high(series), key);
+    // A key that had the first partition may have another by now.
+    return known.find(low(series), high(series), key) && key.partition != 0;
   }
 
-  /** Call it only if parsing found nothing but sound labels before the {@link #sample}. */
-  void remember(int series, KeyDigest key) {
-    // A key that gets the first partition may get another later.
-    if (key.partition != 0 && !known.offer(low(series), high(series), key, offers++)) {
-      crowdedOut++;
-    }
+  /**
+   * Has a key go by the hash of the series' labels as they were sent. Call it only if parsing found
+   * nothing but sound labels before the {@link #sample}.
+   */
+  void nameBySentLabels(int series, KeyDigest key) {
+    key.setHash(low(series), high(series), key.length());
   }
 
   int start(int series) {

@@ -19,6 +19,7 @@ import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.RequestLabels;
 import io.skerry.rows.Digests;
 import io.skerry.rows.KeyDigest;
+import io.skerry.rows.NumberCache;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,7 @@ public final class RemoteWriteParser {
     run = new PlainSeries(digests);
   }
 
-  public Parsed parse(boolean version2, @Nullable KnownLabels known) {
+  public Parsed parse(boolean version2, @Nullable NumberCache known) {
     int end = input.end();
     if (version2) {
       readSymbols(end);
@@ -128,13 +129,12 @@ public final class RemoteWriteParser {
   private boolean readPlainRun(int end) {
     int count = run.scan(in.position, end);
     for (int index = 0; index < count; index++) {
-      boolean isKnown = run.find(index, knownKey);
-      if (isKnown && series.addKnown(run, index, knownKey)) {
+      if (run.find(index, knownKey) && series.addKnown(run, index, knownKey)) {
         number++;
       } else {
         in.position = run.start(index);
-        if (readSeries(run.end(index), false) == run.sample(index) && !isKnown) {
-          run.remember(index, output.lastKey());
+        if (readSeries(run.end(index), false) == run.sample(index)) {
+          run.nameBySentLabels(index, output.lastKey());
         }
       }
       in.position = run.end(index);

@@ -3,6 +3,7 @@ package io.skerry.ingest.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.KnownKeys;
 import io.skerry.ingest.Point;
 import io.skerry.ingest.RemoteWrites;
 import io.skerry.ingest.RemoteWrites.Sample;
@@ -11,16 +12,15 @@ import io.skerry.ingest.WriteParser;
 import io.skerry.ingest.request.BodyException;
 import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.RequestLabels;
-import io.skerry.rows.KeyDigest;
 import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.ValueReader;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -36,41 +36,18 @@ class KnownLabelsTest {
   @Test
   void aKnownKeyIsNotParsedUntilItIsRead() {
     WriteParser parser = new WriteParser(BY_SITE);
-    parser.setKnownLabels(new KnownLabels(1 << 10));
+    var known = new KnownKeys(parser, 1 << 20);
     List<Boolean> parsedAtOnce = new ArrayList<>();
     for (double value : new double[] {1, 2, 0}) {
       var series = Series.of(value, NOW, "__name__", "m" + (int) value, "site", "s");
       Slice body = RemoteWrites.snappy(RemoteWrites.encode(false, List.of(series)));
-      Parsed parsed = parser.remoteWrite(body, false, RequestLabels.NONE);
+      Parsed parsed = known.learn(parser.remoteWrite(body, false, RequestLabels.NONE));
       assertThat(Point.all(parsed))
           .containsExactly(
               new Point("m" + (int) value, Map.of("site", "s"), NOW * 1_000_000, value));
       parsedAtOnce.add(isParsed(parsed.rows(), 0));
     }
     assertThat(parsedAtOnce).containsExactly(true, false, false);
-  }
-
-  @Test
-  void aTableThatIsFarTooSmallRestsAndIsTriedAgain() {
-    WriteParser parser = new WriteParser(BY_SITE);
-    parser.setKnownLabels(new KnownLabels(1 << 10));
-    Slice manySites = sites(4096, 4096);
-    for (int series = 0; series < PlainSeries.TRIAL_SERIES; series += 4096) {
-      parser.remoteWrite(manySites, false, RequestLabels.NONE);
-    }
-    Slice twoSites = sites(4096, 2);
-    for (int series = 0; series <= PlainSeries.REST_SERIES; series += 4096) {
-      RoutedRows rows = parser.remoteWrite(twoSites, false, RequestLabels.NONE).rows();
-      assertThat(isParsed(rows, 4095)).isEqualTo(series < PlainSeries.REST_SERIES);
-    }
-  }
-
-  private static Slice sites(int samples, int sites) {
-    List<Series> series =
-        IntStream.range(0, samples)
-            .mapToObj(n -> Series.of(1, NOW, "__name__", "m", "site", "s" + n % sites))
-            .toList();
-    return RemoteWrites.snappy(RemoteWrites.encode(false, series));
   }
 
   /** A key that is parsed only when it is read gets an array of its own. */
@@ -82,7 +59,9 @@ class KnownLabelsTest {
   void neitherSettingsNorDamageNorAFullTableMakeADifference(@ForAll long seed) {
     Random random = new Random(seed);
     WriteParser knowing = new WriteParser(BY_SITE);
-    knowing.setKnownLabels(new KnownLabels(64 << random.nextInt(12)));
+    var known = new KnownKeys(knowing, 4096 << random.nextInt(8));
+    Map<Long, Slice> keysByHash = new HashMap<>();
+    UnaryOperator<Parsed> learn = parsed -> known.learn(withOneKeyToAHash(parsed, keysByHash));
     WriteParser plain = new WriteParser(BY_SITE);
     for (int request = 0; request < 60; request++) {
       byte[] message =
@@ -92,37 +71,19 @@ class KnownLabelsTest {
       }
       var given = RequestLabels.of(GIVEN.get(random.nextInt(GIVEN.size())));
       String replicaLabel = List.of("", "r", "z").get(random.nextInt(3));
-      assertThat(outcome(knowing, message, given, replicaLabel))
-          .isEqualTo(outcome(plain, message, given, replicaLabel));
+      assertThat(outcome(knowing, message, given, replicaLabel, learn))
+          .isEqualTo(outcome(plain, message, given, replicaLabel, parsed -> parsed));
     }
   }
 
-  @Test
-  void threadsThatFightOverABucketNeverGetAnothersKey() {
-    KnownLabels table = new KnownLabels(0);
-    long[][] entries = new long[5][];
-    SplittableRandom random = new SplittableRandom(1);
-    Arrays.setAll(entries, _ -> random.longs(5).toArray());
-    long found =
-        IntStream.range(0, 2_000_000)
-            .parallel()
-            .filter(turn -> findOrOffer(table, entries[turn % entries.length], turn))
-            .count();
-    assertThat(found).isPositive();
-  }
-
-  private static boolean findOrOffer(KnownLabels table, long[] entry, int turn) {
-    KeyDigest own = new KeyDigest();
-    own.low = entry[2];
-    own.high = entry[3];
-    own.partition = (int) entry[4];
-    KeyDigest found = new KeyDigest();
-    if (!table.find(entry[0], entry[1], found)) {
-      table.offer(entry[0], entry[1], own, turn);
-      return false;
+  /** A hash that stood for two keys would give one the other's number. */
+  private static Parsed withOneKeyToAHash(Parsed parsed, Map<Long, Slice> keysByHash) {
+    RoutedRows rows = parsed.rows();
+    for (int row = 0; row < rows.count(); row++) {
+      Slice key = rows.key(row);
+      assertThat(keysByHash.computeIfAbsent(rows.keyHashLow(row), _ -> key)).isEqualTo(key);
     }
-    assertThat(found.isSameKey(own) && found.partition == own.partition).isTrue();
-    return true;
+    return parsed;
   }
 
   private static Series series(Random random) {
@@ -141,16 +102,19 @@ class KnownLabelsTest {
 
   /** Point by point, since the two need not gather points into the same rows. */
   private static Object outcome(
-      WriteParser parser, byte[] message, RequestLabels given, String replicaLabel) {
+      WriteParser parser,
+      byte[] message,
+      RequestLabels given,
+      String replicaLabel,
+      UnaryOperator<Parsed> learn) {
     parser.setReplicaLabel(replicaLabel);
     try {
-      Parsed parsed = parser.remoteWrite(RemoteWrites.snappy(message), false, given);
+      Parsed parsed = learn.apply(parser.remoteWrite(RemoteWrites.snappy(message), false, given));
       RoutedRows rows = parsed.rows().only(IntStream.range(0, parsed.rows().count()).toArray());
       List<Object> all = new ArrayList<>(parsed.causes());
       var values = new ValueReader();
       for (int row = 0; row < rows.count(); row++) {
-        var key =
-            List.of(rows.key(row), rows.keyLength(row), rows.keyHashLow(row), rows.partition(row));
+        var key = List.of(rows.key(row), rows.keyLength(row), rows.partition(row));
         values.reset(rows.bodies(), rows.valuesOffset(row));
         for (String name : rows.schema(row).names()) {
           all.add(List.of(name, key, rows.nanos(row), values.next(), values.number()));

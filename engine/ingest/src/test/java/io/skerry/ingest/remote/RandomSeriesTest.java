@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.ingest.KnownKeys;
 import io.skerry.ingest.Point;
 import io.skerry.ingest.RemoteWrites;
 import io.skerry.ingest.RemoteWrites.Series;
@@ -73,10 +74,10 @@ class RandomSeriesTest {
     }
 
     WriteParser parser = new WriteParser(partitioner);
-    parser.setKnownLabels(new KnownLabels(64 << random.nextInt(8)));
+    var known = new KnownKeys(parser, 4096 << random.nextInt(8));
     Slice body = RemoteWrites.snappy(RemoteWrites.encode(version2, sent));
     for (int sending = 0; sending < 2; sending++) {
-      Parsed parsed = parser.remoteWrite(body, version2, given);
+      Parsed parsed = known.learn(parser.remoteWrite(body, version2, given));
       assertThat(Point.all(parsed)).isEqualTo(expected);
       assertThat(parsed.rejected()).isEqualTo(sent.size() - expected.size());
     }
