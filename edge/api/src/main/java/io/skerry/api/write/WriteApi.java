@@ -26,11 +26,11 @@ import io.skerry.ingest.lines.LineClock;
 import io.skerry.ingest.otlp.OtlpEncoding;
 import io.skerry.ingest.otlp.OtlpNaming;
 import io.skerry.ingest.otlp.OtlpSettings;
-import io.skerry.ingest.remote.KnownLabels;
 import io.skerry.ingest.request.BodyException;
 import io.skerry.ingest.request.Limits;
 import io.skerry.ingest.request.Parsed;
 import io.skerry.ingest.request.Precision;
+import io.skerry.rows.NumberCache;
 import io.skerry.runtime.http.HttpException;
 import io.skerry.runtime.http.HttpExchange;
 import io.skerry.runtime.http.HttpHandler;
@@ -77,7 +77,7 @@ public final class WriteApi {
 
   private final int repeatingRowsBytes;
   private final Mailbox mailbox;
-  private final KnownLabels knownLabels;
+  private final NumberCache knownKeys;
 
   private final GatewayLink link;
   private final FormatLevel formats;
@@ -101,7 +101,7 @@ public final class WriteApi {
     mailbox = new Mailbox(context.loop(), gateway, limiter, handover);
     expiry = new ClusterExpiry(gateway.controlLink());
     repeatingRowsBytes = Limits.repeatingRowsBytes(nominalBufferBytes);
-    knownLabels = new KnownLabels(gateway.settings().memoryBytes() / 8);
+    knownKeys = gateway.knownKeys();
     packers = ThreadLocal.withInitial(gateway::newPacker);
 
     parsers =
@@ -356,7 +356,7 @@ public final class WriteApi {
       parser.setExpiry(expiry.current(takenOff, exchange.caller().name()));
       parser.setReplicaLabel(takenOff);
       parser.setRanksCopies(formats.has(Feature.FIXED_RANK));
-      parser.setKnownLabels(countsSeries(exchange.caller().name()) ? null : knownLabels);
+      parser.setKnownKeys(countsSeries(exchange.caller().name()) ? null : knownKeys);
       parser.setRepeatingRowsBytes(repeatingRowsBytes);
 
       Parsed parsed = decoder.decode(parser, parameters, body);
