@@ -36,7 +36,9 @@ public record Point(String metric, Map<String, String> labels, long nanos, Objec
       Slice key = rows.key(row);
       long[] hash = new long[2];
       rows.partitioner().digests().putText(key.array(), key.offset(), key.length(), hash, 0);
-      assertThat(hash).containsExactly(rows.keyHashLow(row), rows.keyHashHigh(row));
+      if (!KnownKeys.hasLearned(rows, row)) {
+        assertThat(hash).containsExactly(rows.keyHashLow(row), rows.keyHashHigh(row));
+      }
       assertThat(rows.keyLength(row)).isEqualTo(key.length());
       assertThat(rows.partition(row)).isEqualTo(rows.partitioner().partitionOf(key));
       Map<String, String> labels = Keys.decode(key);

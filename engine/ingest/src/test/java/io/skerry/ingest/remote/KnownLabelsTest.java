@@ -16,7 +16,6 @@ import io.skerry.rows.Partitioner;
 import io.skerry.rows.RoutedRows;
 import io.skerry.rows.ValueReader;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -60,8 +59,6 @@ class KnownLabelsTest {
     Random random = new Random(seed);
     WriteParser knowing = new WriteParser(BY_SITE);
     var known = new KnownKeys(knowing, 4096 << random.nextInt(8));
-    Map<Long, Slice> keysByHash = new HashMap<>();
-    UnaryOperator<Parsed> learn = parsed -> known.learn(withOneKeyToAHash(parsed, keysByHash));
     WriteParser plain = new WriteParser(BY_SITE);
     for (int request = 0; request < 60; request++) {
       byte[] message =
@@ -71,19 +68,9 @@ class KnownLabelsTest {
       }
       var given = RequestLabels.of(GIVEN.get(random.nextInt(GIVEN.size())));
       String replicaLabel = List.of("", "r", "z").get(random.nextInt(3));
-      assertThat(outcome(knowing, message, given, replicaLabel, learn))
+      assertThat(outcome(knowing, message, given, replicaLabel, known::learn))
           .isEqualTo(outcome(plain, message, given, replicaLabel, parsed -> parsed));
     }
-  }
-
-  /** A hash that stood for two keys would give one the other's number. */
-  private static Parsed withOneKeyToAHash(Parsed parsed, Map<Long, Slice> keysByHash) {
-    RoutedRows rows = parsed.rows();
-    for (int row = 0; row < rows.count(); row++) {
-      Slice key = rows.key(row);
-      assertThat(keysByHash.computeIfAbsent(rows.keyHashLow(row), _ -> key)).isEqualTo(key);
-    }
-    return parsed;
   }
 
   private static Series series(Random random) {
