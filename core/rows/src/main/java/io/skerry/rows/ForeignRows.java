@@ -6,6 +6,7 @@ import io.skerry.base.bytes.Bytes;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * {@link NumberedRows} in one array that another process has written, with the texts that they
@@ -98,18 +99,19 @@ public final class ForeignRows {
    * Gives a part's rows the region's numbers for the texts that it spells out.
    *
    * @param definitions takes the texts that are new to the region
+   * @param known gives the number for each of the known texts
    * @return four bytes for each text, which are its number
    */
-  public Slice number(Part part, Numbering own, ByteWriter definitions) {
+  public Slice number(Part part, Numbering own, ByteWriter definitions, IntUnaryOperator known) {
     byte[] numbers = new byte[Integer.BYTES * (part.endText - part.firstText)];
     for (int text = part.firstText, at = 0; text < part.endText; text++, at += Integer.BYTES) {
       Bytes.putInt(numbers, at, own.number(texts, text, definitions));
     }
     for (int at = part.firstRow * ROW_INTS; at < part.endRow * ROW_INTS; at += ROW_INTS) {
       for (int field = at + SCHEMA; field <= at + KEY; field++) {
-        if (rows[field] >= part.knownTexts) {
-          rows[field] = Bytes.getInt(numbers, Integer.BYTES * (rows[field] - part.knownTexts));
-        }
+        int text = rows[field] - part.knownTexts;
+        rows[field] =
+            text < 0 ? known.applyAsInt(rows[field]) : Bytes.getInt(numbers, Integer.BYTES * text);
       }
     }
     return Slice.of(numbers);

@@ -164,6 +164,7 @@ final class Frames {
             timing != TickTimer.Timing.AT_ONCE,
             wantedPeriods.getAsInt(),
             formats.has(Feature.FIXED_RANK),
+            true,
             writer.requests());
     WriteMessage message = new WriteMessage.Numbered(content);
     if (together) {

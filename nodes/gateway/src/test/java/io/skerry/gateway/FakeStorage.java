@@ -212,7 +212,7 @@ final class FakeStorage implements Network.Receiver<WriteMessage> {
             room,
             clockNanos,
             periods,
-            !tellsNumbers,
+            true,
             true,
             List.of(),
             context.loop().wallMillis() - behindMillis,

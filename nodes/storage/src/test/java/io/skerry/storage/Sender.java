@@ -202,6 +202,7 @@ final class Sender {
                       false,
                       1,
                       false,
+                      true,
                       Slice.EMPTY)));
         });
   }

@@ -8,6 +8,7 @@ import io.skerry.rows.Digests;
 import io.skerry.rows.ForeignRows;
 import io.skerry.rows.Numbering;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Takes apart what a {@link NumberedFrameWriter} built. Reusable. */
@@ -50,7 +51,10 @@ public final class NumberedFrameReader {
     for (ByteReader next = new ByteReader(requests); next.hasRemaining(); ) {
       int part = next.readVarInt();
       int offset = next.position() - requests.offset();
-      if (part < 0 || part >= parts || NumberRequest.read(next).texts() > spelledTexts(part)) {
+      if (!frame.usesTables()
+          || part < 0
+          || part >= parts
+          || NumberRequest.read(next).texts() > spelledTexts(part)) {
         throw new MalformedException("a request is for texts that no part spells out");
       }
       heads[part * PART_INTS + REQUEST] = offset + 1;
@@ -107,13 +111,17 @@ public final class NumberedFrameReader {
 
   /** See {@link ForeignRows#number}. It must be called once, before the part's rows are written. */
   public Slice number(int part, Numbering own, ByteWriter definitions) {
-    if (spelledTexts(part) == 0) {
-      return Slice.EMPTY;
-    }
+    return spelledTexts(part) == 0
+        ? Slice.EMPTY
+        : translate(part, own, definitions, IntUnaryOperator.identity());
+  }
+
+  /** The same for a part whose known texts do not have the region's numbers. */
+  public Slice translate(int part, Numbering own, ByteWriter definitions, IntUnaryOperator known) {
     var range =
         new ForeignRows.Part(
             firstRow(part), endRow(part), knownTexts(part), firstText(part), firstText(part + 1));
-    return rows.number(range, own, definitions);
+    return rows.number(range, own, definitions, known);
   }
 
   public @Nullable NumberRequest request(int part) {
@@ -127,7 +135,7 @@ public final class NumberedFrameReader {
     return heads[part * PART_INTS + FIRST_TEXT];
   }
 
-  private int spelledTexts(int part) {
+  public int spelledTexts(int part) {
     return firstText(part + 1) - firstText(part);
   }
 

@@ -37,6 +37,7 @@ public sealed interface WriteMessage {
    * @param ranked whether its parts must be logged as {@linkplain PartEntry#isRanked ranked}. A
    *     gateway that takes writes knows of every finalize that has been answered, and a storage
    *     node may not
+   * @param usesTables false from a gateway of 0.8.0, whose parts have numbers of its own
    * @param requests for the numbers of the texts that its parts spell out
    */
   @Tag(1)
@@ -50,6 +51,7 @@ public sealed interface WriteMessage {
       boolean aligned,
       int periods,
       boolean ranked,
+      boolean usesTables,
       Slice requests)
       implements WriteMessage {}
 
@@ -67,7 +69,7 @@ public sealed interface WriteMessage {
    *     whoever leads the regions by now
    * @param clockNanos the node's monotonic clock, for {@link NodeClock}
    * @param periods the most that an active gateway would like, so that all can tick together
-   * @param takesNumbers false, or a gateway of 0.8.0 would send numbers of its own
+   * @param takesNumbers true, or a gateway of 0.8.0 would spell out every key
    * @param takesInquiries true, or a gateway of 0.8.0 would send no {@link Inquiry}
    * @param points how far the topics of the parts that are done have committed
    * @param wallMillis the node's wall clock

@@ -31,8 +31,8 @@
  * leader says wait to a part with numbers that it has not told or confirmed itself. A part that is
  * sent again spells everything out, and so does any until the region's present leader has answered.
  *
- * <p>A node of 0.8.0 skips requests, so it gets only such parts. Its gateways send only such parts
- * too, since replies say that they may not number keys themselves.
+ * <p>A node of 0.8.0 skips requests, so it gets only such parts. Its gateways give numbers of their
+ * own, which a leader translates.
  *
  * <h2>Admission</h2>
  *

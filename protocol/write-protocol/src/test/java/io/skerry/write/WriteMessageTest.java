@@ -48,6 +48,7 @@ class WriteMessageTest {
             true,
             3,
             true,
+            true,
             writer.requests());
     var frame = ((WriteMessage.Numbered) overTheWire(new WriteMessage.Numbered(sent))).frame();
 
@@ -95,6 +96,7 @@ class WriteMessageTest {
             false,
             1,
             false,
+            true,
             Slice.EMPTY);
     var place = new PartEntry.TablePlace(PartEntry.Start.BUFFER, 7, 0, 7, 0);
     ByteWriter out = new ByteWriter();

@@ -297,7 +297,7 @@ public final class Gateways {
               room,
               clockNanos,
               periods,
-              false,
+              true,
               true,
               session.topicsDone.stream().flatMap(topic -> log.lastCommit(topic).stream()).toList(),
               context.loop().wallMillis(),

@@ -224,7 +224,7 @@ public final class Intake {
         || (vouched != null && !vouched.contains(from.identity()))
         || arrival.late()
         || !memory.mayLog()
-        || !numbers.canWrite(arrival.parts(), part)) {
+        || !numbers.canWrite(arrival, part)) {
       metrics.partsDropped.increment();
       from.tell(new WriteMessage.Wait(region));
     } else {
@@ -390,7 +390,7 @@ public final class Intake {
    * heard.
    */
   public boolean mayEndNumbering(Runnable retry) {
-    if (toldNumbers) {
+    if (renumbering == null && (toldNumbers || numbers.translates())) {
       toldNumbers = false;
       gateways.tellAll(new WriteMessage.Renumber(region));
       renumbering =
@@ -398,6 +398,7 @@ public final class Intake {
               WriteMessage.Renumber.NOTICE,
               () -> {
                 renumbering = null;
+                numbers.forgetTranslations();
                 retry.run();
               });
     }

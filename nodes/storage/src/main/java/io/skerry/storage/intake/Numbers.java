@@ -40,6 +40,9 @@ final class Numbers {
   /** Null if the next entry starts the numbers again. */
   private @Nullable Numbering own;
 
+  /** Null unless such a gateway has written with the {@link #own} numbers. */
+  private @Nullable OldGatewayNumbers oldGateways;
+
   private long heapBytes;
 
   /** What entries call these numbers. */
@@ -144,6 +147,7 @@ final class Numbers {
 
     memory.addNumbers(-heapBytes);
     own = continued;
+    oldGateways = null;
     ofTable = true;
     unrepeated = Slice.EMPTY;
     start = Start.FROM_TABLE;
@@ -251,11 +255,16 @@ final class Numbers {
   }
 
   /** Whether a part stands alone, or uses only numbers that this numbering has told. */
-  boolean canWrite(NumberedFrameReader frame, int part) {
-    return frame.knownTexts(part) == 0
-        || (mayTell()
-            && frame.numbering(part) == id
-            && frame.knownTexts(part) <= Objects.requireNonNull(own).count());
+  boolean canWrite(Arrival arrival, int part) {
+    NumberedFrameReader frame = arrival.parts();
+    if (frame.knownTexts(part) == 0) {
+      return true;
+    } else if (!arrival.frame().usesTables()) {
+      return oldGateways != null && oldGateways.knows(arrival, part);
+    }
+    return mayTell()
+        && frame.numbering(part) == id
+        && frame.knownTexts(part) <= Objects.requireNonNull(own).count();
   }
 
   /** Whether the numbers are the table's, and have an id. */
@@ -306,7 +315,13 @@ final class Numbers {
     int first = numbering.count();
     WriteMessage.Frame frame = arrival.frame();
     NumberedFrameReader parts = arrival.parts();
-    Slice numbers = parts.number(part, numbering, definitions);
+    Slice numbers = Slice.EMPTY;
+    if (frame.usesTables()) {
+      numbers = parts.number(part, numbering, definitions);
+    } else {
+      oldGateways = oldGateways == null ? new OldGatewayNumbers() : oldGateways;
+      oldGateways.number(arrival, part, numbering, definitions);
+    }
     boolean defines = definitions.size() > 0;
     boolean repeats = unrepeated.length() > 0;
     if (provisionalTexts != null && defines) {
@@ -327,7 +342,7 @@ final class Numbers {
         && numbering.isFull(
             ofTable ? memory.tableTextBytes() : memory.definitionsPerRegionBytes())) {
       end();
-    } else if (defines || repeats) {
+    } else if (defines || repeats || (translates() && parts.spelledTexts(part) > 0)) {
       measure();
     }
     return numbers;
@@ -355,6 +370,15 @@ final class Numbers {
     return from;
   }
 
+  boolean translates() {
+    return oldGateways != null;
+  }
+
+  void forgetTranslations() {
+    oldGateways = null;
+    measure();
+  }
+
   void end() {
     provisionalTexts = null;
     unstated = Slice.EMPTY;
@@ -362,7 +386,7 @@ final class Numbers {
     continuedFor = -1;
     start = Start.AFRESH;
     own = null;
-    measure();
+    forgetTranslations();
     ofTable = false;
   }
 
@@ -370,6 +394,7 @@ final class Numbers {
     long bytes = own == null ? 0 : own.heapBytes();
     bytes += unstated.length() + unrepeated.length();
     bytes += provisionalTexts == null ? 0 : provisionalTexts.array().length;
+    bytes += oldGateways == null ? 0 : oldGateways.heapBytes();
     memory.addNumbers(ofTable ? 0 : bytes - heapBytes);
     heapBytes = bytes;
   }

@@ -64,7 +64,7 @@ class KnownNumbersTest {
     ByteWriter entry = new ByteWriter();
     var frame =
         new WriteMessage.Frame(
-            0, 1, 1, null, Slice.EMPTY, Slice.EMPTY, false, 1, false, Slice.EMPTY);
+            0, 1, 1, null, Slice.EMPTY, Slice.EMPTY, false, 1, false, true, Slice.EMPTY);
     if (id == UNPLACED) {
       // Version 2, as releases up to 0.5.0 logged it.
       entry.write(Slice.of(new byte[] {2, 0, 1, 1}));
