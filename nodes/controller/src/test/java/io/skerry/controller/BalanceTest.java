@@ -150,6 +150,32 @@ class BalanceTest {
     assertThat(cluster.epochs()).isEqualTo(epochs);
   }
 
+  /**
+   * Each node gets under two requests a second, so chance alone spreads their rates by a seventh.
+   */
+  @Test
+  void ignoresBackFillInLargeRequestsButNotASkewBesideIt() {
+    var cluster = ModelCluster.running(18, 2_400, 30, ControllerSettings.defaults());
+    cluster.run(10_000);
+    long epochs = cluster.epochs();
+    backFill(cluster, List.of());
+    assertThat(cluster.epochs() - epochs).isLessThan(30);
+
+    List<Integer> busy = List.copyOf(cluster.ledBy("s1"));
+    backFill(cluster, busy);
+    assertThat(cluster.ledBy("s1").stream().filter(busy::contains)).hasSizeLessThan(50);
+  }
+
+  private static void backFill(ModelCluster cluster, List<Integer> busy) {
+    for (int second = 0; second < 90; second++) {
+      for (int region = 0; region < 2_400; region++) {
+        double request = cluster.world.random().nextInt(48) == 0 ? 50_000 : 0;
+        cluster.setRate(region, request + (busy.contains(region) ? 3_000 : 0));
+      }
+      cluster.run(1_000);
+    }
+  }
+
   @Test
   void ignoresSendersThatReportOnTheClock() {
     var cluster = ModelCluster.running(13, 600, 30, ControllerSettings.defaults());

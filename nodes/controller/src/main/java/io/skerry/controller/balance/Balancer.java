@@ -116,9 +116,9 @@ public final class Balancer {
     }
   }
 
-  /** Beyond the urgent ones. A saturated log skews the loads, and each replay would add to it. */
+  /** Beyond the urgent ones. Overload skews the loads, and each replay would add to it. */
   private int movesAllowed() {
-    return roster.saturated().isEmpty() ? ration.available() : 0;
+    return roster.saturated().isEmpty() && !around.liveness().shortOfCpu() ? ration.available() : 0;
   }
 
   /** The nodes that may have to give, heaviest first. Any can help to fill a light node. */

@@ -8,6 +8,10 @@ import java.util.Map;
 /**
  * For how long each node's load has been away from the mean. It counts for each node by itself,
  * since among many nodes noise puts one or another outside the band at any moment.
+ *
+ * <p>Load that comes in a few large requests, as back-fill does, puts many nodes outside it by
+ * chance, and others by the time that their regions have moved. So the band is widened to what the
+ * usual node's jitter explains.
  */
 final class Imbalance {
   /** A node outside these shares of the mean, for some seconds running, is uneven. */
@@ -25,14 +29,32 @@ final class Imbalance {
   /** A node this light, such as one that was just added, is urgent as soon as it is uneven. */
   private static final double NEARLY_EMPTY = 0.2;
 
-  private record Streak(double share, int secondsUneven, int secondsFar) {
-    static final Streak NONE = new Streak(1, 0, 0);
+  /** Jitter is remembered for about as long as a node remembers its load. */
+  private static final double MEMORY_SECONDS = 15;
 
-    Streak next(double nextShare) {
+  /** Chance seldom takes any of a thousand nodes this many standard deviations from the mean. */
+  private static final double DEVIATIONS = 4;
+
+  /**
+   * One node's share of the mean load.
+   *
+   * @param change since the second before
+   * @param jitter the mean square by which a change differs from the last, which no trend adds to
+   */
+  private record Streak(
+      double share, double change, double jitter, int secondsUneven, int secondsFar) {
+    static final Streak NONE = new Streak(1, 0, 0, 0, 0);
+
+    Streak next(double nextShare, double chance) {
+      double nextChange = nextShare - share;
+      double square = (nextChange - change) * (nextChange - change);
+      boolean real = Math.abs(nextShare - 1) > chance || nextShare < NEARLY_EMPTY;
       return new Streak(
           nextShare,
-          nextShare > HEAVY || nextShare < LIGHT ? secondsUneven + 1 : 0,
-          nextShare > FAR_HEAVY || nextShare < FAR_LIGHT ? secondsFar + 1 : 0);
+          nextChange,
+          jitter + (square - jitter) / MEMORY_SECONDS,
+          real && (nextShare > HEAVY || nextShare < LIGHT) ? secondsUneven + 1 : 0,
+          real && (nextShare > FAR_HEAVY || nextShare < FAR_LIGHT) ? secondsFar + 1 : 0);
     }
   }
 
@@ -41,9 +63,21 @@ final class Imbalance {
   /** Call once a second. */
   void observe(Map<Member, Double> weights) {
     double mean = BalancePlan.mean(weights);
+    double chance = DEVIATIONS * usualDeviation();
     Map<Member, Streak> next = HashMap.newHashMap(weights.size());
-    weights.forEach((node, weight) -> next.put(node, streak(node).next(weight / mean)));
+    weights.forEach((node, weight) -> next.put(node, streak(node).next(weight / mean, chance)));
     streaks = next;
+  }
+
+  /**
+   * Of the median node's share. A change has half of the jitter's variance, and a decaying mean has
+   * that of so many changes as half its memory.
+   */
+  private double usualDeviation() {
+    double[] jitters = streaks.values().stream().mapToDouble(Streak::jitter).sorted().toArray();
+    return jitters.length == 0
+        ? 0
+        : Math.sqrt(jitters[(jitters.length - 1) / 2] * MEMORY_SECONDS / 4);
   }
 
   List<Member> uneven(List<Member> nodes) {
