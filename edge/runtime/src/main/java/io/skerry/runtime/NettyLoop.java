@@ -3,8 +3,10 @@ package io.skerry.runtime;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.skerry.base.Invariant;
 import io.skerry.base.env.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,10 +16,10 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.Timer;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -26,7 +28,11 @@ import java.util.random.RandomGenerator;
  * message goes from the kernel to its handler and back with no hand-off between threads.
  */
 public final class NettyLoop implements Loop, AutoCloseable {
-  private final PacedEventLoop thread = Sockets.newPacedEventLoop("loop", this::endTurn);
+  /** Moments are compared by their difference, which must not overflow. */
+  private static final long DELAY_NANOS_MAX = Long.MAX_VALUE / 4;
+
+  private final PacedEventLoop thread = Sockets.newPacedEventLoop("loop", new Turns());
+  private final Timers timers = new Timers();
   private final RandomGenerator random;
   private final Consumer<Throwable> onCrash;
   private final List<ThreadPoolExecutor> pools;
@@ -73,6 +79,14 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return thread;
   }
 
+  /**
+   * Where the transport allows, calls a reader in place of the pipeline when the channel has bytes
+   * and no other news. If the reader returns false, or there is more news, Netty reads as usual.
+   */
+  public void readDirectly(Channel channel, BooleanSupplier reader) {
+    thread.directSockets().read(channel, reader);
+  }
+
   @Override
   public long nowNanos() {
     return System.nanoTime();
@@ -100,8 +114,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public Timer after(Duration delay, Runnable task) {
-    Future<?> scheduled = thread.schedule(() -> run(task), NANOSECONDS.convert(delay), NANOSECONDS);
-    return () -> scheduled.cancel(false);
+    Invariant.check(thread.inEventLoop(), "timers are set on the loop");
+    long delayNanos = Math.clamp(NANOSECONDS.convert(delay), 0, DELAY_NANOS_MAX);
+    return timers.add(System.nanoTime() + delayNanos, task);
   }
 
   @Override
@@ -127,7 +142,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public void sendAt(long nanos) {
-
     flushes.addFirst(() -> LockSupport.parkNanos(nanos - System.nanoTime()));
   }
 
@@ -184,16 +198,33 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
-  private void endTurn() {
-    while (!thread.isShuttingDown()) {
-      if (!turnEndTasks.isEmpty()) {
-        run(turnEndTasks.remove());
-      } else if (!flushes.isEmpty()) {
-        run(flushes.remove());
-      } else if (chores.anyMayRun()) {
-        run(chores::runFirst);
-      } else {
-        break;
+  private final class Turns implements PacedEventLoop.Agenda {
+    @Override
+    public long delayNanos(long nowNanos) {
+      return timers.delayNanos(nowNanos);
+    }
+
+    /** Those that they set wait for the next turn, so sockets are never starved. */
+    @Override
+    public void runTimers() {
+      long nowNanos = System.nanoTime();
+      for (Runnable due = timers.takeDue(nowNanos); due != null; due = timers.takeDue(nowNanos)) {
+        run(due);
+      }
+    }
+
+    @Override
+    public void endTurn() {
+      while (!thread.isShuttingDown()) {
+        if (!turnEndTasks.isEmpty()) {
+          run(turnEndTasks.remove());
+        } else if (!flushes.isEmpty()) {
+          run(flushes.remove());
+        } else if (chores.anyMayRun()) {
+          run(chores::runFirst);
+        } else {
+          break;
+        }
       }
     }
   }

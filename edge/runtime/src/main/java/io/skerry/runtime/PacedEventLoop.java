@@ -1,6 +1,7 @@
 package io.skerry.runtime;
 
 import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.Executor;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class PacedEventLoop extends SingleThreadIoEventLoop {
   private static final long NAP_NANOS = 1_000_000;
   private static final long TASKS_NANOS_MAX = 1_000_000_000;
+
+  /** For a poller that cannot wait for ever. */
+  private static final long IDLE_NANOS = 1_000_000_000;
+
   private static final long WINDOW_NANOS = 50_000_000;
 
   /** Below this a nap saves no wake-up. */
@@ -26,7 +31,44 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
    */
   private static final long RESPITE_NANOS = 1_000_000_000;
 
-  private final Runnable atTurnEnd;
+  /** The timers and other work that the loop's owner keeps for itself. */
+  interface Agenda {
+    Agenda NONE = new Agenda() {};
+
+    /** How long the loop may sleep; {@link Long#MAX_VALUE} if for ever. */
+    default long delayNanos(long nowNanos) {
+      return Long.MAX_VALUE;
+    }
+
+    default void runTimers() {}
+
+    default void endTurn() {}
+  }
+
+  /** Tells Netty's poller how long to wait. */
+  private final class Poll implements IoHandlerContext {
+    long delayNanos;
+
+    @Override
+    public boolean canBlock() {
+      return delayNanos > 0 && !hasTasks();
+    }
+
+    @Override
+    public long delayNanos(long nowNanos) {
+      return delayNanos == Long.MAX_VALUE ? IDLE_NANOS : delayNanos;
+    }
+
+    /** The poller only compares it with the last, to see whether its timer must be set anew. */
+    @Override
+    public long deadlineNanos() {
+      return delayNanos == Long.MAX_VALUE ? -1 : polls;
+    }
+  }
+
+  private final Agenda agenda;
+  private final Poll poll = new Poll();
+  private long polls;
   private long windowStartNanos = System.nanoTime();
   private long respiteEndNanos = windowStartNanos;
   private long eventsInWindow;
@@ -37,9 +79,9 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
       @Nullable IoEventLoopGroup group,
       Executor threads,
       IoHandlerFactory handlers,
-      Runnable atTurnEnd) {
+      Agenda agenda) {
     super(group, threads, handlers);
-    this.atTurnEnd = atTurnEnd;
+    this.agenda = agenda;
   }
 
   /** Has the loop, which must be the caller, leave its sockets alone until then at the latest. */
@@ -59,14 +101,40 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
   private boolean turn() {
     runIo();
     if (isShuttingDown()) {
-      ioHandler().prepareToDestroy();
+      return !finishShutdown();
     }
-    runAllTasks(TASKS_NANOS_MAX);
-    if (confirmShutdown()) {
-      ioHandler().prepareToDestroy();
-      return false;
-    }
+    // What has been posted goes first, so that a pause does not make a timeout of it.
+    runTasks();
+    agenda.runTimers();
+    runTasks();
+    agenda.endTurn();
     return true;
+  }
+
+  private boolean finishShutdown() {
+    ioHandler().prepareToDestroy();
+    runAllTasks(TASKS_NANOS_MAX);
+    boolean finished = confirmShutdown();
+    if (finished) {
+      ioHandler().prepareToDestroy();
+    }
+    return finished;
+  }
+
+  private void runTasks() {
+    if (hasTasks() || nettysDelayNanos() == 0) {
+      runAllTasks(TASKS_NANOS_MAX);
+    }
+  }
+
+  /** Until the first of the timers that channels have set. */
+  private long nettysDelayNanos() {
+    long nanos = nextScheduledTaskNano();
+    return nanos < 0 ? Long.MAX_VALUE : nanos;
+  }
+
+  private long sleepNanos(long nowNanos) {
+    return isShuttingDown() ? 0 : Math.min(agenda.delayNanos(nowNanos), nettysDelayNanos());
   }
 
   @Override
@@ -75,20 +143,21 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
     if (now - windowStartNanos >= WINDOW_NANOS) {
       judgeWindow(now);
     }
-    if (napEndNanos - now > 0 && !hasTasks()) {
-      LockSupport.parkNanos(napEndNanos - now);
-    } else if (windowsNapping > 0 && !hasTasks()) {
-      LockSupport.parkNanos(Math.min(NAP_NANOS, delayNanos(ticker().nanoTime())));
+    if ((napEndNanos - now > 0 || windowsNapping > 0) && !hasTasks()) {
+      LockSupport.parkNanos(
+          napEndNanos - now > 0 ? napEndNanos - now : Math.min(NAP_NANOS, sleepNanos(now)));
+      now = System.nanoTime();
     }
-    int events = super.runIo();
+    polls++;
+    poll.delayNanos = sleepNanos(now);
+    int events = ioHandler().run(poll);
     eventsInWindow += events;
     return events;
   }
 
-  @Override
-  protected void afterRunningAllTasks() {
-    super.afterRunningAllTasks();
-    atTurnEnd.run();
+  /** Only for a loop that was made with {@link DirectSockets}. */
+  DirectSockets directSockets() {
+    return (DirectSockets) ioHandler();
   }
 
   private void judgeWindow(long now) {

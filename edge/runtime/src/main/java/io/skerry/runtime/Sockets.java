@@ -80,18 +80,18 @@ public final class Sockets {
         threads, new DefaultThreadFactory(name, true), handlers()) {
       @Override
       protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... none) {
-        return new PacedEventLoop(this, executor, handlers, () -> {});
+        return new PacedEventLoop(this, executor, handlers, PacedEventLoop.Agenda.NONE);
       }
     };
   }
 
   /** One daemon event loop that batches its wake-ups when busy. */
-  static PacedEventLoop newPacedEventLoop(String name, Runnable atTurnEnd) {
+  static PacedEventLoop newPacedEventLoop(String name, PacedEventLoop.Agenda agenda) {
     return new PacedEventLoop(
         null,
         new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)),
-        handlers(),
-        atTurnEnd);
+        executor -> new DirectSockets(handlers().newHandler(executor)),
+        agenda);
   }
 
   /** For event loops that are made elsewhere. */
@@ -122,14 +122,34 @@ public final class Sockets {
    * returns that count. The bytes pass the channel's handlers and queue by. A socket that fails
    * takes none, and fails again when Netty writes to it.
    */
-  public static int send(Channel channel, ByteBuffer bytes) {
+  public static int send(Channel channel, NativeBuffer buffer) {
     try {
       return channel instanceof EpollSocketChannel epoll && epoll.isActive()
-          ? ((io.netty.channel.unix.Socket) epoll.fd()).send(bytes, 0, bytes.position())
+          ? socketOf(epoll).sendAddress(buffer.address(), 0, buffer.bytes().position())
           : 0;
     } catch (IOException _) {
       return 0;
     }
+  }
+
+  /**
+   * Fills a buffer with what has arrived, for {@link NettyLoop#readDirectly}. It returns false if
+   * nothing has, as at the socket's end or failure, which Netty then finds by itself.
+   */
+  public static boolean receive(Channel channel, NativeBuffer buffer) {
+    try {
+      int count =
+          socketOf((EpollSocketChannel) channel)
+              .recvAddress(buffer.address(), 0, buffer.bytes().capacity());
+      buffer.bytes().limit(Math.max(0, count)).position(0);
+      return count > 0;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static io.netty.channel.unix.Socket socketOf(EpollSocketChannel channel) {
+    return (io.netty.channel.unix.Socket) channel.fd();
   }
 
   /** The kernel's counts. A packet that the peer got twice was only acknowledged late, not lost. */

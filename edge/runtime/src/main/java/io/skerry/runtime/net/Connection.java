@@ -13,8 +13,11 @@ import io.skerry.base.cluster.Incarnation;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.codec.Codec;
 import io.skerry.base.env.Network;
+import io.skerry.runtime.NativeBuffer;
+import io.skerry.runtime.Sockets;
 import io.skerry.runtime.security.Tls;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -28,6 +31,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final Duration HANDSHAKE_TIME = Duration.ofSeconds(10);
   static final int MAX_HANDSHAKE_FRAME_BYTES = 4096;
   private static final long BUSY_AFTER_NANOS = 100_000_000;
+  private static final int READS_PER_TURN = 16;
   private static final Codec<Handshake.Outcome> OUTCOME = Codec.of(Handshake.Outcome.class);
 
   private final TcpNetwork network;
@@ -85,18 +89,45 @@ final class Connection extends ChannelInboundHandlerAdapter {
             .schedule(
                 this::closeUnlessEstablished, HANDSHAKE_TIME.toMillis(), TimeUnit.MILLISECONDS);
     writeHandshake(handshake.hello());
+    if (!encrypted) {
+      network.loop().readDirectly(channel, this::readSocket);
+    }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf in = (ByteBuf) message;
-    int bytes = in.readableBytes();
     try {
-      while (in.isReadable() && channel.isOpen()) {
-        readSome(in);
+      for (ByteBuffer part : in.nioBuffers()) {
+        take(part);
       }
     } finally {
       in.release();
+    }
+  }
+
+  /** Says whether there was anything. */
+  private boolean readSocket() {
+    NativeBuffer in = network.buffers().incoming();
+    int reads = 0;
+    try {
+      boolean more = true;
+      while (more && reads < READS_PER_TURN && Sockets.receive(channel, in)) {
+        reads++;
+        take(in.bytes());
+        more = in.bytes().limit() == in.bytes().capacity() && channel.isOpen();
+      }
+      afterReads();
+    } catch (Throwable failure) {
+      onFailure(failure);
+    }
+    return reads > 0;
+  }
+
+  private void take(ByteBuffer in) {
+    int bytes = in.remaining();
+    while (in.hasRemaining() && channel.isOpen()) {
+      readSome(in);
     }
     // Only now, since the read that ends the handshake may bring the start of a message.
     if (established && peer != null) {
@@ -104,9 +135,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** A sender with nothing left to send has ended on a whole frame. One with a queue seldom has. */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    afterReads();
+  }
+
+  /** A sender with nothing left to send has ended on a whole frame. One with a queue seldom has. */
+  private void afterReads() {
     if (lengthBytesRead == 0) {
       unbroken = false;
     } else if (!unbroken) {
@@ -128,6 +163,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    onFailure(cause);
+  }
+
+  private void onFailure(Throwable cause) {
     if (Tls.isOfCertificate(cause)) {
       network.onCertificateRefused(channel, Tls.reason(cause));
     }
@@ -143,7 +182,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     close();
   }
 
-  private void readSome(ByteBuf in) {
+  private void readSome(ByteBuffer in) {
     if (lengthBytesRead < Integer.BYTES) {
       if (!readLength(in)) {
         return;
@@ -155,8 +194,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (frame == null && length <= Intake.SMALL_BYTES) {
       frame = Frame.kept(length);
-    } else if (frame == null && in.isReadable()) {
-      frame = network.beginLargeFrame(in.getByte(in.readerIndex()), length);
+    } else if (frame == null && in.hasRemaining()) {
+      frame = network.beginLargeFrame(in.get(in.position()), length);
     } else if (frame == null) {
       return;
     }
@@ -173,13 +212,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** Says whether the length is whole. */
-  private boolean readLength(ByteBuf in) {
-    if (lengthBytesRead == 0 && in.readableBytes() >= Integer.BYTES) {
-      length = in.readInt();
+  private boolean readLength(ByteBuffer in) {
+    if (lengthBytesRead == 0 && in.remaining() >= Integer.BYTES) {
+      length = in.getInt();
       lengthBytesRead = Integer.BYTES;
       return true;
     }
-    length = length << 8 | in.readUnsignedByte();
+    length = length << 8 | Byte.toUnsignedInt(in.get());
     return ++lengthBytesRead == Integer.BYTES;
   }
 

@@ -1,6 +1,6 @@
 package io.skerry.runtime.net;
 
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The body of an incoming frame, which is either kept or read past. */
@@ -43,12 +43,12 @@ final class Frame {
   }
 
   /** Reads no further than its end, and says whether that is reached. */
-  boolean read(ByteBuf in) {
-    int count = Math.min(in.readableBytes(), length - bytesRead);
+  boolean read(ByteBuffer in) {
+    int count = Math.min(in.remaining(), length - bytesRead);
     if (bytes == null) {
-      in.skipBytes(count);
+      in.position(in.position() + count);
     } else {
-      in.readBytes(bytes, bytesRead, count);
+      in.get(bytes, bytesRead, count);
     }
     bytesRead += count;
     if (bytesRead < length) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.skerry.base.bytes.Slice;
+import io.skerry.runtime.NativeBuffer;
 import io.skerry.runtime.Sockets;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ final class Outbox {
   private final List<ByteBuf> chunks = new ArrayList<>();
 
   /** While there is one, it holds all that is queued. */
-  private @Nullable ByteBuffer borrowed;
+  private @Nullable NativeBuffer borrowed;
 
   private int chunkBytes;
 
@@ -47,8 +48,8 @@ final class Outbox {
     if (queuedBytes == 0) {
       borrowed = network.buffers().borrow();
     }
-    if (borrowed != null && borrowed.remaining() >= frame.length()) {
-      borrowed.put(frame.array(), frame.offset(), frame.length());
+    if (borrowed != null && borrowed.bytes().remaining() >= frame.length()) {
+      borrowed.bytes().put(frame.array(), frame.offset(), frame.length());
     } else {
       keep();
       addToChunks(frame);
@@ -99,13 +100,14 @@ final class Outbox {
     }
   }
 
-  private void keepFrom(ByteBuffer buffer, int offset) {
+  private void keepFrom(NativeBuffer from, int offset) {
+    ByteBuffer buffer = from.bytes();
     if (offset < buffer.position()) {
       chunkBytes = buffer.position() - offset;
       addChunk(chunkBytes);
       chunks.getLast().writeBytes(buffer.flip().position(offset));
     }
-    network.buffers().giveBack(buffer);
+    network.buffers().giveBack(from);
     borrowed = null;
   }
 

@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
-import java.nio.ByteBuffer;
+import io.skerry.runtime.NativeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +17,16 @@ final class SocketBuffers {
   static final int WRITE_BYTES = 64 << 10;
   private static final int WRITE_BUFFERS_MAX = 256;
 
-  private final ByteBuf read = Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(READ_BYTES));
-  private final ByteBuffer[] free = new ByteBuffer[WRITE_BUFFERS_MAX];
+  private final NativeBuffer incoming = NativeBuffer.allocate(READ_BYTES);
+  private final ByteBuf read = Unpooled.wrappedBuffer(incoming.bytes().duplicate());
+  private final NativeBuffer[] free = new NativeBuffer[WRITE_BUFFERS_MAX];
   private int freeCount;
   private int madeCount;
+
+  /** For a read that is used up at once. */
+  NativeBuffer incoming() {
+    return incoming;
+  }
 
   /** For a channel whose first handler is done with each read when it returns. */
   RecvByteBufAllocator newReadAllocator() {
@@ -43,17 +49,18 @@ final class SocketBuffers {
   }
 
   /** An empty buffer for writing, or null if all are in use. */
-  @Nullable ByteBuffer borrow() {
+  @Nullable NativeBuffer borrow() {
     if (freeCount > 0) {
       return free[--freeCount];
     } else if (madeCount == WRITE_BUFFERS_MAX) {
       return null;
     }
     madeCount++;
-    return ByteBuffer.allocateDirect(WRITE_BYTES);
+    return NativeBuffer.allocate(WRITE_BYTES);
   }
 
-  void giveBack(ByteBuffer buffer) {
-    free[freeCount++] = buffer.clear();
+  void giveBack(NativeBuffer buffer) {
+    buffer.bytes().clear();
+    free[freeCount++] = buffer;
   }
 }

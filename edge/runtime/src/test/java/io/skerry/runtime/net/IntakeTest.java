@@ -2,8 +2,7 @@ package io.skerry.runtime.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
 class IntakeTest {
@@ -17,8 +16,8 @@ class IntakeTest {
     return frame;
   }
 
-  private static ByteBuf bytes(int count) {
-    return Unpooled.wrappedBuffer(new byte[count]);
+  private static ByteBuffer bytes(int count) {
+    return ByteBuffer.allocate(count);
   }
 
   @Test
@@ -27,9 +26,9 @@ class IntakeTest {
     Frame second = begin(40);
     assertThat(begin(10).filling()).isTrue();
 
-    ByteBuf rest = bytes(50);
+    ByteBuffer rest = bytes(50);
     assertThat(second.read(rest)).isTrue();
-    assertThat(rest.readableBytes()).isEqualTo(11);
+    assertThat(rest.remaining()).isEqualTo(11);
     assertThat(second.take()).isNull();
 
     assertThat(first.read(bytes(39))).isTrue();
