@@ -32,6 +32,9 @@ public final class TrainCommand implements Callable<Integer> {
       "--port 0 --controllers 1 --gateways 2 --regions 240 --topics 6 --partition-by site"
           + " --flush-age 4s";
 
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int POLLS_MAX = 120;
+
   @Option(
       names = "--duration",
       paramLabel = "TIME",
@@ -71,8 +74,28 @@ public final class TrainCommand implements Callable<Integer> {
       if (!day.passed()) {
         throw new IOException("the training run failed:\n" + day.text());
       }
-      return Stream.of(Role.values()).map(role -> cluster.nodes(role).getFirst()).toList();
+      List<LocalNode> trained =
+          Stream.of(Role.values()).map(role -> cluster.nodes(role).getFirst()).toList();
+      for (LocalNode node : trained) {
+        awaitCompilers(node.process());
+      }
+      return trained;
     }
+  }
+
+  /** They give way to the load, so on few cores most of their work is left when that ends. */
+  private static void awaitCompilers(Process node) throws InterruptedException {
+    for (int poll = 0; poll < POLLS_MAX; poll++) {
+      Duration before = cpuTime(node);
+      Thread.sleep(POLL_INTERVAL);
+      if (cpuTime(node).minus(before).compareTo(POLL_INTERVAL.dividedBy(4)) < 0) {
+        return;
+      }
+    }
+  }
+
+  private static Duration cpuTime(Process node) {
+    return node.info().totalCpuDuration().orElse(Duration.ZERO);
   }
 
   private static void create(List<LocalNode> trained, Path work, AotCache cache)

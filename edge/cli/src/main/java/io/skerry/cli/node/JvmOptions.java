@@ -85,10 +85,15 @@ public final class JvmOptions {
 
   /**
    * Cuts the optimizing compiler's work to a quarter, for slightly slower code. Where the compilers
-   * outnumber the cores, that work decides how long a start lasts: see journal/fast-starts.md.
+   * outnumber the cores, that work decides how long a start lasts: see journal/fast-starts.md. The
+   * last two compile rare branches at once, so that taking one throws no code away.
    */
   private static final List<String> LESS_INLINING =
-      List.of("-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500");
+      List.of(
+          "-XX:FreqInlineSize=50",
+          "-XX:InlineSmallCode=500",
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0");
 
   /**
    * For the node that a cache is made from. The JVM puts off for 50,000 calls what its training did
@@ -106,6 +111,9 @@ public final class JvmOptions {
           "-XX:Tier3LoadFeedback=1000",
           "-XX:Tier4LoadFeedback=1000",
           "-XX:Tier3DelayOn=1000",
+          // What is still queued when the load ends is compiled all the same.
+          "-XX:TieredCompileTaskTimeout=1000000",
+          "-XX:CICompilerCount=6",
           "-XX:FreqInlineSize=50",
           "-XX:InlineSmallCode=500");
 
