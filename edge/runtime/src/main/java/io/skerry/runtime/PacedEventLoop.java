@@ -104,9 +104,10 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
       return !finishShutdown();
     }
     // What has been posted goes first, so that a pause does not make a timeout of it.
-    runTasks();
+    if (hasTasks() || nettysDelayNanos() == 0) {
+      runAllTasks(TASKS_NANOS_MAX);
+    }
     agenda.runTimers();
-    runTasks();
     agenda.endTurn();
     return true;
   }
@@ -119,12 +120,6 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
       ioHandler().prepareToDestroy();
     }
     return finished;
-  }
-
-  private void runTasks() {
-    if (hasTasks() || nettysDelayNanos() == 0) {
-      runAllTasks(TASKS_NANOS_MAX);
-    }
   }
 
   /** Until the first of the timers that channels have set. */
