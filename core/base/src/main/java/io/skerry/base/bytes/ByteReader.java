@@ -67,14 +67,16 @@ public final class ByteReader {
 
   public long readVarLong() {
     long value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      int next = readByte();
-      value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+    int at = position;
+    for (int shift = 0; shift < 64 && at < end; shift += 7) {
+      byte next = array[at++];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        position = at;
         return value;
       }
     }
-    throw new MalformedException("varint is over 64 bits");
+    throw new MalformedException("a varint is cut short, or is over 64 bits");
   }
 
   public long readSignedVarLong() {
