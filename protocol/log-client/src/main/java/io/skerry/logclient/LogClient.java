@@ -66,8 +66,8 @@ public final class LogClient implements Log {
   }
 
   /**
-   * Calls {@code onPressure} whenever the log says that a topic is {@link #congested}, or has less
-   * {@link #headroomBytes}.
+   * Calls {@code onPressure} whenever the log makes a topic {@link #congested}, or has less {@link
+   * #headroomBytes}.
    */
   public LogClient(NodeContext context, Runnable onPressure) {
     this.context = context;
@@ -358,8 +358,10 @@ public final class LogClient implements Log {
           withLink(topic, link -> link.onHolding(from));
         }
         case LogMessage.Pressure(int topic) -> {
-          withLink(topic, TopicLink::onPressure);
-          onPressure.run();
+          TopicLink link = links.get(topic);
+          if (link != null && link.onPressure()) {
+            onPressure.run();
+          }
         }
         case LogMessage.Headroom(int topic, long bytes, List<Integer> crowding) -> {
           if (headrooms.put(topic, bytes, crowding)) {

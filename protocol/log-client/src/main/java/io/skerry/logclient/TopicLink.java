@@ -340,10 +340,15 @@ final class TopicLink {
     }
   }
 
-  void onPressure() {
+  /** Says whether that is news, as it is for a region whose claim is about to be answered. */
+  boolean onPressure() {
+    boolean news =
+        !pressed
+            || calls.values().stream().anyMatch(call -> call.request instanceof LogMessage.Claim);
     pressed = true;
     pressureUntilNanos = loop.nowNanos() + PRESSURE_NANOS;
     onBusy.run();
+    return news;
   }
 
   private boolean pressureIsFresh() {
