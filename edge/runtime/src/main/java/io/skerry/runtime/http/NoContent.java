@@ -7,15 +7,15 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.skerry.runtime.NativeBuffer;
 import io.skerry.runtime.Sockets;
-import java.nio.ByteBuffer;
 
 /**
  * Gives a 204, which is what nearly every write gets, straight to the kernel. Netty's encoder,
  * queue and promises would cost half as much again as the send itself.
  */
 final class NoContent {
-  private static final FastThreadLocal<ByteBuffer> OF_THREAD = new FastThreadLocal<>();
+  private static final FastThreadLocal<NativeBuffer> OF_THREAD = new FastThreadLocal<>();
 
   private NoContent() {}
 
@@ -30,12 +30,13 @@ final class NoContent {
       text.append(header.getKey()).append(": ").append(header.getValue()).append("\r\n");
     }
     byte[] bytes = text.append("\r\n").toString().getBytes(ISO_8859_1);
-    ByteBuffer buffer = OF_THREAD.get();
-    if (buffer == null || buffer.capacity() < bytes.length) {
-      buffer = ByteBuffer.allocateDirect(2 * bytes.length);
+    NativeBuffer buffer = OF_THREAD.get();
+    if (buffer == null || buffer.bytes().capacity() < bytes.length) {
+      buffer = NativeBuffer.allocate(2 * bytes.length);
       OF_THREAD.set(buffer);
     }
-    int sent = Sockets.send(channel, buffer.clear().put(bytes));
+    buffer.bytes().clear().put(bytes);
+    int sent = Sockets.send(channel, buffer);
     return Unpooled.wrappedBuffer(bytes, sent, bytes.length - sent);
   }
 }
