@@ -48,6 +48,7 @@ import io.skerry.controller.state.StateWriter;
 import io.skerry.controller.topics.TopicKeeper;
 import io.skerry.logclient.Log;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +125,7 @@ final class ActiveController implements ControllerNode.Duty {
     founding = new Founding(around, roster, regions, moveQueue);
     balancer = new Balancer(around, roster, regions, moveQueue, surveys);
     topicKeeper = new TopicKeeper(around, roster);
-    identities = new Identities(around.context(), writer);
+    identities = new Identities(around.context(), writer, around.log(), roster);
     views = new Views(around, roster, regions, waits);
     deletes = new DeleteKeeper(around, roster, regions, settings, serving);
     retention = new RetentionKeeper(around, roster, settings, deletes);
@@ -185,6 +186,7 @@ final class ActiveController implements ControllerNode.Duty {
         }
         admin.onCall(from, call);
       }
+
       case ControlMessage.Confirmed answer -> admin.onConfirmed(answer);
       case ControlMessage.StoreProbed probed -> storeChecks.onProbed(probed);
       case ControlMessage.Loads loads -> {
@@ -310,9 +312,25 @@ final class ActiveController implements ControllerNode.Duty {
     if (due) {
       acknowledge(node, process);
     }
+    if (heartbeat.gatewayQuestion() != 0) {
+      identities.newest(
+          newest ->
+              acknowledge(
+                  node,
+                  process,
+                  Optional.of(
+                      new ControlMessage.NewestGateways(heartbeat.gatewayQuestion(), newest))));
+    }
   }
 
   private void acknowledge(Member node, Member.Incarnation process) {
+    acknowledge(node, process, Optional.empty());
+  }
+
+  private void acknowledge(
+      Member node,
+      Member.Incarnation process,
+      Optional<ControlMessage.NewestGateways> newestGateways) {
     process.acknowledgedVersion = process.reportsVersion;
     List<Address> controllers =
         roster.withRole(Role.CONTROLLER).stream().filter(Member::up).map(Member::address).toList();
@@ -328,7 +346,10 @@ final class ActiveController implements ControllerNode.Duty {
                 controllers,
                 process.identity,
                 settings.witnesses(),
-                around.storeAccess().fails() && missesAStandby()));
+                around.storeAccess().fails() && missesAStandby(),
+                true,
+                newestGateways,
+                process.leaving && !released ? drainer.whyKept(node) : ""));
   }
 
   private boolean missesAStandby() {

@@ -179,7 +179,17 @@ final class Rig {
               channel.send(to, new ControlMessage.Offer(context.incarnation(), session));
               channel.send(
                   to,
-                  new ControlMessage.Ack(session, 0, false, List.of(), identity, witnesses, false));
+                  new ControlMessage.Ack(
+                      session,
+                      0,
+                      false,
+                      List.of(),
+                      identity,
+                      witnesses,
+                      false,
+                      false,
+                      Optional.empty(),
+                      ""));
             });
   }
 }

@@ -25,6 +25,7 @@ final class CacheSweeper {
   private final Snapshots snapshots;
   private long wipedThrough;
   private boolean wiping;
+ private boolean renewing;
 
   CacheSweeper(Services services, Regions regions, Snapshots snapshots) {
     this.services = services;
@@ -50,6 +51,7 @@ final class CacheSweeper {
       wiping = true;
       Set<String> wanted = listedFiles();
       List<Manifest> unproven = manifestsBefore(throughId);
+      List<List<String>> toOpen = regions.all().stream().map(region -> region.data().objectsToOpen()).toList();
       services
           .loop()
           .offload(
@@ -60,7 +62,10 @@ final class CacheSweeper {
                       .missingFrom(services.context().store())
                       .forEach(file -> wanted.remove(file.name()));
                 }
-                // A file goes once two sweeps have not wanted it.
+                for (List<String> objects : toOpen) {
+ // The purge has removed every manifest that spells out, or leads to, an erased key.
+ if (!objects.isEmpty() && services.context().store().get(objects.getFirst()).isPresent()) { wanted.addAll(objects); } }
+ // A file goes once two sweeps have not wanted it.
                 services.files().sweepCache(wanted);
                 services.files().sweepCache(wanted);
                 services.context().disk().syncDirectory();
@@ -120,10 +125,20 @@ final class CacheSweeper {
     return names;
   }
 
+  /** Nothing reads these copies while the store is well, so the cache would evict them. */
+  private void renew(List<String> objects) {
+    if (!renewing) {
+      renewing = true;
+      services.loop().offload(Loop.Pool.FETCH, () -> { services.files().kept().renew(objects); return objects; }, _ -> renewing = false, _ -> renewing = false);
+    }
+  }
+
   private void sweep() {
     Set<String> wanted = listedFiles();
     regions.all().forEach(region -> wanted.addAll(region.data().manifest().objects()));
     wanted.addAll(snapshots.filesInUse());
+    List<String> toOpen = regions.all().stream().flatMap(region -> region.data().objectsToOpen().stream()).toList();
+    wanted.addAll(toOpen);
     services
         .loop()
         .offload(
@@ -132,8 +147,7 @@ final class CacheSweeper {
               services.files().sweepCache(wanted);
               return wanted;
             },
-            _ -> start(),
-            failure -> {
+            _ -> { start(); renew(toOpen); }, failure -> {
               LOG.warn("cannot sweep the disk cache: {}", failure.toString());
               start();
             });

@@ -29,6 +29,7 @@ import io.skerry.storage.region.Peers;
 import io.skerry.storage.region.Region;
 import io.skerry.storage.region.Regions;
 import io.skerry.storage.region.Reminders;
+import io.skerry.storage.region.Vouching;
 import io.skerry.storage.region.Workers;
 import io.skerry.storage.region.WriteService;
 import io.skerry.storage.services.Lineage;
@@ -134,7 +135,7 @@ public final class StorageNode implements Node {
                 new FlushOutlook(flusher, services.spiller(), uploader),
                 new Compactor(services, uploader, link::adopt),
                 janitor),
-            new Failovers(context, writes.gateways()),
+            new Failovers(loop, new Vouching(loop, link, writes.gateways())),
             new CacheWarmer(services, store::troubled),
             new PageLoads(services));
     doubts = new DoubtfulUploads(context);

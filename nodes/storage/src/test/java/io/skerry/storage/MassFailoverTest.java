@@ -3,13 +3,20 @@ package io.skerry.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.cluster.Role;
+import io.skerry.base.env.Address;
+import io.skerry.base.env.Network;
+import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.control.wire.RegionOrder;
+import io.skerry.control.wire.Session;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimNetwork;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +32,8 @@ class MassFailoverTest {
 
   private final boolean settles;
   private final Rig rig;
+  private long newestGeneration = 1;
+  private boolean vouches = true;
 
   MassFailoverTest(boolean settles) {
     this.settles = settles;
@@ -33,6 +42,8 @@ class MassFailoverTest {
 
   @BeforeEach
   void flushEveryRegion() {
+    rig.world.addHost(Role.CONTROLLER, "c1").start(Controller::new);
+    rig.runMillis(300);
     rig.move(LOST, "s2");
     for (int region = 0; region <= LOST; region++) {
       rig.write(region, 3, 0);
@@ -96,7 +107,7 @@ class MassFailoverTest {
   }
 
   @Test
-  void aCheckpointThatIsNewerThanTheLookVoidsIt() {
+  void aSuccessorThatComesJustBeforeTheClaimIsKnownToo() {
     SimNetwork.Filter noClaims = (_, _, message) -> !(message instanceof LogMessage.Claim);
     rig.world.network().addFilter(noClaims);
     failOver();
@@ -143,7 +154,9 @@ class MassFailoverTest {
   }
 
   @Test
-  void aNodeThatCannotReachTheStoreLeavesTheRegionsWithTheirLeader() {
+  void aNodeThatCannotReachTheStoreClaimsNothingIfNoControllerVouches() {
+    vouches = false;
+    rig.runMillis(1_000);
     rig.world.store().cutOff("s2", true);
     failOver();
     rig.runMillis(5_000);
@@ -151,16 +164,66 @@ class MassFailoverTest {
   }
 
   @Test
-  void writesStopWhileAManifestCannotBeLoaded() {
+  void anAnswerFromBeforeAClaimDoesNotCountForIt() {
     rig.world.store().failGets(MassFailoverTest::isManifest);
+    rig.world.network().delay("c1", ControlMessage.Ack.class, Duration.ofSeconds(2));
+    failOver(1);
+    rig.await("the first claim", () -> rig.owner(1).equals("s2"));
+    rig.runMillis(50);
+    rig.world.network().addFilter((_, _, message) -> !(message instanceof ControlMessage.Ack));
+    supersedeInRegionZero();
+    failOver(0);
+    rig.await("the second claim", () -> rig.owner(0).equals("s2"));
+    long entries = rig.log.state(0).nextSequence();
+    rig.host("g1").post(() -> rig.sender.route(0, rig.log.state(0).epoch(), rig.address("s2")));
+    rig.host("g1").post(() -> rig.sender.write(0));
+    rig.runMillis(4_000);
+    assertThat(rig.log.state(0).nextSequence()).isEqualTo(entries);
+  }
+
+  @Test
+  void aGatewayThatStartsAfterTheClaimWritesWithoutTheStoreToo() {
+    rig.world.store().setErrorChance(1);
     rig.host("s1").losePower();
+    failOver(0);
+    rig.write(0, 1, 0);
+    newestGeneration = 2;
+    Sender restarted = rig.addSender(2);
+    rig.host("g2").post(() -> restarted.route(0, rig.log.state(0).epoch(), rig.address("s2")));
+    rig.host("g2").post(() -> restarted.write(0));
+    rig.await("the new generation's part", () -> restarted.acknowledged(0) == 1);
+    assertThat(rig.leads("s2", 0)).isFalse();
+  }
+
+  @Test
+  void whatIsLoggedWithoutTheStoreTakesNoMemoryAndClosesNothing() {
+    rig.world.store().setErrorChance(1);
+    rig.host("s1").losePower();
+    failOver(0);
+    int parts = 400;
+    rig.write(0, parts, (int) (3 * rig.memory("s2").limit() / parts));
+    rig.runMillis(1_000);
+    assertThat(rig.memory("s2").used()).isLessThan(rig.memory("s2").limit() / 2);
+    assertThat(rig.metric("s2", "regions_closed")).isZero();
+
+    rig.world.store().setErrorChance(0);
+    rig.awaitLeader("s2", 0);
+    rig.assertWhole(0);
+  }
+
+  @Test
+  void writesStopWhileAManifestIsLost() {
+    String key = rig.log.state(0).checkpoint().key();
+    rig.host("s1").losePower();
+    byte[] manifest = rig.world.store().get(key).orElseThrow();
+    rig.world.store().delete(key);
     failOver();
     rig.runMillis(500);
     rig.host("g1").post(() -> rig.sender.write(0));
     rig.runMillis(1_000);
     assertThat(rig.sender.idle()).isFalse();
 
-    rig.world.store().failGets(_ -> false);
+    rig.world.store().put(key, Slice.of(manifest));
     rig.await("the acknowledgement", rig.sender::idle);
     rig.assertWhole(0);
   }
@@ -184,15 +247,51 @@ class MassFailoverTest {
   }
 
   private void failOver() {
-    for (int region = 0; region < LOST; region++) {
-      long epoch = rig.log.state(region).epoch() + 1;
-      rig.order("s2", new RegionOrder.Lead(region, epoch, Optional.empty()));
+    IntStream.range(0, LOST).forEach(this::failOver);
+  }
+
+  private void failOver(int region) {
+    long epoch = rig.log.state(region).epoch() + 1;
+    rig.order("s2", new RegionOrder.Lead(region, epoch, Optional.empty()));
+  }
+
+  /** Gives s2 no orders, and only names the newest gateway. */
+  private final class Controller {
+    private static final Session SESSION = new Session(1, 1);
+
+    private final Network.Channel<ControlMessage> channel;
+
+    Controller(NodeContext context) {
+      channel = context.network().open(ControlMessage.PROTOCOL, this::receive);
+      channel.send(rig.address("s2"), new ControlMessage.Probe());
+    }
+
+    private void receive(Address from, ControlMessage message) {
+      if (message instanceof ControlMessage.Heartbeat beat && from.equals(rig.address("s2"))) {
+        var newest =
+            new ControlMessage.NewestGateways(
+                beat.gatewayQuestion(), List.of(new GatewayIdentity(0, newestGeneration)));
+        channel.send(from, new ControlMessage.Offer(beat.incarnation(), SESSION));
+        channel.send(
+            from,
+            new ControlMessage.Ack(
+                SESSION,
+                0,
+                false,
+                List.of(rig.address("c1")),
+                Optional.empty(),
+                List.of(),
+                false,
+                vouches,
+                Optional.of(newest).filter(_ -> vouches && beat.gatewayQuestion() != 0),
+                ""));
+      }
     }
   }
 
   /** Leaves a manifest that has forgotten the first generation's mark. */
   private void supersedeInRegionZero() {
-    rig.world.store().put(new GatewayIdentity(0, 2).reservationKey(), Slice.EMPTY);
+    newestGeneration = 2;
     Sender restarted = rig.addSender(2);
     rig.host("g2").post(() -> restarted.write(0));
     rig.await("the new generation's part", () -> restarted.acknowledged(0) == 1);

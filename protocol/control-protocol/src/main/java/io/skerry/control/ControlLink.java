@@ -62,6 +62,9 @@ public abstract class ControlLink {
   private ToLongFunction<ControlMessage.Wipe> wiper = _ -> 0;
   private Supplier<List<TopicCommit>> commits = List::of;
   private Supplier<Duration> doubt = () -> Duration.ZERO;
+  private Consumer<ControlMessage.NewestGateways> onGateways = _ -> {};
+  private boolean namesGateways;
+  private String whyKept = "";
   private boolean settingsLoaded;
   private Session session = Session.NONE;
   private @Nullable Address active;
@@ -108,7 +111,7 @@ public abstract class ControlLink {
 
   /**
    * Asks the controller to take this process's work away, for as long as the process lives. Calls
-   * back when that is done, when there is nobody to take it, or after 3 s without a controller.
+   * back when that is done, when no other node is staying, or after 3 s without a controller.
    */
   public final void leave(Runnable done) {
     leaving = true;
@@ -161,6 +164,17 @@ public abstract class ControlLink {
   /** Has a storage node's answers to a wipe say for how long an upload still holds it up. */
   public final void reportDoubt(Supplier<Duration> left) {
     doubt = left;
+  }
+
+  /** Whether the controller answers {@link #askGateways}. */
+  public final boolean mayAskGateways() {
+    return namesGateways;
+  }
+
+  /** The answer may never come, or may be that of an earlier question. */
+  public final void askGateways(long question, Consumer<ControlMessage.NewestGateways> onAnswer) {
+    onGateways = onAnswer;
+    sendToActive(heartbeat(new NodeStatus.None(), question));
   }
 
   /** Takes in stored settings, unless it has newer ones. */
@@ -241,6 +255,7 @@ public abstract class ControlLink {
       case ControlMessage.Settings(ClusterSettings stored) -> adopt(stored);
       case ControlMessage.AskWitness question -> testify(from, question);
       case ControlMessage.Testimony answer -> lease.onAnswer(from, answer);
+
       case ControlMessage.Wipe wipe ->
           channel.send(
               from,
@@ -298,6 +313,12 @@ public abstract class ControlLink {
   private void onAck(Ack ack) {
     silentBeats = 0;
     controllerWantsRelief = ack.wantsRelief();
+    namesGateways = ack.namesGateways();
+    ack.newestGateways().ifPresent(onGateways);
+    if (whyKept.isEmpty() && !ack.whyKept().isEmpty()) {
+      whyKept = ack.whyKept();
+      LOG.warn("serving on until the grace is over, since {}", whyKept);
+    }
     controllers.retainAll(ack.controllers());
     ack.controllers().forEach(this::addController);
     if (needsLease()) {
@@ -340,6 +361,10 @@ public abstract class ControlLink {
   }
 
   private Heartbeat heartbeat(NodeStatus status) {
+    return heartbeat(status, 0);
+  }
+
+  private Heartbeat heartbeat(NodeStatus status, long gatewayQuestion) {
     return new Heartbeat(
         context.self(),
         context.incarnation(),
@@ -354,7 +379,8 @@ public abstract class ControlLink {
         context.certificateExpiryMillis().getAsLong(),
         context.network().refusedCertificate(),
         connected() && !controllerWantsRelief,
-        starvation.starved());
+        starvation.starved(),
+        gatewayQuestion);
   }
 
   /** Controllers need no search: the log tells them which one is active. */

@@ -180,16 +180,25 @@ public final class CachedObjects {
     fetchedBytes.add(fetched.length);
     System.arraycopy(fetched, offset - range.start, into, 0, into.length);
     T result = check.apply(Slice.of(into));
+    keepUnlessSwept(range.object, range.start, Slice.of(fetched), sweepsBefore);
+    return result;
+  }
+
+  /** How many sweeps have begun. */
+  long sweeps() {
+    return sweeps.get();
+  }
+
+  /** A sweep since the fetch began may have been a purge's, after which no copy may appear. */
+  void keepUnlessSwept(String object, int start, Slice content, long sweepsBefore) {
     keeping.readLock().lock();
     try {
-      // A sweep meanwhile may have been a purge's, after which no copy of the object may appear.
       if (sweeps.get() == sweepsBefore) {
-        keep(range.object, range.start, Slice.of(fetched));
+        keep(object, start, content);
       }
     } finally {
       keeping.readLock().unlock();
     }
-    return result;
   }
 
   public boolean isLocal(String object, long size) {

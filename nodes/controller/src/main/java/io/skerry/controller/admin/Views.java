@@ -225,6 +225,7 @@ public final class Views {
               crowded.stream().mapToInt(node -> node.storage.followersWithoutRoom()).sum()));
     }
     around.storeAccess().problem().ifPresent(problems::add);
+    awaitingStore().ifPresent(problems::add);
     firstDamage().ifPresent(problems::add);
     stuckReplays().ifPresent(problems::add);
     around.certificates().problem().ifPresent(problems::add);
@@ -262,6 +263,32 @@ public final class Views {
         .filter(RegionReport::showsDamage)
         .min(Comparator.comparingInt(RegionReport::region))
         .map(report -> Problems.ofLostManifest(report.region(), report.cause()));
+  }
+
+  private static Optional<RegionReport> awaitingReport(Region region) {
+    return Optional.ofNullable(region.holder)
+        .filter(Member::up)
+        .map(holder -> holder.report(region.id))
+        .filter(RegionReport::awaitsStore);
+  }
+
+  private Optional<Problem> awaitingStore() {
+    List<RegionReport> waiting =
+        unserved.stream()
+            .flatMap(region -> awaitingReport(region).stream())
+            .sorted(Comparator.comparingInt(RegionReport::region))
+            .toList();
+    return waiting.stream()
+        .findFirst()
+        .map(
+            first ->
+                new Problem(
+                    true,
+                    "%d of the regions, such as region %d, take writes but cannot be read."
+                        .formatted(waiting.size(), first.region()),
+                    "Their new leaders cannot load their manifests: " + first.cause() + ".",
+                    "Mend the object store, or start the node that led them on its own"
+                        + " directory."));
   }
 
   private Optional<Problem> stuckReplays() {
@@ -390,6 +417,8 @@ public final class Views {
       state = "moving";
     } else if (region.held) {
       state = "held";
+    } else if (awaitingReport(region).isPresent()) {
+      state = "logging";
     } else {
       state = region.atRest() ? "active" : "opening";
     }

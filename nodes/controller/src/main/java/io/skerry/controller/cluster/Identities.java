@@ -1,5 +1,9 @@
 package io.skerry.controller.cluster;
 
+import io.skerry.base.cluster.Role;
+import java.util.function.Consumer;
+import java.util.List;
+import io.skerry.logclient.Log;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.codec.StoredFormat;
@@ -27,8 +31,10 @@ public final class Identities {
 
   private final NodeContext context;
   private final StateWriter writer;
+ private final Log log;
+ private final Roster roster;
 
-  public Identities(NodeContext context, StateWriter writer) {
+  public Identities(NodeContext context, StateWriter writer, Log log, Roster roster) { this.log = log; this.roster = roster;
     this.context = context;
     this.writer = writer;
   }
@@ -61,6 +67,23 @@ public final class Identities {
               process.identifying = false;
               LOG.warn("cannot reserve a generation for {}: {}", gateway.id(), failure.toString());
             });
+  }
+
+  /**
+   * Calls back with the newest process of each gateway as of some moment after this call. Never, if
+   * another controller has taken over, since that one may have named later ones.
+   */
+  public void newest(Consumer<List<GatewayIdentity>> onAnswer) {
+    log.confirm(
+        new int[] {context.cluster().controlRegion()},
+        confirmed -> {
+          if (confirmed.epochs()[0] == writer.epoch()) {
+            onAnswer.accept(
+                roster.withRole(Role.GATEWAY).stream()
+                    .map(node -> new GatewayIdentity(node.record.number(), node.record.generation()))
+                    .toList());
+          }
+        });
   }
 
   private long reserve(Change.NodeRecord gateway) throws IOException {

@@ -126,6 +126,13 @@ public final class Roster {
     return withRole(role).stream().filter(Member::usable).toList();
   }
 
+  /** Whether the object store seems to fail everybody, so that no region can open on a new node. */
+  public boolean storeSeemsAway() {
+    return around.storeAccess().fails()
+        || withRole(Role.STORAGE).stream()
+            .anyMatch(node -> node.up() && node.health.sick() && !node.health.relieved());
+  }
+
   /** The log nodes whose {@link Saturation} holds. */
   public List<Member> saturated() {
     long now = around.ticks().now();

@@ -1,5 +1,7 @@
 package io.skerry.controller.placement;
 
+import org.jspecify.annotations.Nullable;
+import io.skerry.control.wire.RegionReport;
 import io.skerry.base.cluster.Role;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Region;
@@ -53,9 +55,26 @@ public final class Drainer {
     }
   }
 
-  /** Whether a node that is stopping has nothing left, or nobody to give it to. */
+  /** Whether a node that is stopping has nothing left, or no other is staying. */
   public boolean released(Member node) {
-    return node.holdsNoRegion() || roster.withRole(Role.STORAGE).stream().noneMatch(Member::usable);
+    return node.holdsNoRegion() || others(node).isEmpty() || (roster.storeSeemsAway() && onlyFollows(node));
+  }
+
+  /** Why no node can be given a stopping node's regions; empty if one can. */
+  public String whyKept(Member node) {
+    List<String> ailments = others(node).stream().map(Member::ailment).toList();
+    return ailments.isEmpty() || ailments.contains("") || node.leads.isEmpty()
+        ? ""
+        : "no other node can take the regions that have no follower: " + ailments.getFirst();
+  }
+
+  private List<Member> others(Member node) {
+    return roster.withRole(Role.STORAGE).stream().filter(other -> other.up() && !other.evacuating() && !other.equals(node)).toList();
+  }
+
+  private static boolean onlyFollows(Member node) {
+    return node.leads.isEmpty() && node.movesOut == 0 && node.process != null
+        && node.process.reports.values().stream().noneMatch(RegionReport::holdsEpoch);
   }
 
   private void empty(Member node, Supplier<Placer> placer) {
@@ -65,13 +84,25 @@ public final class Drainer {
         return;
       } else if (movable(region)) {
         // Waiting for the best target, rather than taking the next, keeps the result even.
-        Member target = placer.get().targetFor(region, _ -> true);
-        if (target == null || target.movesIn >= MAX_MOVES_IN) {
+        Member target = targetFor(region, placer);
+        if (target != null && target.movesIn >= MAX_MOVES_IN) {
           return;
+        } else if (target != null) {
+          moves.start(region, target, Reason.DRAIN, 0);
         }
-        moves.start(region, target, Reason.DRAIN, 0);
       }
     }
+  }
+
+  private @Nullable Member targetFor(Region region, Supplier<Placer> placer) {
+    Member best = placer.get().targetFor(region, _ -> true);
+    return best != null && !roster.storeSeemsAway()
+        ? best
+        : region.placement.followers().stream()
+            .map(roster::get)
+            .filter(node -> node.reports(region.id, RegionReport.Phase.FOLLOWING) && Moves.canLeadWithoutStore(node, region))
+            .findFirst()
+            .orElse(best);
   }
 
   private void refill(Member node) {

@@ -114,7 +114,23 @@ public final class Moves {
         target.id());
     abortAny(region);
     track(region, target, reason);
-    regions.place(region, region.placement.ledBy(target.id()));
+    regions.place(region, takenOver(region, target));
+  }
+
+  /**
+   * The old leader becomes a follower, until the {@link RegionKeeper} sees the region served. Should
+   * the store be away, it may be the only node that can read the region, once it wakes or restarts.
+   */
+  private Placement takenOver(Region region, Member target) {
+    Placement next = region.placement.ledBy(target.id());
+    Member former = roster.get(region.placement.leader());
+    boolean neverOpened =
+        former.reports(region.id, Phase.OPENING) || former.reports(region.id, Phase.CATCHING_UP);
+    return region.held || neverOpened || former.equals(target) ? next : followedBy(next, former);
+  }
+
+  private static Placement followedBy(Placement placement, Member node) {
+    return placement.withFollowers(Stream.concat(placement.followers().stream(), Stream.of(node.id())).toList());
   }
 
   /** Calls off a failover, and leaves the region with the node that still leads it. */
@@ -127,8 +143,16 @@ public final class Moves {
     Running earlier = running.get(region);
     if (earlier != null) {
       Member to = earlier.to;
-      end(region, earlier, 0, to.down() ? to.id() + " went down as well" : to.ailment());
+      end(region, earlier, 0, whyPassedOver(to, region));
     }
+  }
+
+  private static String whyPassedOver(Member target, Region region) {
+    RegionReport report = target.report(region.id);
+    if (target.down()) {
+      return target.id() + " went down as well";
+    }
+    return report != null && report.awaitsStore() ? target.id() + " cannot load the manifest" : target.ailment();
   }
 
   /** Ends the move of a region that has been retired. */
@@ -162,10 +186,7 @@ public final class Moves {
       }
     } else if (arrived) {
       Placement next = placement.ledBy(move.to.id());
-      if (next.followers().size() < placement.followers().size() && move.from.usable()) {
-        List<String> followers = new ArrayList<>(next.followers());
-        followers.add(move.from.id());
-        next = next.withFollowers(followers);
+      if (next.followers().size() < placement.followers().size() && (move.from.usable() || roster.storeSeemsAway())) { next = followedBy(next, move.from);
       }
       conclude(region, move, next, pauseMicros, "");
     } else {
@@ -175,7 +196,7 @@ public final class Moves {
         region.retryAt = around.ticks().now() + Ticks.PER_SECOND;
         conclude(region, move, placement.ledBy(placement.leader()), 0, cause);
       } else if ((move.from.down() || move.from.relieved()) && move.to.up()) {
-        regions.place(region, placement.ledBy(move.to.id()));
+        regions.place(region, takenOver(region, move.to));
       }
     }
   }
@@ -203,7 +224,8 @@ public final class Moves {
     String target = move.to.id();
     if (move.to.down()) {
       return target + " went down";
-    } else if (!move.to.ailment().isEmpty() && !move.to.equals(region.holder)) {
+    } else if (!move.to.ailment().isEmpty() && !move.to.equals(region.holder)
+ && !(move.reason == Reason.DRAIN && canLeadWithoutStore(move.to, region))) {
       return move.to.ailment();
     } else if (report != null
         && report.phase() == Phase.DECLINED
@@ -214,6 +236,14 @@ public final class Moves {
       return "epoch " + region.epoch + " was claimed before " + target + " could lead";
     }
     return overdue(move) ? target + " did not take over within " + TIMEOUT_SECONDS + " s" : "";
+  }
+
+  /** Whether the node is one of the region's followers, and has no fault but the store's. */
+  static boolean canLeadWithoutStore(Member node, Region region) {
+    return region.placement.followers().contains(node.id())
+        && node.up()
+        && !node.evacuating()
+        && !node.relieved();
   }
 
   private boolean overdue(Running move) {

@@ -43,6 +43,7 @@ public final class RegionKeeper {
   private final Recovery recovery;
   private final IntSupplier followersWanted;
   private int followersKept;
+ private boolean storeAway;
 
   /** Regions that lack a leader or follower for want of a node. */
   private final Set<Integer> wanting = new TreeSet<>();
@@ -95,6 +96,10 @@ public final class RegionKeeper {
     ticksHeardSinceHush = hushed ? ticksHeardSinceHush + (anyHeard ? 1 : 0) : 0;
     reviewGathering();
     recovery.tick();
+    if (storeAway != roster.storeSeemsAway()) {
+      storeAway = !storeAway;
+      retryWanting();
+    }
     if (followersKept != followersWanted.getAsInt()) {
       followersKept = followersWanted.getAsInt();
       regions.all().forEach(regions::touch);
@@ -150,8 +155,10 @@ public final class RegionKeeper {
     }
     Member leader = roster.get(placement.leader());
     Member holder = region.holder;
-    if (leader.down()) {
-      failOver(region, gathering ? null : heir(region, placer), Reason.FAILOVER);
+    Member relief = reliefFor(region, leader, placer);
+    if (leader.down()) { failOver(region, gathering ? null : heir(region, placer), Reason.FAILOVER);
+    } else if (relief != null) {
+      moves.failOver(region, relief, Reason.FAILOVER);
     } else if (leader.relieved() && !placer.nodes().isEmpty()) {
       // There is no catching up first. A sick node may be full and cannot flush to shorten a
       // replay,
@@ -174,6 +181,25 @@ public final class RegionKeeper {
       }
       keepFollowers(region, leader, placer);
     }
+  }
+
+  /**
+   * A leader that only logs, for want of its manifest, gives way to a follower that has one. If it
+   * is stopping, it gives way to anyone.
+   */
+  private @Nullable Member reliefFor(Region region, Member leader, Placer placer) {
+    RegionReport own = leader.report(region.id);
+    if (own == null || region.served() || !(own.awaitsStore() || own.showsDamage())) {
+      return null;
+    }
+    for (String id : region.placement.followers()) {
+      Member follower = roster.get(id);
+      RegionReport report = follower.report(region.id);
+      if (report != null && report.followsWithManifest() && Moves.canLeadWithoutStore(follower, region)) {
+        return follower;
+      }
+    }
+    return own.awaitsStore() && leader.process != null && leader.process.leaving ? heir(region, placer) : null;
   }
 
   private void failOver(Region region, @Nullable Member heir, Reason reason) {
@@ -234,19 +260,23 @@ public final class RegionKeeper {
     int wanted = region.held ? 0 : followersKept;
     Placement placement = region.placement;
     List<String> followers = new ArrayList<>();
+    // A new follower needs the store to open, and one that has gone may be back with its copies.
+    boolean keepsAll = !region.held && (storeAway || !region.atRest());
+    int working = 0;
     for (String id : placement.followers()) {
       Member follower = roster.get(id);
-      boolean gone =
-          follower.evacuating() || follower.relieved() || (follower.down() && !gathering);
-      if (!gone && followers.size() < wanted) {
+      boolean gone = follower.evacuating() || follower.relieved() || (follower.down() && !gathering);
+      boolean counts = !gone && working < wanted;
+      if (counts || (keepsAll && !follower.record.drained())) {
         followers.add(id);
-        if (follower.down()) {
+        working += counts ? 1 : 0;
+        if (follower.down() || !counts) {
           wanting.add(region.id);
         }
       }
     }
     boolean safe = Quarantine.safeToFollow(region);
-    while (safe && followers.size() < wanted) {
+    for (; safe && working < wanted; working++) {
       Member next = placer.followerFor(placement, followers, leader.zone());
       if (next == null) {
         wanting.add(region.id);

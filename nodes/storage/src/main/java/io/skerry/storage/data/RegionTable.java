@@ -1,5 +1,6 @@
 package io.skerry.storage.data;
 
+import io.skerry.storage.services.StoreLoad;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.storage.manifest.Manifest;
@@ -92,12 +93,11 @@ public final class RegionTable {
   }
 
   /** A job for any thread, whose result is for {@link #onLoaded}. */
-  public Callable<SeriesTable> loading() {
+  public StoreLoad.Job<SeriesTable> loading() {
     StoredTable stored = manifest.get().table().orElseThrow();
     StoredTable.Prefix known = former;
     charge(stored.heapBytes());
-    return () ->
-        stored.load(services.context().store(), services.hasher(), known, unsoundObjects::add);
+    return store -> stored.load(store, services.hasher(), known, unsoundObjects::add);
   }
 
   /** Does nothing if the region has gone on to another manifest's meanwhile. */

@@ -370,7 +370,7 @@ public final class Checkpointer {
     upload(
         Loop.Pool.UPLOAD,
         () -> {
-          manifest.save(services.context().store(), key, origin);
+          manifest.save(services.files().kept().keeping(), key, origin);
           return lower(flags);
         },
         left -> {

@@ -48,7 +48,7 @@ record Indexer(Services services) {
           Stream.generate(() -> region.objects().reserve(ObjectKeys.Kind.LIST))
               .limit(FileList.COPIES)
               .toList();
-      ObjectStore store = services.context().store();
+      ObjectStore store = services.files().kept().keeping();
       List<FileInfo> files = manifest.files();
       run(
           region,

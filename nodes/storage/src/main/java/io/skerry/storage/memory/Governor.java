@@ -33,6 +33,7 @@ public final class Governor {
   private final List<Region> led = new ArrayList<>();
   private final List<Region> followed = new ArrayList<>();
   private final List<Leader> leaders = new ArrayList<>();
+  private final List<Leader> onlyLogging = new ArrayList<>();
 
   /** The followers that have given up their buffers for as long as flushes fail. */
   private final Set<Region> gaveWay = new HashSet<>();
@@ -84,6 +85,11 @@ public final class Governor {
     long deferredBytes = 0;
     for (Region region : regions.all()) {
       Leader leader = region.openLeader();
+      if (region.role() instanceof Leader waiting && region.awaitsStore()) {
+        // Its writes need no memory until the store is back, and are then replayed as any backlog.
+        waiting.intake().capDeferred(0);
+        onlyLogging.add(waiting);
+      }
       if (leader != null) {
         if (region.held()) {
           // Its writes need no memory. What is still counted keeps a flood off the log's disks.
@@ -99,6 +105,7 @@ public final class Governor {
       }
     }
     tables.review(leaders, followed);
+    tables.shedNumbers(onlyLogging);
     shedEndings();
     followed.forEach(region -> followerBytes += region.data().bytes());
     memory.setDeferredBytes(deferredBytes);
@@ -124,6 +131,7 @@ public final class Governor {
     measure(limits);
     led.clear();
     leaders.clear();
+    onlyLogging.clear();
     followed.clear();
   }
 
@@ -269,8 +277,7 @@ public final class Governor {
       Room.Limit limit = hotRegions.limit(leader);
       if (leader.data().unreadable()) {
         limits.add(Room.Limit.closing(leader.region(), Room.Closure.UNREADABLE));
-      } else if (congested(region.id())
-          || (region.held() && services.log().crowdsDisks(region.id()))) {
+      } else if (fillsLog(region)) {
         limits.add(Room.Limit.closing(leader.region(), Room.Closure.LOG));
       } else if (limit != null) {
         limits.add(limit);
@@ -278,15 +285,17 @@ public final class Governor {
     }
     // A region that is about to be led must be closed in the very reply that announces it.
     for (Region region : followed) {
-      if (!(region.role() instanceof Role.Following) && congested(region.id())) {
+      if (!(region.role() instanceof Role.Following) && fillsLog(region)) {
         limits.add(Room.Limit.closing(region.id(), Room.Closure.LOG));
       }
     }
     return limits;
   }
 
-  private boolean congested(int region) {
-    return services.log().congested(services.context().cluster().topicOf(region));
+  /** A region that only logs has no buffer whose size would hold a flood back. */
+  private boolean fillsLog(Region region) {
+    return services.log().congested(services.context().cluster().topicOf(region.id()))
+        || ((region.held() || region.awaitsStore()) && services.log().crowdsDisks(region.id()));
   }
 
   private static List<Region> largestFirst(List<Region> candidates) {

@@ -41,6 +41,19 @@ final class TablePolicy {
     }
   }
 
+  /**
+   * Leaders that wait for the store number their keys, and no flush ends those numbers. Past their
+   * limit the largest start again, and the keys that are still written are logged anew.
+   */
+  void shedNumbers(List<Leader> onlyLogging) {
+    long bytes = onlyLogging.stream().mapToLong(Leader::numberBytes).sum();
+    if (bytes > services.memory().limit() / 4) {
+      onlyLogging.stream()
+          .max(Comparator.comparingLong(Leader::numberBytes))
+          .ifPresent(Leader::shedNumbers);
+    }
+  }
+
   /** A flush would store its second copy, but an idle region has none before it needs the table. */
   private static void restartIfStoredOnce(Leader leader) {
     if (leader.data().manifest().table().filter(StoredTable::hasSingleCopy).isPresent()

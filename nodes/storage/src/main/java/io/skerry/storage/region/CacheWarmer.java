@@ -1,5 +1,9 @@
 package io.skerry.storage.region;
 
+import io.skerry.storage.data.RegionData;
+import java.util.ArrayList;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import io.skerry.base.env.Loop;
 import io.skerry.lsm.FileInfo;
 import io.skerry.series.ScanGuard;
@@ -15,7 +19,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the files that rules will read, while a region that comes to this node is being replayed.
+ * Fetches the files that rules will read, while a region that comes to this node is being replayed, and for each region that it follows.
  * A move waits for that only briefly, and not at all for a store that is known to be in trouble.
  */
 public final class CacheWarmer {
@@ -86,8 +90,31 @@ public final class CacheWarmer {
     return start(files, () -> {});
   }
 
+  /** Nothing waits for this either. It also gets the table, which a follower never has to load. */
+  Warming forFollower(RegionData data) {
+    List<Prefetch> jobs = new ArrayList<>(services.files().prefetchesForRules(data.manifest().files()));
+    List<String> objects = data.objectsToOpen();
+    if (!objects.isEmpty()) {
+      jobs.add(_ -> renew(objects));
+    }
+    return run(jobs, () -> {});
+  }
+
+  private List<Prefetch> renew(List<String> objects) {
+    try {
+      services.files().kept().renew(objects);
+      return List.of();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   private Warming start(List<FileInfo> files, Runnable onOver) {
-    Warming warming = new Warming(services.files().prefetchesForRules(files), onOver);
+    return run(services.files().prefetchesForRules(files), onOver);
+  }
+
+  private Warming run(List<Prefetch> jobs, Runnable onOver) {
+    Warming warming = new Warming(jobs, onOver);
     if (!warming.over) {
       queue.add(warming);
       fill();

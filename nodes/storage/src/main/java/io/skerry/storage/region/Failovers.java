@@ -31,18 +31,19 @@ public final class Failovers {
   private long beganNanos;
   private long othersDoneNanos;
 
-  public Failovers(NodeContext context, Gateways gateways) {
-    loop = context.loop();
+  public Failovers(Loop loop, Vouching vouching) {
+    this.loop = loop;
+    this.vouching = vouching;
     othersDoneNanos = loop.nowNanos();
-    vouching = new Vouching(context, gateways);
   }
 
-  /** Says whether there are enough failovers for {@link Vouching#ask}, and if so calls that. */
-  boolean vouch(Consumer<Set<GatewayIdentity>> onVouched) {
-    if (underWay >= MANY) {
-      vouching.ask(onVouched);
-    }
-    return underWay >= MANY;
+  Vouching vouching() {
+    return vouching;
+  }
+
+  /** Whether a region that fails over is to be claimed before its manifest is loaded. */
+  boolean claimsEarly(boolean storeIsAway) {
+    return (underWay >= MANY || storeIsAway) && vouching.isPossible();
   }
 
   void onChange(Role last, Role next) {

@@ -19,14 +19,12 @@ public final class Leader implements Role {
   private final Log.RegionWriter writer;
   private final Role.Claiming claim;
 
-  /** The gateways whose writes it takes before it has the manifest. */
-  private final Set<GatewayIdentity> vouched;
-
   private final Intake intake;
   private final Checkpointer checkpointer;
   private final Lifecycle lifecycle;
   private final Workers workers;
   private long pauseNanos;
+  private boolean openedEarly;
 
   private long flushWantedThrough;
   private boolean restartWanted;
@@ -52,13 +50,7 @@ public final class Leader implements Role {
     this.workers = workers;
     claimed = won.state();
     writer = won.writer();
-    vouched =
-        claim
-            .voucher()
-            .filter(voucher -> voucher.version() >= claimed.checkpoint().version())
-            .filter(_ -> lacksManifest() && !claimed.checkpoint().sealed())
-            .map(Role.Voucher::gateways)
-            .orElse(Set.of());
+
     intake =
         new Intake(
             region,
@@ -88,6 +80,16 @@ public final class Leader implements Role {
   /** The memory that a new table would free. */
   public long tableBytes() {
     return data.table().bytes() + intake.tableNumberingBytes();
+  }
+
+  /** The memory of the numbers that it has given to keys. */
+  public long numberBytes() {
+    return intake.numberingBytes() + intake.tableNumberingBytes();
+  }
+
+  /** Frees it, for a leader that cannot flush. Gateways then spell their keys out again. */
+  public void shedNumbers() {
+    intake.endNumbering();
   }
 
   public long epoch() {
@@ -160,21 +162,17 @@ public final class Leader implements Role {
     return pauseNanos;
   }
 
-  /** Takes writes without the manifest, if the claim's voucher covers it. */
-  void openEarly(long nowNanos) {
-    if (opensEarly()) {
-      pauseNanos = nowNanos - claim.sinceNanos();
-      lifecycle.openTo(vouched);
-    }
-  }
-
-  boolean opensEarly() {
-    return !vouched.isEmpty();
+  /** Takes these gateways' writes without the manifest. See {@link Vouching}. */
+  void openTo(Set<GatewayIdentity> vouched, long nowNanos) {
+    pauseNanos = openedEarly ? pauseNanos : nowNanos - claim.sinceNanos();
+    openedEarly = true;
+    lifecycle.openTo(vouched);
   }
 
   /** For a child, runs {@code onInherited} once it has its parent's data. */
   void open(long nowNanos, Runnable onInherited) {
-    pauseNanos = opensEarly() ? pauseNanos : nowNanos - claim.sinceNanos();
+    workers.failovers().vouching().remove(this);
+    pauseNanos = openedEarly ? pauseNanos : nowNanos - claim.sinceNanos();
     lifecycle.open(onInherited);
     checkpointer.start();
     // After a move the old leader deletes its own leftovers, and the node's round finds the rest.
@@ -278,6 +276,7 @@ public final class Leader implements Role {
 
   @Override
   public void end() {
+    workers.failovers().vouching().remove(this);
     writer.close();
     lifecycle.close();
     intake.close();

@@ -33,16 +33,21 @@ public final class Lifecycle implements Milestones {
   private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
 
   private static final long QUICK_FLUSH_NANOS = 1_000_000_000L;
+ private static final long PARENT_PATIENCE_NANOS = 3 * QUICK_FLUSH_NANOS;
 
   private final Leader leader;
   private final Services services;
   private final WriteService writes;
   private Stage stage;
+ private boolean vouchedFor;
 
   /** When the latest flush for a split began. */
   private long flushNanos;
 
-  private @Nullable Inheritance inheritance;
+  /** When it was last seen to have no entry, or else when the epoch began. */
+ private long unwrittenNanos;
+
+private @Nullable Inheritance inheritance;
   private Runnable onInherited = () -> {};
 
   Lifecycle(Leader leader, boolean sealed, Services services, WriteService writes) {
@@ -50,6 +55,7 @@ public final class Lifecycle implements Milestones {
     this.services = services;
     this.writes = writes;
     stage = new Stage.Opening(sealed);
+ unwrittenNanos = services.loop().nowNanos();
   }
 
   @Override
@@ -80,14 +86,24 @@ public final class Lifecycle implements Milestones {
   void openTo(Set<GatewayIdentity> vouched) {
     Invariant.check(stage.equals(new Stage.Opening(false)), "a sealed region takes no writes");
     leader.intake().vouchFor(vouched);
+ vouchedFor = true;
     takeWrites();
   }
 
-  /** The manifest cannot be loaded. Until it is, writes would only pile up in the log. */
-  void onLoadFailed() {
-    if (stage instanceof Stage.Opening) {
-      writes.route(leader.region(), null);
-    }
+  /** The store has lost the manifest. Until it is back, writes would only pile up in the log. */
+  void onManifestLost() {
+    vouchedFor = false; writes.route(leader.region(), null);
+  }
+
+  /** Whether a child has had writes for so long that the store must be failing its parent. */
+  boolean awaitsParentInVain() {
+    long nowNanos = services.loop().nowNanos();
+    unwrittenNanos = leader.intake().logged() == 0 ? nowNanos : unwrittenNanos;
+    return stage instanceof Stage.Inheriting && nowNanos - unwrittenNanos > PARENT_PATIENCE_NANOS;
+  }
+
+  boolean takesWrites() {
+    return stage instanceof Stage.Opening ? vouchedFor : !stage.handedOver();
   }
 
   private void takeWrites() {

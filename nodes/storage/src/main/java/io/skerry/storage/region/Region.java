@@ -1,5 +1,6 @@
 package io.skerry.storage.region;
 
+import io.skerry.lsm.SeriesTable;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
@@ -53,8 +54,8 @@ public final class Region {
   /** That of the present role, once it has begun. */
   private CacheWarmer.@Nullable Warming warming;
 
-  /** Kept from one order to the next, while the region is loading. */
-  private Optional<Role.Voucher> voucher = Optional.empty();
+  /** Why the last load of a manifest or a table must wait for the store; empty if it need not. */
+  private String storeFault = "";
 
   /** Whether the node's memory has room for this region's replay, as last reviewed. */
   private boolean mayReplay = true;
@@ -134,8 +135,8 @@ public final class Region {
   /** Whether the region has got to where its order put it. */
   public boolean settled() {
     return switch (role) {
-      case Leader leader -> leader.open() && (held() || !leader.replaying());
-      case Role.Following(boolean ordered) -> !ordered || hasBeenLevel() || !hasRoom();
+      case Leader leader -> awaitsStore() || (leader.open() && (held() || !leader.replaying()));
+      case Role.Following(boolean ordered) -> !ordered || hasBeenLevel() || !hasRoom() || awaitsStore();
       case Role.CatchingUp _, Role.Loading _, Role.Claiming _, Role.Closed _ -> false;
     };
   }
@@ -143,6 +144,12 @@ public final class Region {
   /** Whether the region only logs its writes, since using its data may end the process. */
   public boolean held() {
     return order instanceof RegionOrder.Lead lead && lead.held();
+  }
+
+  /** Whether it can apply nothing until the store is back. A leader only logs its writes. */
+  public boolean awaitsStore() {
+    return (!storeFault.isEmpty() && (!loaded() || data.table().isLacking()))
+        || (role instanceof Leader leader && leader.lifecycle().awaitsParentInVain());
   }
 
   /** Whether the region is to be led here, and is still without its manifest. */
@@ -157,7 +164,8 @@ public final class Region {
       case RegionOrder.Lead lead -> lead(lead.epoch(), lead.from());
       case RegionOrder.Follow _ -> {
         become(new Role.Following(true));
-        reporter.report(hasBeenLevel() ? Phase.FOLLOWING : Phase.CATCHING_UP, 0);
+        reporter.following(hasBeenLevel(), loaded());
+ warmCacheOfFollower();
       }
       case RegionOrder.Drop _ -> {
         replayer.close();
@@ -269,30 +277,52 @@ public final class Region {
     return role.mayDeferManifest() && workers.failovers().holdUpReplay();
   }
 
-  void onLoadFailed() {
+  /** Neither the store nor this node's disk gives it the manifest or the table. */
+  void onStoreStalled(String cause) {
+    storeFault = cause;
     if (role instanceof Leader leader) {
-      leader.lifecycle().onLoadFailed();
+      reportIfAwaitingStore(leader);
+    } else if (role instanceof Role.Loading loading && described()) {
+      takeOver(loading);
+    }
+  }
+
+  private void reportIfAwaitingStore(Leader leader) {
+    if (!leader.open() && !storeFault.isEmpty()) {
+      reporter.awaitingStore(leader, storeFault);
     }
   }
 
   void onManifestLost(String key, Exception cause) {
-    if (role instanceof Role.Loading loading && loading.step() != Step.OUTDATED) {
-      reporter.damaged(
-          key.equals(cause.getMessage()) ? key : key + " (" + cause.getMessage() + ")");
+    storeFault = "";
+    if (role instanceof Leader leader && !leader.open()) {
+      workers.failovers().vouching().remove(leader);
+      leader.lifecycle().onManifestLost();
+    } else if (!(role instanceof Role.Loading loading) || loading.step() == Step.OUTDATED) {
+      return;
     }
+    reporter.damaged(key.equals(cause.getMessage()) ? key : key + " (" + cause.getMessage() + ")");
   }
 
   public void allowReplay(boolean allowed) {
     mayReplay = allowed;
   }
 
+  void onTable(SeriesTable table) {
+    storeFault = "";
+    data.table().onLoaded(table);
+    onReplayed();
+  }
+
   void onManifest(Checkpoint checkpoint, Manifest manifest) {
+    storeFault = "";
     boolean outdated = checkpoint.version() <= data.checkpoint().version();
     if (!outdated && checkpoint.version() <= wantedCheckpoint().version()) {
       data.install(checkpoint, manifest);
       if (role instanceof Role.CatchingUp catchingUp) {
         role = catchingUp.afterManifest();
-      }
+      } else if (role.equals(new Role.Following(true))) {
+ warmCacheOfFollower(); }
       onReplayed();
     }
   }
@@ -308,8 +338,7 @@ public final class Region {
       takeOver(loading);
     } else if (role instanceof Role.CatchingUp catchingUp && mayClaimForMove(catchingUp, level)) {
       claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
-    } else if (level && !hasBeenLevel() && role.equals(new Role.Following(true))) {
-      reporter.report(Phase.FOLLOWING, 0);
+    } else if (!hasBeenLevel() && loaded() && role.equals(new Role.Following(true))) { reporter.following(level, true);
     }
     standing = standing.reached(data.applied(), level);
     data.wakeWaiters();
@@ -342,6 +371,14 @@ public final class Region {
         && !data.table().isLacking()) {
       warming = workers.warmer().afterFailover(data.manifest().files());
     }
+  }
+
+  /** After each manifest, so that it could take over and answer rules without the store. */
+  private void warmCacheOfFollower() {
+    if (warming != null) {
+      warming.cancel();
+    }
+    warming = workers.warmer().forFollower(data);
   }
 
   /** Replay waits for memory. A flush by the leader frees some, and shortens what is to replay. */
@@ -484,7 +521,7 @@ public final class Region {
     if (role instanceof Leader leader && leader.epoch() >= epoch) {
       leader.checkpointer().allowRewrites(!held());
       reporter.leading(leader, held());
-    } else if (role instanceof Role.Claiming claiming && claiming.epoch() >= epoch) {
+ reportIfAwaitingStore(leader); } else if (role instanceof Role.Claiming claiming && claiming.epoch() >= epoch) {
       reporter.report(Phase.CATCHING_UP, 0);
     } else if (role instanceof Leader) {
       reporter.report(Phase.CATCHING_UP, 0);
@@ -508,41 +545,29 @@ public final class Region {
     long epoch = loading.epoch();
     Step step = loading.step() == Step.DESCRIBING ? stepAfterDescribing(epoch) : loading.step();
     role = new Role.Loading(epoch, step);
-    if (step != Step.OUTDATED && (loaded() || voucher.isPresent())) {
+    if (step != Step.OUTDATED && (loaded() || claimsEarly())) {
       claim(epoch, Optional.empty());
     }
   }
 
+  private boolean claimsEarly() {
+    return !loaded() && workers.failovers().claimsEarly(!storeFault.isEmpty());
+  }
+
   private Step stepAfterDescribing(long epoch) {
-    long version = known.checkpoint().version();
-    boolean vouching =
-        !loaded()
-            && voucher.isEmpty()
-            && workers
-                .failovers()
-                .vouch(gateways -> onVouched(new Role.Voucher(version, gateways)));
     // A new controller does not know a dead node's epochs, and need not wait for a claim to fail.
     if (known.epoch() >= epoch && redirection() instanceof WriteMessage.Leader) {
       reporter.report(Phase.DEPOSED, known.epoch());
       return Step.OUTDATED;
     }
-    return vouching ? Step.VOUCHING : Step.LOADING;
-  }
-
-  private void onVouched(Role.Voucher answer) {
-    if (role instanceof Role.Loading loading && !answer.gateways().isEmpty()) {
-      voucher = Optional.of(answer);
-      takeOver(loading);
-    } else if (role instanceof Role.Loading(long epoch, Step step) && step == Step.VOUCHING) {
-      role = new Role.Loading(epoch, Step.LOADING);
-    }
+    return Step.LOADING;
   }
 
   private void claim(long epoch, Optional<Address> from) {
     from.ifPresent(leader -> workers.peers().send(leader, new PeerMessage.Taking(id, epoch)));
     WriterEvents events = new WriterEvents();
     Log.Call call = services.log().claim(id, epoch - 1, events, result -> onClaim(result, events));
-    become(new Role.Claiming(epoch, from, voucher, services.loop().nowNanos(), call));
+    become(new Role.Claiming(epoch, from, claimsEarly(), services.loop().nowNanos(), call));
   }
 
   private void onClaim(Log.ClaimResult result, WriterEvents events) {
@@ -563,8 +588,11 @@ public final class Region {
         become(leader);
         reporter.report(Phase.OPENING, leader.epoch());
         learn(won.state());
-        if (role.equals(leader)) {
-          leader.openEarly(services.loop().nowNanos());
+        if (role.equals(leader) && leader.lacksManifest()) {
+          if (!leader.stage().handedOver()) {
+            workers.failovers().vouching().add(leader);
+          }
+          reportIfAwaitingStore(leader);
         }
         onReplayed();
       }
@@ -601,7 +629,7 @@ public final class Region {
     Role last = role;
     Invariant.check(last.mayBecome(next), "a node leads only by a claim, and never after a drop");
     role = next;
-    voucher = voucher.filter(_ -> next instanceof Role.Loading);
+    
     last.end();
     if (warming != null) {
       warming.cancel();

@@ -1,5 +1,6 @@
 package io.skerry.storage.region;
 
+import io.skerry.storage.services.StoreLoad;
 import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
@@ -30,6 +31,12 @@ final class Replayer {
 
   /** A busy follower gathers entries for this long, since each read has a fixed cost. */
   private static final Duration TAIL_PACE = Duration.ofMillis(25);
+
+  /** A failover's writes wait this long for a store that hangs. */
+  private static final Duration MANIFEST_PATIENCE = Duration.ofMillis(500);
+
+  /** Longer, since a large table takes a while to decode, and no write waits for it. */
+  private static final Duration TABLE_PATIENCE = Duration.ofSeconds(2);
 
   private static final Duration LEADER_ROOM_POLL = Duration.ofMillis(20);
   private static final Duration FOLLOWER_ROOM_POLL = Duration.ofMillis(250);
@@ -117,13 +124,7 @@ final class Replayer {
 
   private void load(Checkpoint checkpoint) {
     busy = true;
-    services
-        .loop()
-        .offload(
-            Loop.Pool.IO,
-            () ->
-                Manifest.load(
-                    services.context().store(),
+    new StoreLoad<>(services, store -> Manifest.load(store,
                     region.id(),
                     checkpoint,
                     services.removals().selectors()),
@@ -132,47 +133,26 @@ final class Replayer {
               backoff.reset();
               if (!closed) {
                 region.onManifest(checkpoint, manifest);
-                proceed();
-              }
-            },
-            failure -> {
-              stepEnded();
-              services.metrics().storeFailures.increment();
+                proceed(); } }, region::onStoreStalled, failure -> { stepEnded(); services.metrics().storeFailures.increment();
               if (!backoff.failing()) {
                 LOG.warn(
                     "region {}: cannot load its manifest: {}", region.id(), failure.toString());
               }
-              region.onLoadFailed();
-              if (isLoss(failure)) {
-                region.onManifestLost(checkpoint.key(), failure);
-              }
-              pause(backoff.next(), this::describe);
-            });
-  }
-
-  private static boolean isLoss(Exception failure) {
-    return failure instanceof NoSuchFileException || failure instanceof MalformedException;
-  }
+              if (StoreLoad.isLoss(failure)) {
+ region.onManifestLost(checkpoint.key(), failure); }
+ pause(backoff.next(), this::describe); }).start(MANIFEST_PATIENCE); }
 
   /** The region takes writes meanwhile, and reads wait only if there are entries to apply. */
   private void loadTable() {
     busy = true;
     data.setAwaitsLog(true);
-    services
-        .loop()
-        .offload(
-            Loop.Pool.IO,
-            data.table().loading(),
+    new StoreLoad<>(services, data.table().loading(),
             table -> {
               stepEnded();
               data.setAwaitsLog(false);
               backoff.reset();
               if (!closed) {
-                data.table().onLoaded(table);
-                region.onReplayed();
-                proceed();
-              }
-            },
+                region.onTable(table); proceed(); } }, region::onStoreStalled,
             failure -> {
               data.setAwaitsLog(false);
               services.metrics().storeFailures.increment();
@@ -183,11 +163,8 @@ final class Replayer {
                     failure.toString());
               }
               stepEnded();
-              if (isLoss(failure) && !closed && data.table().isLacking()) {
-                onTableLost(String.valueOf(failure.getMessage()));
-              }
-              pause(backoff.next(), this::describe);
-            });
+              if (StoreLoad.isLoss(failure) && !closed && data.table().isLacking()) { onTableLost(String.valueOf(failure.getMessage())); }
+ pause(backoff.next(), this::describe); }).start(TABLE_PATIENCE);
   }
 
   /**

@@ -24,6 +24,22 @@ final class Reporter {
     send(RegionReport.declined(region, epoch, cause));
   }
 
+  void following(boolean level, boolean hasManifest) {
+    RegionReport report =
+        level
+            ? RegionReport.of(region, Phase.FOLLOWING, 0)
+            : hasManifest
+                ? RegionReport.replayingAsFollower(region)
+                : RegionReport.of(region, Phase.CATCHING_UP, 0);
+    send(report);
+  }
+
+  void awaitingStore(Leader leader, String cause) {
+    if (!last.awaitsStore()) {
+      send(RegionReport.awaitingStore(region, leader.epoch(), cause));
+    }
+  }
+
   void damaged(String cause) {
     send(RegionReport.damaged(region, cause));
   }

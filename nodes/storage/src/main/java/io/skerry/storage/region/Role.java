@@ -28,8 +28,8 @@ public sealed interface Role
   default boolean mayDeferManifest() {
     return switch (this) {
       case Loading loading -> loading.step() != Loading.Step.LOADING;
-      case Claiming claiming -> claiming.voucher().isPresent();
-      case Leader leader -> leader.opensEarly();
+      case Claiming claiming -> claiming.early();
+ case Leader leader -> leader.claim().early();
       case Following _, CatchingUp _, Closed _ -> false;
     };
   }
@@ -70,26 +70,24 @@ public sealed interface Role
   }
 
   /**
-   * Before it claims {@code epoch} in a failover, loads the manifest or has the gateways vouched
-   * for. With no word from the store it could not serve the region, and the old leader may only be
-   * slow.
+   * Loads the manifest before it claims {@code epoch} in a failover, unless many regions fail over or the store is away.
    */
   record Loading(long epoch, Step step) implements Role {
     enum Step {
       DESCRIBING,
       /** The epoch is taken, and an order with a later one is awaited. */
       OUTDATED,
-      VOUCHING,
+      
       LOADING
     }
   }
 
-  /** The gateways that no checkpoint up to this version knows to be superseded. */
-  record Voucher(long version, Set<GatewayIdentity> gateways) {}
-
-  /** Has asked the log for {@code epoch}. */
-  record Claiming(
-      long epoch, Optional<Address> from, Optional<Voucher> voucher, long sinceNanos, Log.Call call)
+  /**
+   * Has asked the log for {@code epoch}.
+   *
+   * @param early whether it means to take writes without the manifest
+   */
+  record Claiming(long epoch, Optional<Address> from, boolean early, long sinceNanos, Log.Call call)
       implements Role {
     @Override
     public void end() {

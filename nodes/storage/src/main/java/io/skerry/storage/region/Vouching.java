@@ -1,79 +1,104 @@
 package io.skerry.storage.region;
 
-import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
+import io.skerry.control.ControlLink;
+import io.skerry.control.wire.ControlMessage;
 import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.storage.intake.Gateways;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
- * Finds the gateway processes that no other has replaced, so that regions can take their writes
- * before loading a manifest each. A lost zone would otherwise wait for thousands of those loads.
+ * Lets leaders take writes before they have their manifests. A lost zone would otherwise wait for
+ * thousands of loads, and a failover in an outage for the store's return.
  *
- * <p>A leader needs its manifest for writes only to learn which gateways are superseded, since
- * their marks may be forgotten. Each generation is reserved in the store before it is used. So if
- * the next one is not there, no checkpoint that was committed before the look knows of it.
+ * <p>A leader needs its manifest for writes only to learn which gateway processes are superseded,
+ * since their marks may be forgotten. The controller commits each generation before it is used. So
+ * if it names a process as the newest after a claim was won, the claim's checkpoint knows of no
+ * later one. An answer to a question from before the claim proves nothing.
  */
-final class Vouching {
-  private final NodeContext context;
+public final class Vouching {
+  private static final Duration REPEAT = Duration.ofMillis(100);
+
+  private final Loop loop;
+  private final ControlLink link;
   private final Gateways gateways;
-  private List<Consumer<Set<GatewayIdentity>>> waiting = new ArrayList<>();
-  private boolean looking;
 
-  Vouching(NodeContext context, Gateways gateways) {
-    this.context = context;
+  /** Each leader without a manifest, and the first question whose answer counts for it. */
+  private final Map<Leader, Long> leaders = new LinkedHashMap<>();
+
+  private Set<GatewayIdentity> newest = Set.of();
+  private long asked;
+  private long answered;
+  private boolean askScheduled;
+  private boolean watching;
+
+  public Vouching(Loop loop, ControlLink link, Gateways gateways) {
+    this.loop = loop;
+    this.link = link;
     this.gateways = gateways;
+    // An earlier process at this address may still get answers.
+    asked = loop.random().nextLong(Long.MAX_VALUE / 2);
+    answered = asked;
   }
 
-  /** Calls back after a look that begins later than this call; with none if the store failed. */
-  void ask(Consumer<Set<GatewayIdentity>> onVouched) {
-    waiting.add(onVouched);
-    lookSoon();
+  boolean isPossible() {
+    return link.mayAskGateways();
   }
 
-  private void lookSoon() {
-    if (!looking && !waiting.isEmpty()) {
-      looking = true;
-      context.loop().atTurnEnd(this::look);
+  /** Keeps a leader that has won its claim told of the newest gateways, until it is removed. */
+  void add(Leader leader) {
+    leaders.put(leader, asked + 1);
+    if (!askScheduled) {
+      askScheduled = true;
+      loop.atTurnEnd(this::ask);
+    }
+    watchSoon();
+  }
+
+  void remove(Leader leader) {
+    leaders.remove(leader);
+  }
+
+  private void ask() {
+    askScheduled = false;
+    link.askGateways(++asked, this::onAnswer);
+  }
+
+  private void onAnswer(ControlMessage.NewestGateways answer) {
+    if (answer.question() > answered && answer.question() <= asked) {
+      answered = answer.question();
+      newest = Set.copyOf(answer.gateways());
+      for (var leader : List.copyOf(leaders.entrySet())) {
+        if (leader.getValue() <= answered) {
+          leader.getKey().openTo(newest, loop.nowNanos());
+        }
+      }
     }
   }
 
-  private void look() {
-    List<Consumer<Set<GatewayIdentity>>> askers = waiting;
-    waiting = new ArrayList<>();
-    List<GatewayIdentity> candidates = gateways.identities();
-    Set<GatewayIdentity> vouched = new HashSet<>();
-    Set<GatewayIdentity> pending = new HashSet<>(candidates);
-    Runnable answerIfDone =
-        () -> {
-          if (pending.isEmpty()) {
-            looking = false;
-            askers.forEach(asker -> asker.accept(vouched));
-            lookSoon();
-          }
-        };
-    for (GatewayIdentity gateway : candidates) {
-      Consumer<Boolean> onLooked =
-          newest -> {
-            if (newest) {
-              vouched.add(gateway);
-            }
-            pending.remove(gateway);
-            answerIfDone.run();
-          };
-      String successor = gateway.successor().reservationKey();
-      context
-          .loop()
-          .offload(
-              Loop.Pool.IO,
-              () -> context.store().get(successor).isEmpty(),
-              onLooked,
-              _ -> onLooked.accept(false));
+  private void watchSoon() {
+    if (!watching && !leaders.isEmpty()) {
+      watching = true;
+      loop.after(REPEAT, this::watch);
     }
-    answerIfDone.run();
+  }
+
+  /** Repeats a question that has had no answer, and asks anew when a gateway has started. */
+  private void watch() {
+    watching = false;
+    if (!leaders.isEmpty()
+        && (answered < asked || gateways.identities().stream().anyMatch(this::isNews))) {
+      ask();
+    }
+    watchSoon();
+  }
+
+  private boolean isNews(GatewayIdentity heard) {
+    return newest.stream()
+        .noneMatch(known -> known.slot() == heard.slot() && known.generation() >= heard.generation());
   }
 }

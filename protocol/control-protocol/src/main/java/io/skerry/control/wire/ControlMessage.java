@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Messages between nodes and controllers. None of them bears on safety, which the log and the store
- * keep: a lost or late one costs time at most.
+ * Messages between nodes and controllers. A lost or late one costs time at most, since the log and
+ * the store keep what is safe.
  */
 public sealed interface ControlMessage {
   Protocol<ControlMessage> PROTOCOL = Protocol.of(4, ControlMessage.class);
@@ -34,6 +34,7 @@ public sealed interface ControlMessage {
    * @param refusedCertificate as {@link io.skerry.base.env.Network#refusedCertificate}
    * @param connected whether it has lately heard its session's controller, and that wants no relief
    * @param starved whether its loop has lately waited long for a core
+   * @param gatewayQuestion if not 0, it asks for the {@link NewestGateways}
    */
   @Tag(1)
   record Heartbeat(
@@ -50,7 +51,8 @@ public sealed interface ControlMessage {
       long certificateExpiryMillis,
       String refusedCertificate,
       boolean connected,
-      boolean starved)
+      boolean starved,
+      long gatewayQuestion)
       implements ToController {}
 
   /** Changes in a storage node's {@link RegionReport}s. */
@@ -147,6 +149,9 @@ public sealed interface ControlMessage {
    * @param witnesses whom to {@link AskWitness ask} for the settings; empty if that is not known
    * @param wantsRelief whether the store fails this controller, and a standby that it cannot reach
    *     should take over
+   * @param namesGateways whether it answers a heartbeat's {@code gatewayQuestion}, which 0.8.0 does
+   *     not
+   * @param whyKept why no other node can take a leaving node's regions; else empty
    */
   @Tag(12)
   record Ack(
@@ -156,8 +161,14 @@ public sealed interface ControlMessage {
       List<Address> controllers,
       Optional<GatewayIdentity> identity,
       List<Address> witnesses,
-      boolean wantsRelief)
+      boolean wantsRelief,
+      boolean namesGateways,
+      Optional<NewestGateways> newestGateways,
+      String whyKept)
       implements ToNode {}
+
+  /** The answer to a heartbeat's question. No later process had been named when that was sent. */
+  record NewestGateways(long question, List<GatewayIdentity> gateways) {}
 
   /** Changes in a storage node's orders or a gateway's routes. */
   @Tag(13)

@@ -7,9 +7,8 @@ import io.skerry.base.codec.Tag;
  *
  * @param epoch as each {@link Phase} says; otherwise 0
  * @param pauseMicros when leading after a move, the time from the claim until taking writes
- * @param cause why an order was declined, or what damage keeps the region from opening or a leader
- *     from replaying
- * @param replaying whether a leader has yet to apply the entries of earlier epochs
+ * @param cause why an order was declined, or what keeps the region from opening or a leader from replaying
+ * @param replaying whether a leader has yet to apply the entries of earlier epochs, or a follower that is catching up has the manifest
  * @param held whether a leader has been told not to
  */
 @Tag(10)
@@ -31,7 +30,7 @@ public record RegionReport(
     CATCHING_UP,
     /** A follower that has caught up once and serves reads. */
     FOLLOWING,
-    /** Has won {@code epoch}, and is replaying up to its claim. */
+    /** Has won {@code epoch}, and has yet to load the manifest. It may take writes. */
     OPENING,
     /** Takes writes at {@code epoch}. */
     LEADING,
@@ -56,6 +55,24 @@ public record RegionReport(
 
   public static RegionReport damaged(int region, String cause) {
     return new RegionReport(region, Phase.CATCHING_UP, 0, 0, cause, false, false);
+  }
+
+  public static RegionReport awaitingStore(int region, long epoch, String cause) {
+    return new RegionReport(region, Phase.OPENING, epoch, 0, cause, false, false);
+  }
+
+  /** Whether a leader only logs writes, since it cannot get its manifest. */
+  public boolean awaitsStore() {
+    return phase == Phase.OPENING && !cause.isEmpty();
+  }
+
+  public static RegionReport replayingAsFollower(int region) {
+    return new RegionReport(region, Phase.CATCHING_UP, 0, 0, "", true, false);
+  }
+
+  /** Whether it is a follower's that has loaded a manifest, and so may lead without the store. */
+  public boolean followsWithManifest() {
+    return phase == Phase.FOLLOWING || (phase == Phase.CATCHING_UP && replaying);
   }
 
   public boolean showsDamage() {

@@ -1,0 +1,110 @@
+package io.skerry.storage.services;
+
+import io.skerry.base.bytes.MalformedException;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.ObjectStore;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to load a manifest or a table: from the store, or from the node's own copies if the
+ * store fails or keeps it waiting. An object that the store says it has lost stays lost.
+ */
+public final class StoreLoad<T> {
+  /** Blocks, and may run twice at once. */
+  @FunctionalInterface
+  public interface Job<T> {
+    T run(ObjectStore source) throws IOException;
+  }
+
+  private final Services services;
+  private final Job<T> job;
+  private final Consumer<T> onDone;
+  private final Consumer<String> onStalled;
+  private final Consumer<Exception> onFailure;
+  private Loop.Timer patience = () -> {};
+  private @Nullable Exception failure;
+  private boolean triedCopies;
+  private boolean lacksCopies;
+  private boolean ended;
+
+  /**
+   * An attempt that ends with one call of {@code onDone} or {@code onFailure}.
+   *
+   * @param onStalled told why, before that, if only the store's return can end the wait
+   */
+  public StoreLoad(
+      Services services,
+      Job<T> job,
+      Consumer<T> onDone,
+      Consumer<String> onStalled,
+      Consumer<Exception> onFailure) {
+    this.services = services;
+    this.job = job;
+    this.onDone = onDone;
+    this.onStalled = onStalled;
+    this.onFailure = onFailure;
+  }
+
+  /** The copies are tried once the store has had this long. */
+  public void start(Duration storeFirst) {
+    patience = services.loop().after(storeFirst, this::tryCopies);
+    ObjectStore store = services.files().kept().keeping();
+    services.loop().offload(Loop.Pool.IO, () -> job.run(store), this::succeed, this::onStoreFailed);
+  }
+
+  /** Whether the store has answered that an object is missing, or has given a damaged one. */
+  public static boolean isLoss(Exception failure) {
+    return failure instanceof NoSuchFileException || failure instanceof MalformedException;
+  }
+
+  private void onStoreFailed(Exception cause) {
+    failure = cause;
+    if (lacksCopies || isLoss(cause)) {
+      fail(cause);
+    } else {
+      tryCopies();
+    }
+  }
+
+  private void tryCopies() {
+    if (!triedCopies) {
+      triedCopies = true;
+      ObjectStore copies = services.files().kept().copies();
+      // Calls to a store that hangs may have every thread for short calls.
+      services.loop().offload(Loop.Pool.FLUSH, () -> job.run(copies), this::succeed, _ -> onNoCopy());
+    }
+  }
+
+  private void onNoCopy() {
+    lacksCopies = true;
+    if (!ended) {
+      onStalled.accept(failure == null ? "the object store does not answer" : failure.toString());
+    }
+    if (failure != null) {
+      fail(failure);
+    }
+  }
+
+  private void succeed(T loaded) {
+    if (end()) {
+      onDone.accept(loaded);
+    }
+  }
+
+  private void fail(Exception cause) {
+    if (end()) {
+      onFailure.accept(cause);
+    }
+  }
+
+  private boolean end() {
+    boolean first = !ended;
+    ended = true;
+    patience.cancel();
+    return first;
+  }
+}

@@ -1,0 +1,87 @@
+package io.skerry.sim.faults;
+
+import io.skerry.base.cluster.Node;
+import io.skerry.base.cluster.Role;
+import io.skerry.sim.cluster.SimCluster;
+import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimWorld;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes the object store away at any moment, and then harms storage nodes and gateways in turn. */
+public final class OutageFaults {
+  private static final Logger LOG = LoggerFactory.getLogger(OutageFaults.class);
+
+  private final SimCluster cluster;
+  private final SimWorld world;
+
+  public OutageFaults(SimCluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world();
+  }
+
+  /** One outage. Every node runs again at its end. */
+  public void run() {
+    runFor(500, 3_000);
+    boolean hangs = world.chance(0.3);
+    LOG.info("OUTAGE in which calls {}", hangs ? "hang" : "fail");
+    setOutage(true, hangs);
+    runFor(0, 4_000);
+    SimHost dead = world.pick(world.hosts(Role.STORAGE));
+    if (world.chance(0.7)) {
+      end(dead);
+      runFor(6_000, 7_000);
+    }
+    for (int faults = world.random().nextInt(1, 3); faults > 0; faults--) {
+      Role role = world.chance(0.7) ? Role.STORAGE : Role.GATEWAY;
+      interrupt(world.pick(world.hosts(role).stream().filter(SimHost::running).toList()));
+      runFor(6_000, 7_000);
+    }
+    cluster.start(dead);
+    runFor(0, 2_000);
+    LOG.info("THE STORE IS BACK");
+    setOutage(false, hangs);
+  }
+
+  private void setOutage(boolean away, boolean hangs) {
+    if (hangs) {
+      world.hosts().forEach(host -> world.store().silence(host.id(), away));
+    } else {
+      world.store().setErrorChance(away ? 1 : 0);
+    }
+  }
+
+  private void interrupt(SimHost host) {
+    switch (world.random().nextInt(3)) {
+      case 0 -> {
+        host.pause();
+        runFor(1_000, 3_000);
+        host.resume();
+      }
+      case 1 -> {
+        LOG.info("TERMINATE {}", host.id());
+        Node node = cluster.node(host);
+        boolean[] released = {false};
+        host.post(() -> node.prepareToStop(() -> released[0] = true));
+        var _ = world.runUntil(Duration.ofSeconds(3), () -> released[0]);
+        host.kill();
+      }
+      default -> end(host);
+    }
+    runFor(0, 2_000);
+    cluster.start(host);
+  }
+
+  private void end(SimHost host) {
+    if (world.chance(0.5)) {
+      host.kill();
+    } else {
+      host.losePower();
+    }
+  }
+
+  private void runFor(int leastMillis, int mostMillis) {
+    world.runFor(Duration.ofMillis(world.random().nextInt(leastMillis, mostMillis)));
+  }
+}
