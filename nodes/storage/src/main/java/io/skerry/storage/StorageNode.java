@@ -135,7 +135,7 @@ public final class StorageNode implements Node {
                 new FlushOutlook(flusher, services.spiller(), uploader),
                 new Compactor(services, uploader, link::adopt),
                 janitor),
-            new Failovers(loop, new Vouching(loop, link, writes.gateways())),
+            new Failovers(loop, new Vouching(context, link, writes.gateways())),
             new CacheWarmer(services, store::troubled),
             new PageLoads(services));
     doubts = new DoubtfulUploads(context);

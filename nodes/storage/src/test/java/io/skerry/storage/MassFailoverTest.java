@@ -53,7 +53,7 @@ class MassFailoverTest {
 
   @Test
   void writesDoNotWaitForManifestsAndReadsDo() {
-    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(5));
+    delayManifests(5);
     rig.host("s1").losePower();
     failOver();
     IntStream.range(0, LOST).forEach(region -> rig.write(region, 2, 0));
@@ -89,7 +89,7 @@ class MassFailoverTest {
     rig.runMillis(10);
     rig.flush(0);
     rig.host("s1").losePower();
-    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(2));
+    delayManifests(2);
     failOver();
     rig.await("the acknowledgement", rig.sender::idle);
 
@@ -101,7 +101,7 @@ class MassFailoverTest {
   @Test
   void aGatewayThatHasASuccessorWaitsForTheManifest() {
     supersedeInRegionZero();
-    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(2));
+    delayManifests(2);
     failOver();
     assertOldGenerationIsRefused();
   }
@@ -113,7 +113,7 @@ class MassFailoverTest {
     failOver();
     rig.runMillis(100);
     supersedeInRegionZero();
-    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(2));
+    delayManifests(2);
     rig.world.network().removeFilter(noClaims);
     assertOldGenerationIsRefused();
   }
@@ -183,7 +183,7 @@ class MassFailoverTest {
 
   @Test
   void aGatewayThatStartsAfterTheClaimWritesWithoutTheStoreToo() {
-    rig.world.store().setErrorChance(1);
+    rig.world.store().failGets(MassFailoverTest::isManifest);
     rig.host("s1").losePower();
     failOver(0);
     rig.write(0, 1, 0);
@@ -204,7 +204,7 @@ class MassFailoverTest {
     rig.write(0, parts, (int) (3 * rig.memory("s2").limit() / parts));
     rig.runMillis(1_000);
     assertThat(rig.memory("s2").used()).isLessThan(rig.memory("s2").limit() / 2);
-    assertThat(rig.metric("s2", "regions_closed")).isZero();
+    assertThat(rig.node("s2").regions().get(0).data().bytes()).isZero();
 
     rig.world.store().setErrorChance(0);
     rig.awaitLeader("s2", 0);
@@ -235,11 +235,17 @@ class MassFailoverTest {
     SimNetwork.Filter noClaims = (_, _, message) -> !(message instanceof LogMessage.Claim);
     rig.world.network().addFilter(noClaims);
     rig.order("s2", rig.takeOver(0));
-    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(10));
+    delayManifests(10);
     rig.flush(0);
     rig.world.network().removeFilter(noClaims);
     rig.await("the claim", () -> rig.owner(0).equals("s2"));
     rig.runMillis(100);
+  }
+
+  /** A simulated job has its effects at its start, so a slow load must be kept from the disk. */
+  private void delayManifests(int seconds) {
+    rig.world.store().delayGets(MassFailoverTest::isManifest, Duration.ofSeconds(seconds));
+    rig.host("s2").disk().setCapacity(0);
   }
 
   private static boolean isManifest(String key) {

@@ -43,7 +43,7 @@ function cell(content, className) {
 }
 
 const GOOD = new Set(["up", "standby", "active", "done"]);
-const BAD = new Set(["down", "unassigned", "blocked", "held", "sick", "slow", "aborted"]);
+const BAD = new Set(["down", "unassigned", "blocked", "held", "logging", "sick", "slow", "aborted"]);
 
 export function state(name, reason = "") {
   const className = GOOD.has(name) ? "good" : BAD.has(name) ? "bad" : "warn";

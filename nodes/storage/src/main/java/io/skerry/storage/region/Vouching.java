@@ -1,5 +1,6 @@
 package io.skerry.storage.region;
 
+import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
 import io.skerry.control.ControlLink;
 import io.skerry.control.wire.ControlMessage;
@@ -36,12 +37,12 @@ public final class Vouching {
   private boolean askScheduled;
   private boolean watching;
 
-  public Vouching(Loop loop, ControlLink link, Gateways gateways) {
-    this.loop = loop;
+  public Vouching(NodeContext context, ControlLink link, Gateways gateways) {
+    loop = context.loop();
     this.link = link;
     this.gateways = gateways;
     // An earlier process at this address may still get answers.
-    asked = loop.random().nextLong(Long.MAX_VALUE / 2);
+    asked = context.incarnation() / 2;
     answered = asked;
   }
 
@@ -99,6 +100,7 @@ public final class Vouching {
 
   private boolean isNews(GatewayIdentity heard) {
     return newest.stream()
-        .noneMatch(known -> known.slot() == heard.slot() && known.generation() >= heard.generation());
+        .noneMatch(
+            known -> known.slot() == heard.slot() && known.generation() >= heard.generation());
   }
 }

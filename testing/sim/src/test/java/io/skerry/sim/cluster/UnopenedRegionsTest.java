@@ -9,13 +9,16 @@ import io.skerry.control.admin.AdminRequest;
 import io.skerry.gateway.GatewayNode;
 import io.skerry.gateway.WriteResult;
 import io.skerry.log.store.LogSettings;
+import io.skerry.logclient.LogMessage;
 import io.skerry.rows.BatchBuilder;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -64,10 +67,15 @@ final class UnopenedRegionsTest {
 
   @Test
   void anyOtherRegionIsAwaitedUntilNoneHasOpenedForFiveMinutes() {
-    world.store().failGets(key -> key.startsWith("manifests/1/"));
+    Set<Integer> unopened = new HashSet<>(Set.of(2, 3));
+    world
+        .network()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof LogMessage.Claim claim && unopened.contains(claim.region())));
     world.hosts().forEach(cluster::start);
     assertUnreadyFor(ofMinutes(1));
-    world.store().failGets(key -> key.startsWith("manifests/1/3/"));
+    unopened.remove(2);
     assertUnreadyFor(ofMinutes(5));
     world.await("g1 to be ready", PATIENCE, gateway()::ready);
     assertThat(gateway().routes().complete()).isFalse();
