@@ -8,6 +8,12 @@ import java.util.Arrays;
  * a few searches.
  */
 public final class LastWrites {
+  /** With more runs than this, a look at each costs more than it can save. */
+  private static final int COMPARED_RUNS_MAX = 8;
+
+  /** One run may agree far beyond where another ends the range, and is then compared again. */
+  private static final int COMPARED_POINTS_MAX = 256;
+
   /** A heap of what is left of the runs, each as its start above its end. The next is on top. */
   private long[] runs = new long[4];
 
@@ -44,7 +50,14 @@ public final class LastWrites {
       int end = (int) runs[0];
       int to = start + 1;
       if (last < 0 || times[start] != times[last]) {
-        to = runCount == 1 ? end : firstFrom(times, to, end, times[start(firstChild(times, 0))]);
+        long nextNanos = runCount == 1 ? Long.MAX_VALUE : times[start(firstChild(times, 0))];
+        if (runCount == 1) {
+          to = end;
+        } else if (nextNanos == times[start] && runCount <= COMPARED_RUNS_MAX) {
+          to = passRewritten(times, start, Math.min(end, start + COMPARED_POINTS_MAX));
+        } else {
+          to = firstFrom(times, to, end, nextNanos);
+        }
         ranges.add(start);
         ranges.add(to);
         kept += to - start;
@@ -53,6 +66,33 @@ public final class LastWrites {
       runs[0] = to < end ? run(to, end) : runs[--runCount];
     }
     return kept;
+  }
+
+  /**
+   * Finds how far the top run goes while the others have either all of its times or none, as when a
+   * month is written again. The others are moved on to its last time, where they lose as usual.
+   */
+  private int passRewritten(long[] times, int start, int limit) {
+    int to = limit;
+    for (int place = 1; place < runCount && to > start + 1; place++) {
+      int other = start(place);
+      if (times[other] == times[start]) {
+        int otherTo = Math.min((int) runs[place], other + to - start);
+        int same = Arrays.mismatch(times, start, to, times, other, otherTo);
+        to = same < 0 ? to : start + same;
+      } else {
+        to = firstFrom(times, start + 1, to, times[other]);
+      }
+    }
+    if (to > start + 1) {
+      // Their order stays, since no other run has a time that they pass.
+      for (int place = 1; place < runCount; place++) {
+        if (times[start(place)] == times[start]) {
+          runs[place] = run(start(place) + to - start - 1, (int) runs[place]);
+        }
+      }
+    }
+    return to;
   }
 
   private void findRuns(long[] times, int count, int ascending) {

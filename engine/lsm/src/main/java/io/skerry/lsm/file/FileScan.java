@@ -46,6 +46,9 @@ public final class FileScan implements SourceScan {
   /** A scan of this many keys for each of a metric's blocks would read most of the blocks. */
   private static final int WIDE_KEYS_PER_BLOCK = ColumnWriter.BLOCK_CHUNKS_MAX / 2;
 
+  /** A scan of no more keys looks at each for a mark, and so fetches no postings. */
+  private static final int KEYS_READ_FOR_MARKS_MAX = 64;
+
   private static final int TAIL_HEAP_BYTES = 48;
 
   /** The readers' own arrays, and the pages that they hold on to. */
@@ -173,14 +176,49 @@ public final class FileScan implements SourceScan {
     if (!mayHaveCopies) {
       return new int[0];
     }
-    int[] selected = keys;
-    try (ScanScope scope = new ScanScope(guard)) {
-      int[] marked = readers().keyIndex.marked(selected, scope);
-      if (selected != null) {
-        Arrays.setAll(marked, at -> Arrays.binarySearch(selected, marked[at]));
-      }
-      return marked;
+    BitSet marked = keyCount() > KEYS_READ_FOR_MARKS_MAX ? allMarked() : null;
+    int[] numbers =
+        marked == null
+            ? SourceScan.super.marked()
+            : IntList.filtered(keyCount(), number -> number, at -> marked.get(storedNumber(at)));
+    return numbers.length > 0 && mayHaveMetric(numbers) ? numbers : new int[0];
+  }
+
+  /** The file keeps them for later scans, as it does the keys of a metric. */
+  private BitSet allMarked() {
+    Readers open = readers();
+    Supplier<MetricExtent> reader =
+        () -> {
+          BitSet marked = new BitSet();
+          try (ScanScope scope = new ScanScope(guard)) {
+            Arrays.stream(open.keyIndex.marked(scope)).forEach(marked::set);
+          }
+          return new MetricExtent(marked, Long.MAX_VALUE);
+        };
+    return open.file.extents.get(MetricExtent.Cache.OF_MARKED, reader).keys();
+  }
+
+  /**
+   * False if none of some selected keys has the one selected metric. A zone's label selects its
+   * meters' keys too, and their marks must not slow a read of its substations.
+   */
+  private boolean mayHaveMetric(int[] numbers) {
+    if (selection.metricLength() == Selection.ANY_LENGTH) {
+      return true;
     }
+    Readers open = readers();
+    SelectedMetrics metrics = open.metricsAt(null);
+    if (!metrics.next()) {
+      return false;
+    }
+    ChunkCursor cursor = open.chunks.cursor(metrics.blocks());
+    for (int number : numbers) {
+      cursor.seek(storedNumber(number), Long.MIN_VALUE);
+      if (cursor.key() == storedNumber(number)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

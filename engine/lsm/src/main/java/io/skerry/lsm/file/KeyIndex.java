@@ -186,13 +186,9 @@ final class KeyIndex {
     return hits;
   }
 
-  /** Those of some ascending keys, or else of all, that have a mark. */
-  int[] marked(int @Nullable [] among, ScanGuard guard) {
-    if (among == null) {
-      return list(test(MARKED, guard), guard);
-    }
-    guard.reserve((long) Integer.BYTES * among.length);
-    return filter(among.clone(), null, Selection.of(MARKED), guard);
+  /** The keys that have a mark, ascending. */
+  int[] marked(ScanGuard guard) {
+    return list(test(MARKED, guard), guard);
   }
 
   /** The numbers of those of some keys that the file has. */

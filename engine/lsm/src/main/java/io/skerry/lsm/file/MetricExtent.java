@@ -18,6 +18,9 @@ public record MetricExtent(BitSet keys, long maxNanos) {
   public interface Cache {
     Cache NONE = (_, reader) -> reader.get();
 
+    /** In place of an offset, it stands for the keys that have a mark. */
+    int OF_MARKED = -1;
+
     /** A metric is known by the offset of its first block. */
     MetricExtent get(int offset, Supplier<MetricExtent> reader);
   }

@@ -51,7 +51,7 @@ final class RevisionScan implements SourceScan {
       int[] marked = scan.marked();
       if (marked.length > 0) {
         guard.check();
-        Revised found = Revised.of(scan, marked);
+        Revised found = scan.handsOver() ? Revised.of(scan, marked) : null;
         if (found == null) {
           return null;
         }

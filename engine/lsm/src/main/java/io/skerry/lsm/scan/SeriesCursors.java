@@ -63,17 +63,14 @@ public final class SeriesCursors {
       ScanGuard guard) {
     Selection allCopies = CopiesApart.ofAllCopies(asked);
     List<Source> near = sources.apply(allCopies);
-    if (asked.need() == Selection.Need.LABELS) {
-      OpenScans scans = OpenScans.of(near, allCopies, guard);
-      return asked.namesReplica() || scans.anyMatch(SourceScan::hasCopies)
-          ? new JoiningCursor(scans, asked, reachNanos, guard)
-          : merging(scans, asked, guard);
-    }
-    OpenScans plain = OpenScans.of(near, asked, guard);
+    boolean listsLabels = asked.need() == Selection.Need.LABELS;
+    OpenScans plain = OpenScans.of(near, listsLabels ? allCopies : asked, guard);
     List<SourceScan> ranked =
         asked.namesReplica() ? null : RevisionScan.ranked(plain.list(), guard);
     if (ranked != null) {
       return ranked.isEmpty() ? EMPTY : new MergingCursor(ranked, asked, guard);
+    } else if (listsLabels) {
+      return new JoiningCursor(plain, asked, reachNanos, guard);
     }
     var marked = new MarkedSeries(guard);
     marked.addAll(asked.namesReplica() ? OpenScans.of(near, allCopies, guard) : plain);

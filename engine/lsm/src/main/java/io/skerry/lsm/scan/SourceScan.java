@@ -53,7 +53,10 @@ public interface SourceScan {
     return true;
   }
 
-  /** The ascending numbers of the selected keys that have one. */
+  /**
+   * The ascending numbers of the selected keys that have one. It may leave out those that have no
+   * selected metric.
+   */
   default int[] marked() {
     SeriesKey key = new SeriesKey();
     return IntList.filtered(
@@ -77,6 +80,11 @@ public interface SourceScan {
       key(number, "", key);
       sink.accept(new Slice(key.bytes(), key.offset(), key.length()));
     }
+  }
+
+  /** Whether it can {@link #handOver}, which only a stand-in for files cannot. */
+  default boolean handsOver() {
+    return true;
   }
 
   /**

@@ -159,6 +159,11 @@ public final class LookUp implements SourceScan {
     volume.key(number, name, into);
   }
 
+  @Override
+  public boolean handsOver() {
+    return false;
+  }
+
   /** A volume's keys are in order. */
   @Override
   public void sortKeys() {}
