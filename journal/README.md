@@ -78,6 +78,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [One replica of an HA pair at a time](ha-pairs.md) (superseded)
 - [HA pairs: one rule that goes by timestamps](ha-pairs-by-timestamps.md) (superseded in part)
 - [HA pairs: a fixed rank between copies, its upgrade, and scans beside a pair](rank-of-copies.md)
+- [Revisions: corrections that outlast resends, read as later sources](revisions.md)
 - [HA pairs: a change of the replica label](ha-pairs-changes-of-label.md)
 - [Limiting a sender](limits.md)
 - [Charging what input can grow](heap-charges.md)

@@ -124,5 +124,7 @@ One object was not planned: `cluster/stopped/NODE` says that a storage node [sto
 
 **OTLP.** The setting `otlp-names` is a text, as planned. With [exact names](otlp-names-as-sent.md), series have the label `otel_resource`, so its hash and the list of attributes in it can never change. A join's message says that it stops at `__type__`, which 0.8.0 skips.
 
+**Revisions** have the planned mark. `max_revision` needed no new field: it [travels as a condition](revisions.md#the-limit-is-a-matcher) on the label with no name. A token's oldest time is `limit/age/TOKEN`, in milliseconds.
+
 **The rank.** Rule 6 needed one exception to rule 2: from level 6, a log entry has bit 4 of its first byte set, and a region's writes are ranked from its first such entry. The manifest's tombstones gain the field `rankedFrom`, which says the same of its files.
 If it is absent, every file reads as in 0.8.0. A gateway's frame says that its parts are ranked, which 0.8.0 skips. [The entry](rank-of-copies.md#the-upgrade) has the reasons.

@@ -37,7 +37,7 @@ A check that wrote none of these tried to make each argument fall. None did, but
 | --- | --- |
 | The newest scrape, a late one, skewed clocks | They stand. Both histories give the same samples, whatever interval is declared |
 | A delete that hides a pair's sample | It stands only because a declared interval under an hour counts as an hour. Where every series is scraped each 15 s, that declaration would settle it. But one cluster has one interval, that of its slowest series, so quicker series keep the limit |
-| Late writes and resends | They stand. The first copy need never have been stored, so not even a memory of every value would tell |
+| Late writes and resends | They stand. The first copy need never have been stored, so not even a memory of every value would tell. A sender can now say which stands, with a [revision](revisions.md) |
 | The short rollback, cloned voters, the lost manifest, lost names, two bad sectors | They stand, and each needs a fault that is not tolerated: three old disks, a false statement, a store that loses objects, or damage to all three disks |
 | The idle topic | It is outside the fault model, with three old disks. It is not impossible to fix, as said above |
 | The audit's digests | It stands for whoever reads the store. The API could keep the salt back, but then no auditor could check an erasure by name. A `read` token gets 403 there |

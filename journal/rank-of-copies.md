@@ -104,7 +104,7 @@ So one pair no longer makes its neighbours 2 to 30 times slower. It still costs 
 
 The first version selected the marked keys with a matcher, and so went through a buffer's keys twice more. With one pair, a latest value took 307 ns against 132 without, in one run. 3dbb27e5 lists them from the scans that are open.
 
-A series with a mark still pays for the join even where it needs none. Revisions should not: a copy is a list of stretches of which the later wins, so keys of a higher rank are that list in another order, with no wider range.
+A series with a mark still pays for the join even where it needs none. Revisions should not: a copy is a list of stretches of which the later wins, so keys of a higher rank are that list in another order, with no wider range. [They do not](revisions.md).
 
 ## Three smaller changes
 

@@ -45,6 +45,10 @@ class BillingPageTest {
               .formatted(dir, bin, cluster.url());
       String commands =
           COMMANDS.matcher(page).results().map(each -> each.group(1)).collect(Collectors.joining());
+      // This stops before the page corrects the estimate.
+      assertThatThrownBy(
+              () -> Programs.run("bash", "-c", start + commands.replace("delta(", "increase(")))
+          .hasMessageContainingAll("meter=\"estimated\"", "use delta");
       assertThat(Programs.run("bash", "-c", start + commands))
           .doesNotContainIgnoringCase("warning");
 
@@ -81,9 +85,12 @@ class BillingPageTest {
       expected.keySet().removeIf(key -> key.endsWith(" 12"));
       assertThat(before).isEqualTo(expected);
 
-      assertThatThrownBy(
-              () -> Programs.run("bash", "-c", start + commands.replace("delta(", "increase(")))
-          .hasMessageContainingAll("meter=\"estimated\"", "use delta");
+      assertThat(rows("run-0.csv", 0)).isEqualTo(rows("bills.csv", 0));
+      assertThat(rows("run-1.csv", 0)).containsEntry("estimated 1", 310.0);
+      assertThat(Files.readAllLines(dir.resolve("history.jsonl")))
+          .satisfiesExactly(
+              plain -> assertThat(plain).contains("48151").doesNotContain("revision"),
+              revised -> assertThat(revised).contains("48140", "\"revision\":1"));
     }
   }
 
