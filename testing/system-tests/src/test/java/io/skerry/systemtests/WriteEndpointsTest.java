@@ -412,7 +412,7 @@ class WriteEndpointsTest {
     assertThat(
             get("/api/v1/query?time=1700001000&max_lookback=1h&stats=all", "query", "bounded_f")
                 .body())
-        .contains("bounded_f", "execTotalTime");
+        .contains("bounded_f", "execQueueTime", "\"totalQueryableSamples\":1,", "\"regions\":1,");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.skerry.api.read;
 import io.skerry.promql.model.QueryMemory;
 import io.skerry.promql.plan.Result;
 import io.skerry.promql.syntax.QueryTimes;
+import io.skerry.query.protocol.ReadCost;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -11,6 +12,9 @@ import java.util.List;
 final class QueryEndpoints {
   /** Temporary files may take this many times the memory for queries. */
   static final int DISK_FACTOR = 8;
+
+  /** What Prometheus counts as one sample in memory: a time and a value. */
+  private static final int SAMPLE_BYTES = 16;
 
   private final MemoryTurns turns;
   private final QueryMemory disk;
@@ -43,16 +47,12 @@ final class QueryEndpoints {
     long startNanos = request.nowNanos();
     try (var evaluation = new Evaluation(request, times, disk)) {
       Evaluation.Answer answer = turns.run(request, evaluation::run);
-      write(answer, request.parameters(), limit, request.nowNanos() - startNanos, out);
+      write(answer, request, limit, request.nowNanos() - startNanos, out);
     }
   }
 
   private static void write(
-      Evaluation.Answer answer,
-      Parameters parameters,
-      int limit,
-      long elapsedNanos,
-      JsonResponse out)
+      Evaluation.Answer answer, Request request, int limit, long elapsedNanos, JsonResponse out)
       throws IOException {
     out.beginData().raw("{\"resultType\":");
     boolean truncated = false;
@@ -66,12 +66,27 @@ final class QueryEndpoints {
       case Result.Matrix(List<Result.Series> series) ->
           truncated = writeSeries(series, answer.more(), true, limit, out);
     }
-    if (parameters.text("stats").isPresent()) {
-      out.raw(",\"stats\":{\"timings\":{\"evalTotalTime\":").number(elapsedNanos / 1e9);
-      out.raw(",\"execTotalTime\":").number(elapsedNanos / 1e9).raw("}}");
+    if (request.parameters().text("stats").isPresent()) {
+      writeStats(request, elapsedNanos, out);
     }
     out.raw('}');
     out.endData(answer.notes(), truncated);
+  }
+
+  /** Prometheus' names have its meanings, so the time of evaluating leaves out that in queues. */
+  private static void writeStats(Request request, long elapsedNanos, JsonResponse out) {
+    ReadCost cost = request.progress().cost();
+    long queuedNanos = Math.min(elapsedNanos, cost.queuedNanos());
+    out.raw(",\"stats\":{\"timings\":{\"evalTotalTime\":");
+    out.number((elapsedNanos - queuedNanos) / 1e9);
+    out.raw(",\"execQueueTime\":").number(queuedNanos / 1e9);
+    out.raw(",\"execTotalTime\":").number(elapsedNanos / 1e9);
+    out.raw(",\"storeWaitTime\":").number(cost.storeNanos() / 1e9);
+    out.raw("},\"samples\":{\"totalQueryableSamples\":").integer(cost.points());
+    out.raw(",\"peakSamples\":").integer(request.budget().peakBytes() / SAMPLE_BYTES);
+    out.raw("},\"regions\":").integer(cost.regions());
+    out.raw(",\"cachedSteps\":").integer(cost.cachedSteps());
+    out.raw(",\"computedSteps\":").integer(cost.computedSteps()).raw('}');
   }
 
   /** Returns whether the limit left any out. */

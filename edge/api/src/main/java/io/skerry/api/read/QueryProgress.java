@@ -1,8 +1,9 @@
 package io.skerry.api.read;
 
+import io.skerry.query.protocol.ReadCost;
 import java.time.Duration;
 
-/** What the storage nodes say of a read that is slow to finish. Thread-safe. */
+/** What the storage nodes say of a query's reads. Thread-safe. */
 final class QueryProgress {
   /** Nodes repeat that a read is queued more often than this. */
   private static final long QUEUED_LASTS_NANOS = Duration.ofMillis(1_400).toNanos();
@@ -11,6 +12,16 @@ final class QueryProgress {
   private long lastQueuedNanos;
   private long queuedNanos;
   private long scanNanos;
+  private ReadCost cost = ReadCost.NONE;
+
+  synchronized void onCost(ReadCost ofRead) {
+    cost = cost.then(ofRead);
+  }
+
+  /** Of the reads that are complete. */
+  synchronized ReadCost cost() {
+    return cost;
+  }
 
   synchronized void onWorking(boolean queued, long moreScanNanos, long nowNanos) {
     scanNanos += moreScanNanos;

@@ -11,6 +11,7 @@ import io.skerry.query.fanout.ClusterReader;
 import io.skerry.query.fanout.Read;
 import io.skerry.query.fanout.ReadListener;
 import io.skerry.query.fanout.ReadRequest;
+import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.runtime.http.HttpExchange;
@@ -438,6 +439,11 @@ final class Request implements AutoCloseable {
       @Override
       public void onWorking(boolean queued, long scanNanos) {
         progress.onWorking(queued, scanNanos, nowNanos());
+      }
+
+      @Override
+      public void onCost(ReadCost cost) {
+        progress.onCost(cost);
       }
 
       @Override
