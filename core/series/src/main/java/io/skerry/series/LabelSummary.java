@@ -27,9 +27,12 @@ public final class LabelSummary implements LongPredicate {
 
   /** The low 32 bits of each hash. */
   public int[] toArray() {
-    IntStream.Builder all = IntStream.builder();
-    hashes.forEachInt(all);
-    return all.build().toArray();
+    int[] all = new int[hashes.size()];
+    IntHashSet.IntIterator each = hashes.iterator();
+    for (int index = 0; index < all.length; index++) {
+      all[index] = each.nextValue();
+    }
+    return all;
   }
 
   public long heapBytes() {

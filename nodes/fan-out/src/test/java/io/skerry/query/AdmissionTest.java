@@ -95,7 +95,7 @@ class AdmissionTest {
     test.reader.giveWayTo(() -> true);
     assertAllAnswered(burst(FLEET, BOARDS, 0, 1));
 
-    test.nodes.forEach(this::starve);
+    test.nodes.forEach(test::starve);
     test.world.runFor(ofSeconds(1));
     Duration length = ofSeconds(8);
     List<Outcome> rules = steadily(FLEET, RULES, ofMillis(500), length);
@@ -118,7 +118,7 @@ class AdmissionTest {
   void aFloodOfOneGatewayAndOneSlowNodeRefuseNoDashboard() {
     test.reader.giveWayTo(() -> true);
     keepBusy(test.gateway());
-    starve(test.nodes.getFirst());
+    test.starve(test.nodes.getFirst());
     test.world.runFor(ofSeconds(1));
 
     List<Outcome> large = steadily(FLEET, BOARDS, ofMillis(500), ofSeconds(8));
@@ -130,7 +130,7 @@ class AdmissionTest {
   @Test
   void aSmallDashboardThatWaitsForTheStoreDoesNotGiveWay() {
     test.reader.giveWayTo(() -> true);
-    test.nodes.forEach(this::starve);
+    test.nodes.forEach(test::starve);
     test.uncached.add(test.regionOf(Labels.of("site", "s40")));
 
     List<Outcome> cold = steadily(ONE, BOARDS, ofMillis(100), ofSeconds(8));
@@ -153,12 +153,6 @@ class AdmissionTest {
     List<Outcome> large = steadily(FLEET, BOARDS, ofSeconds(1), ofSeconds(32));
     test.world.runFor(ofSeconds(32));
     assertAllAnswered(large);
-  }
-
-  /** Its loop gets a core only for moments, too short for a scan. */
-  private void starve(SimHost host) {
-    host.starve(ofMillis(25));
-    test.world.after(ofMillis(25).plusNanos(100_000), () -> starve(host));
   }
 
   private void keepBusy(SimHost host) {

@@ -131,6 +131,9 @@ final class ReadWorld {
   /** The regions whose prefetch has run. */
   final Set<Integer> prefetched = new TreeSet<>();
 
+  /** What scans have asked to read ahead for. */
+  final List<Selection> prefetchedFor = new ArrayList<>();
+
   /** Runs when a scan opens a region. */
   BiConsumer<Integer, ScanGuard> onOpen = (_, _) -> {};
 
@@ -250,6 +253,12 @@ final class ReadWorld {
                 .prepareToStop(() -> world.after(Duration.ofMillis(100), node::kill)));
   }
 
+  /** From now on its loop gets a core only for moments, too short for a scan. */
+  void starve(SimHost host) {
+    host.starve(Duration.ofMillis(25));
+    world.after(Duration.ofMillis(25).plusNanos(100_000), () -> starve(host));
+  }
+
   int openSnapshots() {
     return nodes.stream().mapToInt(this::openSnapshots).sum();
   }
@@ -339,6 +348,7 @@ final class ReadWorld {
 
                 @Override
                 public List<Prefetch> prefetches(List<Selection> selections) {
+                  prefetchedFor.addAll(selections);
                   return List.of(
                       _ ->
                           List.of(

@@ -17,6 +17,7 @@ import io.skerry.query.protocol.ReadCost;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.Labels;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
 import io.skerry.testkit.RandomPromql;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,10 +126,15 @@ class ResultCacheTest {
   }
 
   @Test
-  void workersThatShareARegionCountEachSeriesOnce() {
+  void workersThatShareARegionCountEachSeriesOnceAndDoubleWhileCoresAreIdle() {
     var all = QueryTimes.instant(100_000);
     for (long seed = 0; seed < 5; seed++) {
       test = new ReadWorld(seed);
+      boolean coresAreIdle = seed % 2 == 0;
+      if (!coresAreIdle) {
+        test.nodes.forEach(test::starve);
+        test.world.runFor(Duration.ofSeconds(1));
+      }
       for (int id = 1; id <= 100; id++) {
         for (String metric : List.of("a", "b")) {
           test.write(
@@ -142,7 +148,7 @@ class ResultCacheTest {
       for (boolean cached : List.of(false, true)) {
         workers.clear();
         assertThat(new Asked(squares, all, cached).answer()).isEqualTo(right);
-        assertThat(workers).hasSize(2);
+        assertThat(workers).hasSize(coresAreIdle ? 4 : 2);
       }
       assertThat(missed(squares, all)).isZero();
       assertThat(test.openSnapshots()).isZero();
@@ -265,6 +271,28 @@ class ResultCacheTest {
     compare("sum(missing)", TEN_STEPS);
 
     assertThat(sum("skerry_storage_result_cache_bytes")).isZero();
+  }
+
+  @Test
+  void aRefreshedPanelIsKeptHoweverFewPointsItReads() {
+    String panel = "sum(m{site='s1'})";
+    compare(panel, new QueryTimes(0, 100_000, 100));
+    compare(panel, new QueryTimes(100, 100_100, 100));
+
+    assertThat(missed(panel, new QueryTimes(200, 100_200, 100))).isEqualTo(1);
+  }
+
+  @Test
+  void aColdRegionFetchesOnlyForTheStepsThatAreMissing() {
+    compare(FLEET, TEN_STEPS);
+    test.uncached.add(test.regionOf(EXTRA));
+    test.write(EXTRA, Map.of(35 * SECOND, 1.0));
+    new Asked(FLEET, TEN_STEPS, true).answer();
+
+    assertThat(test.prefetchedFor)
+        .singleElement()
+        .extracting(Selection::minNanos, Selection::maxNanos)
+        .containsExactly(30 * SECOND + 1_000_000, 40 * SECOND + 999_999);
   }
 
   @Test

@@ -73,7 +73,8 @@ public final class StorageOptions implements RoleOptions {
       names = "--query-parallelism",
       paramLabel = "N",
       description =
-          "Long scans that a storage node runs at once (default: half the cores, up to 12).")
+          "Long scans that a storage node runs at once (default: half the cores, up to 12)."
+              + " Scans of history get twice as many threads while cores are idle.")
   @Nullable Integer queryParallelism;
 
   /** Divides the default for long scans among the nodes that share this machine's cores. */

@@ -171,7 +171,7 @@ final class NodeScan {
       read.reader.send(
           node,
           received == 0
-              ? open.withoutTask()
+              ? open.repeat()
               : new ReadMessage.Pull(open.scan(), run, received, limit, true));
     }
   }

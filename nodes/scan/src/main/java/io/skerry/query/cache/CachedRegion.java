@@ -21,8 +21,7 @@ import java.util.function.Consumer;
  * what the task's own pipelines would have given.
  */
 public final class CachedRegion implements Partial.Sink {
-  private final CachedTask task;
-  private final Formula.Cuts missing = new Formula.Cuts();
+  private final CachedTask.Plan plan;
   private final List<RegionOutput> outputs = new ArrayList<>();
   private final Map<Integer, Consumer<Partial>> fillers = new HashMap<>();
   private boolean joinsCopies;
@@ -35,28 +34,26 @@ public final class CachedRegion implements Partial.Sink {
       ChangeLog.Version version,
       QueryBudget budget,
       Partial.Sink out) {
-    this.task = task;
+    List<List<StepRange>> missing = new ArrayList<>();
     for (CachedTask.Output each : task.outputs) {
       var output = new RegionOutput(task, each, region, version, budget.newPart(), out);
       outputs.add(output);
+      missing.add(output.missing);
+    }
+    plan = task.planFor(missing);
+    for (RegionOutput output : outputs) {
       for (StepRange range : output.missing) {
-        fillers.put(missing.add(output.formula, range), output.filler(range));
+        fillers.put(plan.fragments().get(fillers.size()), output.filler(range));
       }
     }
   }
 
   public List<Pipeline> pipelines() {
-    return missing.pipelines();
+    return plan.pipelines();
   }
 
   public List<Selection> selections() {
-    List<Selection> selections = new ArrayList<>();
-    for (ReadTask.Filter filter : missing.filters()) {
-      Selection whole = task.selections.get(missing.origins().get(selections.size()));
-      Pipeline pipeline = missing.pipelines().get(selections.size());
-      selections.add(pipeline.reading(whole.between(filter.minNanos(), filter.maxNanos())));
-    }
-    return selections;
+    return plan.selections();
   }
 
   /** To be called with the cursor of each selection. */

@@ -1,5 +1,7 @@
 package io.skerry.query.cache;
 
+import io.skerry.series.ChangeLog;
+import io.skerry.promql.pipeline.StepRange;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.protocol.ReadTask;
@@ -17,11 +19,23 @@ public final class CachedTask {
    * A fragment that yields something.
    *
    * @param agreements whether each earlier question that it has met computes the same
+   * @param askedLately whether the node has met its shape before, though it may have kept nothing
    */
-  record Output(Formula formula, Question question, Map<Question, Boolean> agreements) {}
+  record Output(Formula formula, Question question, boolean askedLately, Map<Question, Boolean> agreements) {}
+
+  /**
+   * The smaller task that computes some missing steps.
+   *
+   * @param fragments the one that yields each missing range, in their order
+   */
+  record Plan(
+      List<List<StepRange>> missing,
+      List<Pipeline> pipelines,
+      List<Selection> selections,
+      List<Integer> fragments) {}
 
   final ResultCache cache;
-  final List<Selection> selections;
+  private final List<Selection> selections;
   final int bytesPerPointMax;
   final List<Output> outputs = new ArrayList<>();
 
@@ -32,6 +46,8 @@ public final class CachedTask {
 
   /** A task too large for the cache keeps its first regions, instead of pushing them out. */
   private final AtomicLong roomBytes;
+
+  private volatile @Nullable Plan lastPlan;
 
   private final AtomicLong hitSteps = new AtomicLong();
   private final AtomicLong missedSteps = new AtomicLong();
@@ -50,10 +66,43 @@ public final class CachedTask {
     for (int fragment = 0; fragment < task.pipelines().size(); fragment++) {
       var formula = new Formula(task, fragment);
       if (!(formula.pipeline().output() instanceof Pipeline.KeptAsPartner)) {
-        outputs.add(new Output(formula, new Question(formula), new ConcurrentHashMap<>()));
+        var question = new Question(formula);
+        boolean askedLately = cache.noteAsked(question.shape);
+        outputs.add(new Output(formula, question, askedLately, new ConcurrentHashMap<>()));
       }
     }
     steps = outputs.stream().mapToLong(output -> output.question.times.count()).sum();
+  }
+
+  /** What a scan would now read of a region: the selections of the steps that the cache lacks. */
+  public List<Selection> selectionsFor(int region, ChangeLog.Version version) {
+    List<List<StepRange>> missing = new ArrayList<>();
+    outputs.forEach(output -> missing.add(MissingSteps.of(this, output, region, version).ranges()));
+    return planFor(missing).selections();
+  }
+
+  /** Takes each output's missing steps. Most regions lack the same, so the last plan is kept. */
+  Plan planFor(List<List<StepRange>> missing) {
+    Plan last = lastPlan;
+    if (last != null && last.missing.equals(missing)) {
+      return last;
+    }
+    var cuts = new Formula.Cuts();
+    List<Integer> fragments = new ArrayList<>();
+    for (int output = 0; output < missing.size(); output++) {
+      for (StepRange range : missing.get(output)) {
+        fragments.add(cuts.add(outputs.get(output).formula, range));
+      }
+    }
+    List<Selection> narrowed = new ArrayList<>();
+    for (ReadTask.Filter filter : cuts.filters()) {
+      Selection whole = selections.get(cuts.origins().get(narrowed.size()));
+      Pipeline pipeline = cuts.pipelines().get(narrowed.size());
+      narrowed.add(pipeline.reading(whole.between(filter.minNanos(), filter.maxNanos())));
+    }
+    var plan = new Plan(missing, cuts.pipelines(), narrowed, fragments);
+    lastPlan = plan;
+    return plan;
   }
 
   /** Once for each region that is finished, like {@link #missedSteps}. */

@@ -4,6 +4,8 @@ import io.skerry.promql.pipeline.Partial;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.ChangedTimes;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One region's answer to a question, at one version. Nothing in it is ever changed. */
 final class Entry {
@@ -18,23 +20,51 @@ final class Entry {
   final boolean joinsCopies;
 
   final List<Partial> partials;
+  final long madeNanos;
   final long heapBytes;
+
+  /** For one that came from the store: the times at which it does not hold even at its version. */
+  private final @Nullable ChangedTimes stale;
 
   Entry(
       int region,
       Question question,
       ChangeLog.Version version,
       boolean joinsCopies,
-      List<Partial> partials) {
+      List<Partial> partials,
+      long madeNanos,
+      @Nullable ChangedTimes stale) {
     this.region = region;
     this.question = question;
     this.version = version;
     this.joinsCopies = joinsCopies;
     this.partials = partials;
-    long bytes = FIXED_BYTES + question.heapBytes;
+    this.madeNanos = madeNanos;
+    this.stale = stale;
+    long bytes = FIXED_BYTES + question.heapBytes + (stale == null ? 0 : ChangedTimes.BYTES_MAX);
     for (Partial partial : partials) {
       bytes += partial.heapBytes();
     }
     heapBytes = bytes;
+  }
+
+  /** About what its partials would take with another number of steps. */
+  long bytesAt(int steps) {
+    long bytes = 0;
+    for (Partial partial : partials) {
+      long length = partial.values().length;
+      bytes +=
+          partial.heapBytes() + Double.BYTES * (length / question.times.count() * steps - length);
+    }
+    return bytes;
+  }
+
+  /** The times at which it may not hold for a version. Empty if that is not known. */
+  Optional<ChangedTimes> staleAt(ChangeLog.Version other) {
+    Optional<ChangedTimes> changed = other.differenceFrom(version, joinsCopies);
+    if (stale != null && changed.isPresent()) {
+      changed.get().addAll(stale, 0);
+    }
+    return changed;
   }
 }

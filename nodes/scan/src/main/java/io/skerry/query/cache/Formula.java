@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** One fragment of a task that has an output, together with the partners that it needs. */
 record Formula(Evaluate task, int fragment) {
@@ -47,12 +48,32 @@ record Formula(Evaluate task, int fragment) {
     }
   }
 
+  /**
+   * What is left the same when a panel moves on by some steps.
+   *
+   * @param varyingValues how many it leaves out, of scalars that differ from step to step
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Shape(byte[] coded, long varyingValues) {}
+
   Pipeline pipeline() {
     return task.pipelines().get(fragment);
   }
 
   StepRange allSteps() {
     return new StepRange(0, pipeline().steps());
+  }
+
+  /** Whether any fragment of its task has one. */
+  boolean hasSubquery() {
+    for (Pipeline pipeline : task.pipelines()) {
+      for (Stage stage : pipeline.stages()) {
+        if (stage instanceof Stage.OverSubquery) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The longest time that its own selector, or that of a partner, reads. */
@@ -75,13 +96,18 @@ record Formula(Evaluate task, int fragment) {
     return Slice.of(ReadTask.CODEC.encode(task));
   }
 
-  /** What is left the same when a panel moves on by some steps. */
-  Slice shape() {
-    return Slice.of(
-        ReadTask.CODEC.encode(
-            new Evaluate(
-                task.filters().stream().map(filter -> filter.between(0, 0)).toList(),
-                task.pipelines().stream().map(Formula::shapeOf).toList())));
+  Shape shape() {
+    long[] varyingValues = {0};
+    UnaryOperator<Scalars> constants =
+        scalars -> {
+          varyingValues[0] += scalars.constant() ? 0 : scalars.values().length;
+          return scalars.constant() ? scalars : Scalars.UNUSED;
+        };
+    List<Filter> filters = new ArrayList<>();
+    List<Pipeline> pipelines = new ArrayList<>();
+    task.filters().forEach(filter -> filters.add(filter.between(0, 0)));
+    task.pipelines().forEach(pipeline -> pipelines.add(shapeOf(pipeline, constants)));
+    return new Shape(ReadTask.CODEC.encode(new Evaluate(filters, pipelines)), varyingValues[0]);
   }
 
   /** The steps whose values may depend on points at those times. */
@@ -115,37 +141,35 @@ record Formula(Evaluate task, int fragment) {
   }
 
   private static void addReading(RangeCall call, long minNanos, long maxNanos, BitSet steps) {
-    StepRange reading = StepRange.reading(call, minNanos, maxNanos);
-    steps.set(reading.from(), reading.to());
+    if (maxNanos >= call.earliestNanos() && minNanos <= call.maxNanos()) {
+      StepRange reading = StepRange.reading(call, minNanos, maxNanos);
+      steps.set(reading.from(), reading.to());
+    }
   }
 
-  private static Pipeline shapeOf(Pipeline pipeline) {
+  private static Pipeline shapeOf(Pipeline pipeline, UnaryOperator<Scalars> constants) {
+    List<Stage> stages = new ArrayList<>(pipeline.stages());
+    stages.replaceAll(stage -> shapeOf(stage, constants));
     return new Pipeline(
-        shapeOf(pipeline.source()),
-        pipeline.stages().stream().map(Formula::shapeOf).toList(),
-        pipeline.output().withScalars(Formula::shapeOf));
+        shapeOf(pipeline.source(), constants), stages, pipeline.output().withScalars(constants));
   }
 
-  private static Stage shapeOf(Stage stage) {
+  private static Stage shapeOf(Stage stage, UnaryOperator<Scalars> constants) {
     return stage instanceof Stage.OverSubquery(Grid inner, RangeCall call, boolean joins)
-        ? new Stage.OverSubquery(shapeOf(inner), shapeOf(call), joins)
-        : stage.withScalars(Formula::shapeOf);
+        ? new Stage.OverSubquery(shapeOf(inner), shapeOf(call, constants), joins)
+        : stage.withScalars(constants);
   }
 
-  private static RangeCall shapeOf(RangeCall call) {
+  private static RangeCall shapeOf(RangeCall call, UnaryOperator<Scalars> constants) {
     Grid ends = call.ends();
     long base = ends.stepMillis() == 0 ? 0 : call.times().startMillis();
     var offset = new Grid(ends.startMillis() - base, ends.stepMillis(), 0);
-    return call.at(shapeOf(call.times()), offset, Formula::shapeOf);
+    return call.at(shapeOf(call.times()), offset, constants);
   }
 
   private static Grid shapeOf(Grid grid) {
     long step = grid.stepMillis();
     return new Grid(
         step == 0 ? grid.startMillis() : Math.floorMod(grid.startMillis(), step), step, 0);
-  }
-
-  private static Scalars shapeOf(Scalars scalars) {
-    return scalars.constant() ? scalars : Scalars.UNUSED;
   }
 }

@@ -17,7 +17,7 @@ final class RegionOutput {
   /** About what it costs to look into the files of a day, though they have nothing. */
   private static final int DAY_POINTS = 512;
 
-  final Formula formula;
+  private final Formula formula;
 
   /** The steps that are to be computed. */
   final List<StepRange> missing;
@@ -29,11 +29,16 @@ final class RegionOutput {
   private final QueryBudget budget;
   private final Partial.Sink out;
   private final long bytesMax;
+
+  /** A panel that is refreshed is kept however few points it reads, since each step costs too. */
+  private final boolean askedLately;
+
   private final @Nullable Entry earlier;
 
   /** The earlier entry, if any of its steps still hold. */
   private final @Nullable Entry reused;
 
+  private final int missed;
   private final Splice splice;
   private boolean tooLarge;
 
@@ -51,11 +56,18 @@ final class RegionOutput {
     this.out = out;
     formula = output.formula();
     question = output.question();
+    askedLately = output.askedLately();
     bytesMax = task.bytesMax(question);
     splice = new Splice(formula.pipeline(), budget);
-    earlier = task.find(region, output);
-    missing = earlier == null ? List.of(formula.allSteps()) : missingFrom(earlier);
-    reused = missing.contains(formula.allSteps()) ? null : earlier;
+    MissingSteps lacking = MissingSteps.of(task, output, region, version);
+    earlier = lacking.earlier();
+    missing = lacking.ranges();
+    int missedSteps = 0;
+    for (StepRange range : missing) {
+      missedSteps += range.count();
+    }
+    missed = missedSteps;
+    reused = missed == question.times.count() ? null : earlier;
     if (reused != null && !isAllOf(reused)) {
       StepRange shared = reused.question.stepsAlsoOf(question);
       int first = question.stepsAlsoOf(reused.question).from();
@@ -80,15 +92,17 @@ final class RegionOutput {
 
   /** Yields and caches all the steps, once the missing ones are filled in. */
   void finish(boolean scansJoinedCopies, long pointsRead) {
-    int missed = missing.stream().mapToInt(StepRange::count).sum();
     task.countSteps(question.times.count() - missed, missed);
     if (!tooLarge) {
       List<Partial> all = reused != null && isAllOf(reused) ? reused.partials : splice.drain();
       all.forEach(this::emit);
       boolean joinsCopies = scansJoinedCopies || (reused != null && reused.joinsCopies);
-      var entry = new Entry(region, question, version, joinsCopies, all);
+      long nowNanos = task.cache.clockNanos.getAsLong();
+      var entry = new Entry(region, question, version, joinsCopies, all, nowNanos, null);
       long saved = pointsRead + DAY_POINTS * question.days;
-      if (reused != null || entry.heapBytes <= task.bytesPerPointMax * saved) {
+      if (reused != null
+          || entry.heapBytes <= task.bytesPerPointMax * saved
+          || (askedLately && !all.isEmpty())) {
         task.add(entry, earlier != null);
       }
     }
@@ -115,24 +129,5 @@ final class RegionOutput {
 
   private boolean isAllOf(Entry entry) {
     return missing.isEmpty() && entry.question.times.equals(question.times);
-  }
-
-  private List<StepRange> missingFrom(Entry entry) {
-    Optional<ChangedTimes> changed = version.differenceFrom(entry.version, entry.joinsCopies);
-    if (changed.isEmpty()
-        || splice.bytesFor(entry.partials, entry.question.times.count()) > bytesMax) {
-      return List.of(formula.allSteps());
-    }
-    StepRange shared = question.stepsAlsoOf(entry.question);
-    BitSet steps = formula.stepsReading(changed.get());
-    steps.set(0, shared.from());
-    steps.set(shared.to(), question.times.count());
-    List<StepRange> runs = Formula.runsOf(steps, 0);
-    return runs.size() < 2 ? runs : Formula.runsOf(steps, stepsInWindow());
-  }
-
-  /** Ranges that are closer than this would read the same points twice. */
-  private long stepsInWindow() {
-    return formula.cut(StepRange.only(0)).spanMillis() / question.times.stepMillis();
   }
 }

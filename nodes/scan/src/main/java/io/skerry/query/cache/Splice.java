@@ -76,16 +76,6 @@ final class Splice {
     }
   }
 
-  /** About what partials of another number of steps would take here. */
-  long bytesFor(List<Partial> others, int theirSteps) {
-    long bytes = 0;
-    for (Partial other : others) {
-      long length = other.values().length;
-      bytes += other.heapBytes() + Double.BYTES * (length / theirSteps * steps - length);
-    }
-    return bytes;
-  }
-
   /** Gives up its rows, and returns those that have a value. */
   List<Partial> drain() {
     List<Partial> partials = new ArrayList<>();

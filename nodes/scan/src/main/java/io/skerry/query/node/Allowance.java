@@ -8,9 +8,9 @@ final class Allowance {
     free = count;
   }
 
-  /** Takes as many as are free, and returns that number. */
-  int takeUpTo(int wanted) {
-    int taken = Math.min(wanted, free);
+  /** Takes as many as are free beyond those that it must leave, and returns that number. */
+  int takeUpTo(int wanted, int leaving) {
+    int taken = Math.max(0, Math.min(wanted, free - leaving));
     free -= taken;
     return taken;
   }

@@ -1,5 +1,6 @@
 package io.skerry.query.node;
 
+import org.jspecify.annotations.Nullable;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
 import io.skerry.query.protocol.ReadClient;
@@ -17,7 +18,22 @@ import java.util.SequencedSet;
  */
 final class IdenticalScans {
   /** Nobody waits for a scan that queues in another token's or rank's turn. */
-  private record Key(Slice task, int regionsHash, ReadClient.Rank rank, String token) {}
+  private record Key(Slice task, int regionsHash, ReadClient.Rank rank, String token) {
+    // A record's own go through method handles, which are slow until a node has optimized them.
+    @Override
+    public int hashCode() {
+      return task.hashCode();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key key
+          && task.equals(key.task)
+          && regionsHash == key.regionsHash
+          && rank == key.rank
+          && token.equals(key.token);
+    }
+  }
 
   /** The first runs, and the others wait. */
   private record Line(Key key, SequencedSet<ScanRun> runs) {}
@@ -40,7 +56,7 @@ final class IdenticalScans {
             Arrays.hashCode(open.regions()),
             run.client().rank(),
             run.client().token());
-    Line line = byKey.computeIfAbsent(key, _ -> new Line(key, new LinkedHashSet<>()));
+    Line line = byKey.computeIfAbsent(key, fresh -> new Line(fresh, new LinkedHashSet<>()));
     line.runs.add(run);
     byRun.put(run, line);
     if (line.runs.size() == 1) {
@@ -60,7 +76,7 @@ final class IdenticalScans {
   /** Those that wait for a run. */
   List<ScanRun> behind(ScanRun run) {
     Line line = byRun.get(run);
-    return line != null && line.runs.getFirst().equals(run)
+    return line != null && line.runs.size() > 1 && line.runs.getFirst().equals(run)
         ? line.runs.stream().skip(1).toList()
         : List.of();
   }
@@ -70,8 +86,11 @@ final class IdenticalScans {
     Line line = byRun.get(run);
     if (line != null && line.runs.getFirst().equals(run)) {
       byKey.remove(line.key);
-      line.runs.forEach(byRun::remove);
-      line.runs.stream().skip(1).forEach(ScanRun::begin);
+      byRun.remove(line.runs.removeFirst());
+      for (ScanRun waiting : line.runs) {
+        byRun.remove(waiting);
+      }
+      line.runs.forEach(ScanRun::begin);
     }
   }
 

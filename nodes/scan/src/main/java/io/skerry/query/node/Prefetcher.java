@@ -1,5 +1,6 @@
 package io.skerry.query.node;
 
+import java.util.function.Supplier;
 import io.skerry.base.env.Loop;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.query.protocol.FairQueue;
@@ -38,8 +39,7 @@ final class Prefetcher {
   /** One scan's jobs. */
   private static final class Batch {
     final ReadClient client;
-    final Iterator<SeriesSnapshot> regions;
-    final List<Selection> selections;
+    final Iterator<Supplier<List<Prefetch>>> regions;
     final QueryBudget budget;
     final Runnable onDone;
     final Deque<Prefetch> waiting = new ArrayDeque<>();
@@ -52,13 +52,11 @@ final class Prefetcher {
 
     Batch(
         ReadClient client,
-        List<SeriesSnapshot> regions,
-        List<Selection> selections,
+        List<Supplier<List<Prefetch>>> regions,
         QueryBudget budget,
         Runnable onDone) {
       this.client = client;
       this.regions = regions.iterator();
-      this.selections = selections;
       this.budget = budget;
       this.onDone = onDone;
     }
@@ -68,7 +66,7 @@ final class Prefetcher {
         return false;
       }
       while (waiting.isEmpty() && regions.hasNext()) {
-        waiting.addAll(regions.next().prefetches(selections));
+        waiting.addAll(regions.next().get());
       }
       return !waiting.isEmpty();
     }
@@ -93,14 +91,17 @@ final class Prefetcher {
     this.loop = loop;
   }
 
-  /** Ends early once the budget is stopped. Failures are left for the scan itself to meet. */
+  /**
+   * Ends early once the budget is stopped. Failures are left for the scan itself to meet.
+   *
+   * @param regions each is asked for its jobs when its turn comes
+   */
   void start(
       ReadClient client,
-      List<SeriesSnapshot> regions,
-      List<Selection> selections,
+      List<Supplier<List<Prefetch>>> regions,
       QueryBudget budget,
       Runnable onDone) {
-    batches.addLast(client, new Batch(client, regions, selections, budget, onDone));
+    batches.addLast(client, new Batch(client, regions, budget, onDone));
     fill();
   }
 

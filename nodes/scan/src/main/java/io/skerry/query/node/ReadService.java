@@ -11,7 +11,7 @@ import io.skerry.query.protocol.ReadMessage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Answers gateways' scans on a storage node. Lives on the node's loop. */
@@ -39,9 +39,10 @@ public final class ReadService {
 
   private final ScanServices shared;
   private final Network.Channel<ReadMessage> channel;
-  private final Map<Long, ScanRun> runs = new LinkedHashMap<>();
+  private final SequencedMap<Long, ScanRun> runs = new LinkedHashMap<>();
   private final Metrics.Counter started;
   private final Metrics.Gauge active;
+  private final Runnable onProbe = this::onProbe;
   private long openBytes;
   private boolean ticking;
   private int unprobedScans;
@@ -125,7 +126,7 @@ public final class ReadService {
     } else {
       run.begin();
     }
-    unprobedScans += runs.isEmpty() ? 1 : 0;
+    unprobedScans += hasBriefRun() ? 0 : 1;
     keepTicking();
     keepProbing();
   }
@@ -138,7 +139,7 @@ public final class ReadService {
     runs.remove(open.scan());
     openBytes -= SCAN_BYTES + open.task().length();
     active.set(runs.size());
-    if (!needsProbe() && probe != null) {
+    if (probe != null && !needsProbe()) {
       probe.cancel();
       probe = null;
       shared.timerDelay().record(0);
@@ -150,12 +151,22 @@ public final class ReadService {
   private void keepProbing() {
     if (probe == null && needsProbe()) {
       probeDueNanos = shared.loop().nowNanos() + PROBE.toNanos();
-      probe = shared.loop().after(PROBE, this::onProbe);
+      probe = shared.loop().after(PROBE, onProbe);
     }
   }
 
   private boolean needsProbe() {
-    return !runs.isEmpty() || unprobedScans >= UNPROBED_SCANS_MAX;
+    return unprobedScans >= UNPROBED_SCANS_MAX || hasBriefRun();
+  }
+
+  /** A lengthy scan has left its gateway's window, which is what the probe is for. */
+  private boolean hasBriefRun() {
+    for (ScanRun run : runs.reversed().values()) {
+      if (!run.isLengthy()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void onProbe() {

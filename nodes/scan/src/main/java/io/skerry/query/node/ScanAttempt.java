@@ -1,5 +1,8 @@
 package io.skerry.query.node;
 
+import java.util.concurrent.Callable;
+import io.skerry.series.SeriesSnapshot.Prefetch;
+import java.util.function.Supplier;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Loop;
 import io.skerry.query.cache.CachedTask;
@@ -79,7 +82,9 @@ final class ScanAttempt {
     this.job = job;
     this.listener = listener;
     urgent = job.client.rank().isUrgent() && regions.size() <= URGENT_REGIONS_MAX;
-    regions.forEach(pinned -> snapshots.put(pinned.region(), pinned.snapshot()));
+    for (Pinned pinned : regions) {
+      snapshots.put(pinned.region(), pinned.snapshot());
+    }
     job.unscanned.addAll(regions);
   }
 
@@ -89,7 +94,7 @@ final class ScanAttempt {
         .scheduler()
         .submit(
             job.client,
-            slice(newWorker(), SliceScheduler.FIRST_SLICE_NANOS),
+            new WorkerSlice(newWorker(), SliceScheduler.FIRST_SLICE_NANOS),
             size(),
             urgent,
             false);
@@ -114,7 +119,11 @@ final class ScanAttempt {
 
   /** The longest that a worker has been waiting for one fetch from the store. */
   long fetchNanos() {
-    return workers.stream().mapToLong(ScanWorker::fetchNanos).max().orElse(0);
+    long longest = 0;
+    for (ScanWorker worker : workers) {
+      longest = Math.max(longest, worker.fetchNanos());
+    }
+    return longest;
   }
 
   /** The same, or since the node last read anything ahead, if this scan needs the store. */
@@ -151,14 +160,17 @@ final class ScanAttempt {
   /** Reads ahead for the regions that are not finished. */
   private void prefetch(Runnable onDone) {
     job.prefetched = true;
-    services
-        .prefetcher()
-        .start(
-            job.client,
-            List.copyOf(snapshots.values()),
-            job.decoded().selections(),
-            job.budget,
-            onDone);
+    List<Supplier<List<Prefetch>>> regions = new ArrayList<>();
+    snapshots.forEach((region, snapshot) -> regions.add(() -> prefetchesOf(region, snapshot)));
+    services.prefetcher().start(job.client, regions, job.budget, onDone);
+  }
+
+  private List<Prefetch> prefetchesOf(int region, SeriesSnapshot snapshot) {
+    CachedTask cached = job.decoded().cached();
+    return snapshot.prefetches(
+        cached == null
+            ? job.decoded().selections()
+            : cached.selectionsFor(region, snapshot.version()));
   }
 
   /** Ends an attempt whose place among the long scans was already taken back. */
@@ -190,13 +202,17 @@ final class ScanAttempt {
   }
 
   private void schedule(ScanWorker worker) {
-    SliceScheduler.Job slice = slice(worker, SliceScheduler.LATER_SLICE_NANOS);
+    var slice = new WorkerSlice(worker, job.heavy ? SliceScheduler.LONG_SLICE_NANOS : SliceScheduler.SHORT_SLICE_NANOS);
     if (listener.isFull()) {
       awaitIfIdle(Phase.GATEWAY);
       paused.add(worker);
-    } else {
+    } else if (!mayBorrowCores() || !services.scheduler().tryBorrowCore(slice)) {
       services.scheduler().submit(job.client, slice, size(), urgent, true);
     }
+  }
+
+  private boolean mayBorrowCores() {
+    return job.admitted && job.readsHistory() && services.idleCores().any();
   }
 
   private void awaitIfIdle(Phase wait) {
@@ -205,53 +221,109 @@ final class ScanAttempt {
     }
   }
 
-  private SliceScheduler.Job slice(ScanWorker worker, long sliceNanos) {
-    Loop loop = services.loop();
-    long submittedNanos = loop.nowNanos();
-    return place -> {
+  /**
+   * One turn of a worker on a query thread. It is one object and not a chain of lambdas, each of
+   * which costs a node microseconds until it is optimized.
+   */
+  private final class WorkerSlice
+      implements SliceScheduler.Job,
+          ScanWorker.Slot,
+          Callable<ScanWorker.Step>,
+          Consumer<ScanWorker.Step> {
+    private final Loop loop = services.loop();
+    private final ScanWorker worker;
+    private final long sliceNanos;
+    private final long submittedNanos = loop.nowNanos();
+    private SliceScheduler.@Nullable Place place;
+    private boolean heavy;
+    private long startNanos;
+
+    // On its thread.
+    private long beganNanos;
+    private long endedNanos;
+
+    WorkerSlice(ScanWorker worker, long sliceNanos) {
+      this.worker = worker;
+      this.sliceNanos = sliceNanos;
+    }
+
+    @Override
+    public void start(SliceScheduler.Place given) {
       if (ended) {
-        place.end();
+        given.end();
         return;
       }
+      place = given;
+      heavy = job.heavy;
       runningJobs++;
       phases.enter(Phase.SCANNING);
-      long startNanos = loop.nowNanos();
-      boolean heavy = job.heavy;
-      long[] beganAndEnded = new long[2];
-      Consumer<Runnable> after =
-          outcome -> {
-            if (!heavy) {
-              long threadWaitNanos = beganAndEnded[0] - submittedNanos;
-              long loopWaitNanos = loop.nowNanos() - beganAndEnded[1];
-              services.delay().record(loopWaitNanos + threadWaitNanos / THREAD_WAIT_DIVISOR);
-            }
-            afterSlice(place, startNanos, outcome);
-          };
-      loop.offload(
-          place.pool(),
-          () -> {
-            beganAndEnded[0] = loop.nowNanos();
-            try {
-              return step(worker, sliceNanos, place);
-            } finally {
-              beganAndEnded[1] = loop.nowNanos();
-            }
-          },
-          step -> after.accept(() -> onStep(worker, step)),
-          failure -> after.accept(() -> listener.onFailure(failure)));
-    };
-  }
+      startNanos = loop.nowNanos();
+      loop.offload(given.pool(), this, this, this::onFailure);
+    }
 
-  /** Called on a query thread. */
-  private ScanWorker.Step step(ScanWorker worker, long sliceNanos, SliceScheduler.Place place) {
-    Loop loop = services.loop();
-    return worker.step(
-        sliceNanos,
-        () -> {
-          place.beginFetching(!job.sent);
-          loop.post(() -> onWaitForStore(place));
-        },
-        () -> loop.post(place::onOutgrown));
+    @Override
+    public ScanWorker.Step call() {
+      beganNanos = loop.nowNanos();
+      try {
+        return worker.step(this);
+      } finally {
+        endedNanos = loop.nowNanos();
+      }
+    }
+
+    @Override
+    public boolean isOver(long nowNanos) {
+      return nowNanos - beganNanos
+          >= (place().isWanted() ? sliceNanos : SliceScheduler.UNWANTED_SLICE_NANOS);
+    }
+
+    @Override
+    public void beforeWaitForStore() {
+      place().beginFetching(!job.sent);
+      loop.post(() -> onWaitForStore(place()));
+    }
+
+    @Override
+    public void onOutgrown() {
+      loop.post(place()::onOutgrown);
+    }
+
+    @Override
+    public void accept(ScanWorker.Step step) {
+      if (countOut()) {
+        onStep(worker, step);
+      }
+      place().end();
+    }
+
+    private void onFailure(Exception failure) {
+      if (countOut()) {
+        listener.onFailure(failure);
+      }
+      place().end();
+    }
+
+    /** Returns whether the attempt goes on. */
+    private boolean countOut() {
+      long now = loop.nowNanos();
+      if (!heavy) {
+        long threadWaitNanos = beganNanos - submittedNanos;
+        services.delay().record(now - endedNanos + threadWaitNanos / THREAD_WAIT_DIVISOR);
+        services.idleCores().onShortSlice(beganNanos - startNanos);
+      }
+      runningJobs--;
+      scanNanos += now - startNanos;
+      if (ended) {
+        releaseIfIdle();
+        return false;
+      }
+      phases.enter(runningJobs == 0 ? Phase.LANE : Phase.SCANNING);
+      return true;
+    }
+
+    private SliceScheduler.Place place() {
+      return Objects.requireNonNull(place);
+    }
   }
 
   private void onWaitForStore(SliceScheduler.Place place) {
@@ -264,18 +336,6 @@ final class ScanAttempt {
         prefetch(() -> {});
       }
     }
-  }
-
-  private void afterSlice(SliceScheduler.Place place, long startNanos, Runnable outcome) {
-    runningJobs--;
-    scanNanos += services.loop().nowNanos() - startNanos;
-    if (ended) {
-      releaseIfIdle();
-    } else {
-      phases.enter(runningJobs == 0 ? Phase.LANE : Phase.SCANNING);
-      outcome.run();
-    }
-    place.end();
   }
 
   private void onStep(ScanWorker worker, ScanWorker.Step step) {
@@ -300,7 +360,9 @@ final class ScanAttempt {
   }
 
   private void release(List<Integer> regions) {
-    regions.forEach(region -> Objects.requireNonNull(snapshots.remove(region)).close());
+    for (Integer region : regions) {
+      Objects.requireNonNull(snapshots.remove(region)).close();
+    }
   }
 
   private void proceed(ScanWorker worker, ScanWorker.Step step) {
@@ -324,7 +386,10 @@ final class ScanAttempt {
   private void addHelpers() {
     if (job.admitted || (job.heavy && job.streamsPoints())) {
       helperSource = job.streamsPoints() ? services.exportHelpers() : services.helpers();
-      int added = helperSource.takeUpTo(Math.max(0, usefulWorkers() - workers.size()));
+      int threads = job.settings.parallelism();
+      boolean borrows = mayBorrowCores();
+      int wanted = usefulWorkers(borrows ? 2 * threads : threads) - workers.size();
+      int added = helperSource.takeUpTo(wanted, borrows || job.streamsPoints() ? 0 : threads);
       helpers += added;
       for (int i = 0; i < added; i++) {
         schedule(newWorker());
@@ -333,8 +398,7 @@ final class ScanAttempt {
   }
 
   /** Workers that share a region each hold a series and its aggregates, so there must be room. */
-  private int usefulWorkers() {
-    int threads = job.settings.parallelism();
+  private int usefulWorkers(int threads) {
     boolean hasRoom = job.budget.reservedBytes() < job.budget.bytesMax() / (2L * threads);
     return job.shared.isEmpty() || !hasRoom ? snapshots.size() : threads;
   }

@@ -211,6 +211,10 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
     return waitingIn != null && waitingIn != services.shortScans();
   }
 
+  boolean isLengthy() {
+    return provedLong || neededStore;
+  }
+
   void sayWorking() {
     ScanRun working = services.identical().workingFor(this);
     long scanNanos = attempt == null ? 0 : attempt.scanNanos();
@@ -219,7 +223,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
             request.scan(),
             working.isQueued(),
             scanNanos,
-            working.provedLong || working.neededStore,
+            working.isLengthy(),
             services.delayMicros(),
             working.attempt == null ? 0 : working.attempt.storeSilentNanos(),
             nodeStops,
@@ -236,7 +240,7 @@ final class ScanRun implements ScanAttempt.Listener, ScanQueue.Waiter {
 
   @Override
   public void onNeedsStore() {
-    boolean wasLengthy = provedLong || neededStore;
+    boolean wasLengthy = isLengthy();
     neededStore = true;
     if (!wasLengthy) {
       sayLengthy();

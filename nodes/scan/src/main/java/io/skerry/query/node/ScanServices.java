@@ -16,7 +16,7 @@ import io.skerry.query.protocol.QueueDelay;
  * @param shortScans those that are more than a glance, and promise to stay short
  * @param trials those that promise to be long, but have yet to prove it
  * @param helpers the workers that long scans may have beyond one each. Each holds memory, so there
- *     are no more than could run at once
+ *     are no more than could run at once. The last {@code parallelism} are for idle cores
  * @param exportHelpers the same for exports, which keep theirs while clients read
  */
 record ScanServices(
@@ -33,6 +33,7 @@ record ScanServices(
     Prefetcher prefetcher,
     Allowance helpers,
     Allowance exportHelpers,
+    IdleCores idleCores,
     ResultCache results,
     IdenticalScans identical,
     SlowScans slow) {
@@ -52,9 +53,10 @@ record ScanServices(
         new ScanQueue(
             places, () -> memory.usedBytes() < memory.queryBytesMax(), queued(context, "long")),
         new Prefetcher(context.loop()),
+        new Allowance(2 * settings.parallelism() - 1),
         new Allowance(settings.parallelism() - 1),
-        new Allowance(settings.parallelism() - 1),
-        new ResultCache(settings.resultCacheBytes(), context.metrics()),
+        new IdleCores(context.loop()),
+        new ResultCache(settings.resultCacheBytes(), context.loop()::nowNanos, context.metrics()),
         new IdenticalScans(context.metrics()),
         new SlowScans(context.loop(), context.metrics()));
   }

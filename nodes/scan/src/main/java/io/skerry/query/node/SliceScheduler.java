@@ -23,7 +23,14 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class SliceScheduler {
   static final long FIRST_SLICE_NANOS = 1_000_000;
-  static final long LATER_SLICE_NANOS = 4_000_000;
+  static final long SHORT_SLICE_NANOS = 4_000_000;
+  static final long LONG_SLICE_NANOS = 16_000_000;
+
+  /**
+   * Each end of a slice wakes the loop and a thread, so one goes on for this long while no other
+   * wants its place. Then its finished regions are let go, and it may get helpers.
+   */
+  static final long UNWANTED_SLICE_NANOS = 32_000_000;
 
   /** So that one slice whose thread is kept from its core does not stop all short scans. */
   private static final int SHORT_LANE_WIDTH_MIN = 2;
@@ -84,6 +91,11 @@ final class SliceScheduler {
       return lane.pool;
     }
 
+    /** Whether another slice waits for it, or it is only borrowed. For any thread. */
+    boolean isWanted() {
+      return lane.hasWaiting || lane == idleLane;
+    }
+
     void onOutgrown() {
       if (!givenUp && outgrownSlices < OUTGROWN_SLICES_MAX) {
         outgrown = true;
@@ -120,6 +132,7 @@ final class SliceScheduler {
     private final Loop.Pool pool;
     private int free;
     private boolean starting;
+    private volatile boolean hasWaiting;
 
     Lane(int width, Loop.Pool pool) {
       this.pool = pool;
@@ -156,12 +169,17 @@ final class SliceScheduler {
         (glance ? glances : waiting).removeNext().start(new Place(this));
       }
       starting = false;
+      hasWaiting = !(glances.isEmpty() && waiting.isEmpty());
     }
   }
 
   private final Lane urgentLane;
   private final Lane shortLane;
   private final Lane longLane;
+
+  /** Nothing queues here. */
+  private final Lane idleLane;
+
   private final AtomicInteger fetchingSlices = new AtomicInteger();
   private int outgrownSlices;
 
@@ -169,6 +187,12 @@ final class SliceScheduler {
     urgentLane = new Lane(parallelism, Loop.Pool.URGENT_QUERY);
     shortLane = new Lane(Math.max(SHORT_LANE_WIDTH_MIN, parallelism), Loop.Pool.QUERY);
     longLane = new Lane(parallelism, Loop.Pool.LONG_QUERY);
+    idleLane = new Lane(parallelism, Loop.Pool.LONG_QUERY);
+  }
+
+  /** Starts a long slice on a core that is otherwise idle, unless too many run there already. */
+  boolean tryBorrowCore(Job job) {
+    return longLane.tryStart(job) || idleLane.tryStart(job);
   }
 
   /** In the short lane a scan that has begun goes first, so that few hold memory at once. */

@@ -1,5 +1,6 @@
 package io.skerry.query.node;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
@@ -37,7 +38,6 @@ final class PrefetcherTest {
             prefetcher.start(
                 new ReadClient(rank, "", 0),
                 List.of(new ColdRegion(Collections.nCopies(5, _ -> List.of()))),
-                List.of(),
                 memory.newBudget(),
                 () -> done.add(rank));
           }
@@ -63,7 +63,6 @@ final class PrefetcherTest {
             prefetcher.start(
                 ReadClient.UNKNOWN,
                 List.of(region),
-                List.of(),
                 memory.newBudget(),
                 () -> fetchesWhenDone.add(fetches.get()));
           }
@@ -86,7 +85,6 @@ final class PrefetcherTest {
           prefetcher.start(
               ReadClient.UNKNOWN,
               List.of(new ColdRegion(Collections.nCopies(100, new LargeRange(begun)))),
-              List.of(),
               new QueryMemory(1 << 30).newBudget(),
               () -> begunAtFirstAndLast.add(begun.get()));
           begunAtFirstAndLast.add(begun.get());
@@ -128,18 +126,6 @@ final class PrefetcherTest {
     }
   }
 
-  private record ColdRegion(List<Prefetch> jobs) implements SeriesSnapshot {
-    @Override
-    public List<Prefetch> prefetches(List<Selection> selections) {
-      return jobs;
-    }
-
-    @Override
-    public SeriesCursor open(Selection selection, ScanGuard guard) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void close() {}
-  }
+  private record ColdRegion(List<SeriesSnapshot.Prefetch> get)
+      implements Supplier<List<SeriesSnapshot.Prefetch>> {}
 }

@@ -1,5 +1,6 @@
 package io.skerry.storage.data;
 
+import java.util.function.IntPredicate;
 import io.skerry.lsm.Erasures;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.storage.manifest.Manifest;
@@ -65,16 +66,22 @@ public final class Snapshots {
     return snapshot;
   }
 
+  public boolean hasReaders() {
+    return !readers.isEmpty();
+  }
+
   public void onTaken(Runnable listener) {
     onTaken = listener;
   }
 
-  /** The same as {@link #filesInUse}, for each region that has a reader. */
-  public Map<Integer, Set<String>> objectsByRegion() {
+  /** The same as {@link #filesInUse}, for each wanted region that has a reader. */
+  public Map<Integer, Set<String>> objectsByRegion(IntPredicate wanted) {
     Map<Integer, Set<String>> keys = new TreeMap<>();
     for (Reader reader : readers.values()) {
+      if (wanted.test(reader.manifest.region())) {
       keys.computeIfAbsent(reader.manifest.region(), _ -> new LinkedHashSet<>())
           .addAll(reader.manifest.objects());
+      }
     }
     return keys;
   }

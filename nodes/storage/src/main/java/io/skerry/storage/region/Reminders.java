@@ -59,13 +59,23 @@ public final class Reminders {
     scheduled = false;
     inquiries.forEach(Log.Call::cancel);
     inquiries.clear();
-    Map<Integer, Set<String>> read = snapshots.objectsByRegion();
+    Map<Integer, Set<String>> read = snapshots.objectsByRegion(this::mayHaveAudience);
     audiences.keySet().retainAll(read.keySet());
     read.forEach((region, objects) -> remind(region, List.copyOf(objects)));
+    if (snapshots.hasReaders()) {
+      onReader();
+    }
+  }
+
+  /** Nearly every reader is on the leader, which alone deletes unless the region is of a split. */
+  private boolean mayHaveAudience(int region) {
+    return regions.openLeader(region) == null
+        || audiences.containsKey(region)
+        || services.lineage().isChild(region)
+        || services.lineage().layout().firstChild(region) != RegionLayout.UNSPLIT;
   }
 
   private void remind(int region, List<String> objects) {
-    onReader();
     Set<Deleter> audience = audiences.computeIfAbsent(region, _ -> new LinkedHashSet<>());
     if (regions.redirection(region) instanceof WriteMessage.Leader leader) {
       audience.add(new Deleter(region, leader.address()));

@@ -49,19 +49,9 @@ public sealed interface ReadMessage {
       List<SummaryUpdate.Position> copiesBehind,
       long settingsVersion)
       implements ReadMessage {
-    public Open withoutTask() {
-      return new Open(
-          scan,
-          regions,
-          followerWillDo,
-          Slice.of(new byte[0]),
-          client,
-          index,
-          cached,
-          sought,
-          streamed,
-          copiesBehind,
-          settingsVersion);
+    /** A node reads only its id. */
+    public Open repeat() {
+      return new Open(scan, new int[0], false, Slice.EMPTY, Optional.empty(), Optional.empty(), false, List.of(), false, List.of(), 0);
     }
   }
 
