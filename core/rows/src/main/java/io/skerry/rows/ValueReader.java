@@ -5,6 +5,17 @@ import io.skerry.base.bytes.Slice;
 
 /** A reusable cursor over a row's {@link Values}. The schema says how many there are. */
 public final class ValueReader {
+  /** A value's length by its head, or zero for a string. */
+  private static final byte[] LENGTHS = new byte[256];
+
+  static {
+    for (int head = 0; head < LENGTHS.length; head++) {
+      int tag = head >>> 3;
+      int length = Values.headAndPayloadBytes((byte) head) + (tag > Values.STRING ? Long.BYTES : 0);
+      LENGTHS[head] = (byte) (tag == Values.STRING ? 0 : length);
+    }
+  }
+
   private byte[] array = Slice.EMPTY.array();
   private int position;
   private int tag;
@@ -40,16 +51,20 @@ public final class ValueReader {
 
   /** The same for one field of the row whose values start at an offset. */
   public int read(byte[] source, int valuesOffset, int field) {
-    reset(source, valuesOffset);
+    int at = valuesOffset;
+    array = source;
     for (int skipped = 0; skipped < field; skipped++) {
-      int head = source[position] & 0xFF;
-      if (head >>> 3 <= Values.INTEGER) {
-        position += 1 + (head & 7);
-      } else {
-        next();
-      }
+      int length = LENGTHS[source[at] & 0xFF];
+      at = length == 0 ? skipString(at) : at + length;
     }
+    position = at;
     return next();
+  }
+
+  private int skipString(int at) {
+    position = at;
+    next();
+    return position;
   }
 
   /** By tag: the mantissa, the integer, the float's bits or the string's length. */

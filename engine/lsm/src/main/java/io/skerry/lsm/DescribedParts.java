@@ -27,6 +27,9 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
   /** About what a list of labels fetches of a file: its index and a page. */
   private static final int LABELS_BYTES = 32 << 10;
 
+  /** A rule's range mostly spans no more. */
+  private static final int OPEN_FILES_MAX = 3;
+
   /**
    * What a volume makes of a scan.
    *
@@ -76,7 +79,7 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
       return isDearerThan(fileBytes() / 4) || onlyFilesAreCached()
           ? opening(numbers())
           : unlessDamaged(() -> lookUp(selection, _ -> selection, guard));
-    } else if (selection.matchers().isEmpty() || isOneOpenFile() || onlyFilesAreCached()) {
+    } else if (selection.matchers().isEmpty() || areOpen(OPEN_FILES_MAX) || onlyFilesAreCached()) {
       return opening(numbers());
     }
     try (ScanScope scope = new ScanScope(guard)) {
@@ -92,7 +95,7 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
    */
   Answer list(
       Function<Part, Selection> ranges, BiConsumer<Source, ScanGuard> lister, ScanGuard guard) {
-    if (isOneOpenFile() || onlyFilesAreCached()) {
+    if (areOpen(1) || onlyFilesAreCached()) {
       return opening(numbers());
     }
     // First, since this may open a file, whose damage must not be put down to the volume.
@@ -140,9 +143,10 @@ record DescribedParts(OpenVolumes opener, Volume volume, List<Part> parts) {
         && parts.stream().allMatch(part -> opener.files().isLocal(requireNonNull(part.file())));
   }
 
-  /** It then answers as quickly as the volume would. */
-  private boolean isOneOpenFile() {
-    return parts.size() == 1 && opener.files().isOpen(requireNonNull(parts.getFirst().file()));
+  /** So few open files answer as quickly as the volume would. */
+  private boolean areOpen(int filesMax) {
+    return parts.size() <= filesMax
+        && parts.stream().allMatch(part -> opener.files().isOpen(requireNonNull(part.file())));
   }
 
   private Answer lookUp(Selection selection, Function<Part, Selection> ranges, ScanGuard guard) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteBuffer {
   private static final long FULL_BYTES = 256L << 20;
+  private static final int FULL_ROWS = 16 << 20;
 
   /**
    * A flush lists the keys of each label: a range of postings, and the label's term if it is new.
@@ -24,6 +25,9 @@ public final class WriteBuffer {
 
   /** A file is no larger than its rows, and is built in arrays that double and are then copied. */
   private static final int FLUSH_HEAP_PER_BYTE = 3;
+
+  /** All rows may be one stream's, which a flush orders by time. */
+  private static final int FLUSH_HEAP_PER_ROW = 16;
 
   private final SeriesTable table;
   private final long paidBytes;
@@ -105,7 +109,7 @@ public final class WriteBuffer {
 
   /** Whether the buffer must be frozen before more is appended. Batches under 64 MiB then fit. */
   public boolean isFull() {
-    return memoryBytes >= FULL_BYTES;
+    return memoryBytes >= FULL_BYTES || (inbox != null && inbox.rowCount() >= FULL_ROWS);
   }
 
   /** The heap that the rows and indexes took at the last call of one of the other methods. */
@@ -134,7 +138,10 @@ public final class WriteBuffer {
   /** About the most heap that its flush takes, beside the buffer itself. It must be frozen. */
   public long flushBytes() {
     long labels = inbox == null ? 0 : inbox.labelCount();
-    return FLUSH_HEAP_PER_LABEL * labels + FLUSH_HEAP_PER_BYTE * memoryBytes;
+    long rows = inbox == null ? 0 : inbox.rowCount();
+    return FLUSH_HEAP_PER_LABEL * labels
+        + FLUSH_HEAP_PER_ROW * rows
+        + FLUSH_HEAP_PER_BYTE * memoryBytes;
   }
 
   /** The part of the {@link #memoryBytes} that is set aside for rows to come. */

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class LargeEntryTest {
   private static final int ROWS = 4_000;
 
-  private final Rig rig = new Rig(5, 1, Rig.UNSETTLED.withWriteBufferBytes(2 << 20));
+  private final Rig rig = new Rig(5, 1, Rig.UNSETTLED.withWriteBufferBytes(3 << 20));
 
   @Test
   void noTurnOfALeaderOrAFollowerTakesInMuchOfIt() {

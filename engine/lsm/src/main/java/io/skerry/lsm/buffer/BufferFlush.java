@@ -3,50 +3,54 @@ package io.skerry.lsm.buffer;
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.lsm.coding.ChunkLimit;
 import io.skerry.lsm.coding.Column;
-import io.skerry.lsm.coding.LastWrites;
 import io.skerry.lsm.file.FileImage;
 import io.skerry.lsm.file.FileWriter;
 import io.skerry.series.ScanGuard;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * Turns a buffer's rows into a file's columns. Streams are first put in the file's order of keys,
+ * Turns a buffer's blocks into a file's columns. Streams are first put in the file's order of keys,
  * and a stream's <em>place</em> is its position in that order.
  */
 final class BufferFlush {
-  /** Keys and rows are brought into the cache this many at a time, so that their misses overlap. */
-  private static final int WARM_ROWS = 256;
+  /** Keys are brought into the cache this many at a time, so that their misses overlap. */
+  private static final int WARM_KEYS = 256;
 
-  private static final int CACHE_LINE_BYTES = 64;
+  private static final int WARM_STREAMS = 32;
 
   /** For each field of a schema: its place among the names, and its metric's entry in the file. */
   static final int HEAP_PER_FIELD = SortedFields.HEAP_PER_FIELD + 64;
 
-  private final byte[][] pages;
-  private final FileWriter file = new FileWriter();
+  private static final int PLACE_SHIFT = 24;
+  private static final int METRIC_SHIFT = 2 * PLACE_SHIFT;
+  private static final long FIELD_MASK = (1 << PLACE_SHIFT) - 1;
 
+  private final BufferContents contents;
+  private final FileWriter file = new FileWriter();
   private final FlushMetrics metrics;
   private final int[] spellings;
 
   private final int[] firstPlaceOfRank;
+  private final int[] streamOfPlace;
   private final int[] schemaOfPlace;
-  private final int[] addresses;
-  private final int[] starts;
 
+  /** By group: all its rows. */
+  private final RowBlock[][] blocks;
+
+  private final StreamChunks chunks = new StreamChunks();
   private final Column column = new Column();
-  private final LastWrites lastWrites = new LastWrites();
-
-  /** The address of each row's next value, and last a sum that keeps warming reads alive. */
-  private final int[] cursors = new int[Column.CHUNK_POINTS + 1];
-
-  private long[] times = new long[16];
   private int warmedEnd;
+
+  /** Keeps the warming reads from being dropped. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   BufferFlush(BufferContents contents) {
     spellings = new int[contents.schemas.count()];
     Arrays.setAll(spellings, contents.schemas::spelling);
-    pages = contents.rows.pages();
+    this.contents = contents;
     int[] keyAtRank =
         IntStream.range(0, contents.keyLimit)
             .filter(key -> contents.firstStream(key) >= 0)
@@ -55,9 +59,9 @@ final class BufferFlush {
     contents.order.sort(keyAtRank, ScanGuard.NONE);
     ByteWriter scratch = new ByteWriter();
     for (int rank = 0; rank < keyAtRank.length; rank++) {
-      if (rank % WARM_ROWS == 0) {
-        cursors[Column.CHUNK_POINTS] =
-            contents.texts.warm(keyAtRank, rank, Math.min(keyAtRank.length, rank + WARM_ROWS));
+      if (rank % WARM_KEYS == 0) {
+        touched =
+            contents.texts.warm(keyAtRank, rank, Math.min(keyAtRank.length, rank + WARM_KEYS));
       }
       file.addKey(contents.texts.text(keyAtRank[rank], scratch));
     }
@@ -75,18 +79,29 @@ final class BufferFlush {
     }
     schemaOfPlace = new int[streams.length];
     Arrays.setAll(schemaOfPlace, at -> contents.schemaOf(streams[at]));
-    RowsByStream rows = RowsByStream.of(contents, streams);
-    addresses = rows.addresses();
-    starts = rows.starts();
+    streamOfPlace = streams;
+    blocks = new RowBlock[contents.groupCount][];
+    Arrays.setAll(blocks, group -> blocksOf(contents.groups[group]));
+  }
+
+  private RowBlock[] blocksOf(StreamGroup group) {
+    RowTail tail = group.shareTail();
+    RowBlock[] sealed = tail.blocksWithin(Long.MIN_VALUE, Long.MAX_VALUE, contents.rowCount);
+    int rest = tail.countUpTo(contents.rowCount);
+    if (rest == 0) {
+      return sealed;
+    }
+    RowBlock[] all = Arrays.copyOf(sealed, sealed.length + 1);
+    all[sealed.length] = BlockWriter.write(tail, rest, group.slotCount(), group.fieldCount);
+    return all;
   }
 
   FileImage write() {
     for (int first = 0; first < metrics.count(); first += FlushPass.METRICS_MAX) {
       FlushPass pass = new FlushPass(first, metrics.count());
-      InterleavedFlush interleaved = new InterleavedFlush(pages, addresses, pass);
       warmedEnd = 0;
       for (int rank = 0; rank + 1 < firstPlaceOfRank.length; rank++) {
-        writeKey(pass, interleaved, rank);
+        writeKey(pass, rank);
       }
       for (int metric = first; pass.has(metric); metric++) {
         file.endColumn(metrics.nextName(), pass.column(metric));
@@ -95,7 +110,7 @@ final class BufferFlush {
     return file.finish();
   }
 
-  private void writeKey(FlushPass pass, InterleavedFlush interleaved, int rank) {
+  private void writeKey(FlushPass pass, int rank) {
     int from = firstPlaceOfRank[rank];
     int to = firstPlaceOfRank[rank + 1];
     boolean shared = to - from > 1 && shareMetric(pass, rank, from, to);
@@ -108,14 +123,12 @@ final class BufferFlush {
           pass.column(metric).spell(rank, spellings[schemaOfPlace[place]]);
         }
       }
-      if (shared) {
-        interleaved.addStream(metrics.of(schemaOfPlace[place]), starts[place], starts[place + 1]);
-      } else {
+      if (!shared) {
         writeStream(pass, rank, place);
       }
     }
     if (shared) {
-      interleaved.write(file, rank, column);
+      writeInterleaved(pass, rank, from, to);
     }
   }
 
@@ -134,19 +147,21 @@ final class BufferFlush {
 
   /** The usual case: the stream alone has its metrics, so whole rows are ordered, and only once. */
   private void writeStream(FlushPass pass, int rank, int place) {
-    int start = starts[place];
-    int count = orderRows(start, starts[place + 1] - start);
-    for (int from = 0; from < count; from += Column.CHUNK_POINTS) {
-      int points = Math.min(Column.CHUNK_POINTS, count - from);
-      int run = file.addTimes(times, from, points);
-      startRows(start + from, points);
-      for (int metric : metrics.of(schemaOfPlace[place])) {
-        readField(points);
+    if (place >= warmedEnd) {
+      warm(place);
+    }
+    chunks.start(blocksAt(place), slotAt(place), contents.rowCount);
+    int[] metricOfField = metrics.of(schemaOfPlace[place]);
+    for (int points = chunks.next(); points > 0; points = chunks.next()) {
+      int run = file.addTimes(chunks.times(), 0, points);
+      for (int field = 0; field < metricOfField.length; field++) {
+        int metric = metricOfField[field];
         if (!pass.has(metric)) {
           continue;
         }
+        chunks.readField(field, column);
         if (ChunkLimit.mayCut(column)) {
-          System.arraycopy(times, from, column.times(), 0, points);
+          System.arraycopy(chunks.times(), 0, column.times(), 0, points);
           file.addPoints(pass.column(metric), rank, column);
         } else {
           file.addChunk(pass.column(metric), rank, run, column, 0, points);
@@ -155,76 +170,57 @@ final class BufferFlush {
     }
   }
 
-  /** Puts the cursors on a chunk's rows, and touches what lies between the ends of wide ones. */
-  private void startRows(int from, int rows) {
+  /** Neighbours in the file may lie anywhere in the blocks. */
+  private void warm(int first) {
+    warmedEnd = Math.min(streamOfPlace.length, first + WARM_STREAMS);
     int sum = 0;
-    for (int row = 0; row < rows; row++) {
-      int address = addresses[from + row];
-      cursors[row] = address + RowLog.HEADER_BYTES;
-      byte[] page = pages[RowLog.page(address)];
-      int offset = RowLog.offset(address);
-      int end = offset + RowLog.rowBytes(page, offset);
-      for (int at = offset + CACHE_LINE_BYTES; at < end; at += CACHE_LINE_BYTES) {
-        sum += page[at];
+    for (int place = first; place < warmedEnd; place++) {
+      int slot = slotAt(place);
+      for (RowBlock block : blocksAt(place)) {
+        sum += block.touch(block.start(slot));
       }
     }
-    cursors[Column.CHUNK_POINTS] = sum;
+    touched = sum;
   }
 
-  /** Reads into the column the value at each row's cursor, and moves the cursors on. */
-  private void readField(int rows) {
-    column.clear();
-    column.extend(rows);
-    for (int row = 0; row < rows; row++) {
-      int address = cursors[row];
-      int offset = RowLog.offset(address);
-      cursors[row] =
-          address - offset + column.setValue(row, pages[RowLog.page(address)], offset, 0);
+  /** For a key whose streams share a metric, as when a correction has only some of the fields. */
+  private void writeInterleaved(FlushPass pass, int rank, int from, int to) {
+    long[] fields = fieldsByMetric(pass, from, to);
+    for (int next = 0; next < fields.length; ) {
+      long metricInPass = fields[next] >>> METRIC_SHIFT;
+      var series = new SeriesRows(ScanGuard.NONE);
+      for (; next < fields.length && fields[next] >>> METRIC_SHIFT == metricInPass; next++) {
+        int place = from + (int) (fields[next] >>> PLACE_SHIFT & FIELD_MASK);
+        int field = (int) (fields[next] & FIELD_MASK);
+        series.addStream(blocksAt(place), slotAt(place), contents.rowCount, field);
+      }
+      column.clear();
+      series.read(Long.MIN_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE, column);
+      file.addPoints(pass.column(pass.firstMetric() + (int) metricInPass), rank, column);
     }
   }
 
-  /** Leaves the winning rows' addresses and times in time order, and returns their count. */
-  private int orderRows(int start, int count) {
-    if (times.length < count) {
-      times = new long[count + count / 2];
+  /** Each is a metric of the pass, above a place after the first, above a field. They ascend. */
+  private long[] fieldsByMetric(FlushPass pass, int from, int to) {
+    LongStream.Builder fields = LongStream.builder();
+    for (int place = from; place < to; place++) {
+      int[] metricOfField = metrics.of(schemaOfPlace[place]);
+      int count = metrics.mayBeIn(pass, schemaOfPlace[place]) ? metricOfField.length : 0;
+      for (int field = 0; field < count; field++) {
+        if (pass.has(metricOfField[field])) {
+          long metric = metricOfField[field] - pass.firstMetric();
+          fields.add(metric << METRIC_SHIFT | (long) (place - from) << PLACE_SHIFT | field);
+        }
+      }
     }
-    if (start + count > warmedEnd) {
-      warm(Math.max(start, warmedEnd), Math.min(addresses.length, start + count + WARM_ROWS));
-    }
-    readTimes(start, count);
-    if (LastWrites.strictlyAscending(times, count)) {
-      return count;
-    }
-    int kept = lastWrites.choose(times, count);
-    int[] winners = lastWrites.winners();
-    for (int row = 0; row < kept; row++) {
-      winners[row] = addresses[start + winners[row]];
-    }
-    System.arraycopy(winners, 0, addresses, start, kept);
-    // A later pass finds only repeats of a winner in place of the losers.
-    Arrays.fill(addresses, start + kept, start + count, winners[kept - 1]);
-    readTimes(start, kept);
-    return kept;
+    return fields.build().sorted().toArray();
   }
 
-  /** Touches both ends of each row, taking all to be as long as the first. */
-  private void warm(int from, int to) {
-    int first = addresses[from];
-    int reach = RowLog.rowBytes(pages[RowLog.page(first)], RowLog.offset(first));
-    int sum = 0;
-    for (int row = from; row < to; row++) {
-      byte[] page = pages[RowLog.page(addresses[row])];
-      int offset = RowLog.offset(addresses[row]);
-      sum += page[offset + Long.BYTES] + page[Math.min(page.length - 1, offset + reach)];
-    }
-    cursors[Column.CHUNK_POINTS] = sum;
-    warmedEnd = to;
+  private RowBlock[] blocksAt(int place) {
+    return blocks[Streams.group(contents.records, streamOfPlace[place])];
   }
 
-  private void readTimes(int start, int count) {
-    for (int row = 0; row < count; row++) {
-      int address = addresses[start + row];
-      times[row] = RowLog.timestamp(pages[RowLog.page(address)], RowLog.offset(address));
-    }
+  private int slotAt(int place) {
+    return Streams.slot(contents.records, streamOfPlace[place]);
   }
 }

@@ -43,7 +43,8 @@ public final class Inbox {
   private int size;
   private int loaded;
   private volatile long tableBytes;
-  private volatile int spareBytes;
+  private volatile long spareBytes;
+  private volatile int rowCount;
   private volatile long labelCount;
 
   public Inbox(TableKeys keys, Spellings spellings) {
@@ -154,7 +155,12 @@ public final class Inbox {
     return labelCount;
   }
 
-  public int spareBytes() {
+  /** The rows that are loaded so far. */
+  public int rowCount() {
+    return rowCount;
+  }
+
+  public long spareBytes() {
     return spareBytes;
   }
 
@@ -177,6 +183,7 @@ public final class Inbox {
   private void measure() {
     tableBytes = table.heapBytes();
     spareBytes = table.spareBytes();
+    rowCount = table.rowCount();
     labelCount = table.labelCount();
   }
 

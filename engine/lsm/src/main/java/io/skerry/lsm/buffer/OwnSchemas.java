@@ -59,6 +59,10 @@ final class OwnSchemas {
     return new Schemas(bytes.arena(), starts.array(), spelled, starts.size(), anyInDoubt);
   }
 
+  int fieldCount(int own) {
+    return now().fieldCount(own);
+  }
+
   /** {@link #NONE} before the schema's first row. */
   int find(int number) {
     return byNumber.get(number);
@@ -111,7 +115,7 @@ final class OwnSchemas {
   }
 
   private long flushBytes(int own) {
-    return (long) BufferFlush.HEAP_PER_FIELD * now().fieldCount(own);
+    return (long) BufferFlush.HEAP_PER_FIELD * fieldCount(own);
   }
 
   private int add(int key, int number) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Schemas(
     byte[] bytes, int[] starts, @Nullable Spelled[] spelled, int count, boolean anyInDoubt) {
+  static final int NO_FIELD = -1;
+  static final int SEVERAL_FIELDS = -2;
+
   /**
    * Names that have other spellings.
    *
@@ -126,6 +129,32 @@ record Schemas(
       scratch.write(names.names.suffix());
     }
     return scratch.slice();
+  }
+
+  /** The field that has a metric's name, or {@link #NO_FIELD} or {@link #SEVERAL_FIELDS}. */
+  int fieldNamed(int schema, Slice metric) {
+    int at = prefixAt(schema);
+    int shared = length(at);
+    if (shared > metric.length() || !hasTextAt(at, metric, 0, shared)) {
+      return NO_FIELD;
+    }
+    boolean isPlain = isPlain(schema);
+    int found = NO_FIELD;
+    for (int field = 0, fields = fieldCount(schema); field < fields; field++) {
+      at = after(at);
+      if (isPlain
+          ? hasTextAt(at, metric, shared, metric.length())
+          : metric.equals(name(schema, field, at, new ByteWriter()))) {
+        found = found == NO_FIELD ? field : SEVERAL_FIELDS;
+      }
+    }
+    return found;
+  }
+
+  private boolean hasTextAt(int at, Slice other, int from, int to) {
+    int start = Keys.textStart(bytes, at);
+    int offset = other.offset();
+    return Arrays.equals(bytes, start, after(at), other.array(), offset + from, offset + to);
   }
 
   /** Whether each of a schema's names is just its prefix and a suffix. */

@@ -9,9 +9,7 @@ final class SelectedStreams {
 
   private static final int SEVERAL = -2;
 
-  /**
-   * A record on a key's list costs a cache miss, and as much as this many that are read in order.
-   */
+  /** A record on a key's list costs a cache miss, and as much as this many slots of a group. */
   private static final int RECORDS_PER_MISS = 16;
 
   private final BufferContents contents;
@@ -33,21 +31,31 @@ final class SelectedStreams {
   }
 
   /**
-   * Lists and counts the keys that have a selected stream. They come in the order of their records,
-   * so that later passes over those go one way through memory.
+   * Lists and counts the keys that have a selected stream. They come in the order of their slots,
+   * so that later passes go one way through the blocks.
    */
   int readAllRecords(int @Nullable [] keys, ScanGuard guard) {
     guard.reserve((long) Integer.BYTES * contents.keyLimit);
     int[] only = new int[contents.keyLimit];
-    long[] records = contents.records;
+    boolean hasVariants = contents.hasVariants();
     int count = 0;
-    for (int stream = 0; stream < contents.streamCount; stream++) {
-      if (fields.count(contents.schemaOf(stream)) > 0) {
-        int key = Streams.key(records, stream);
-        if (keys != null && only[key] == 0) {
-          keys[count++] = key;
+    for (int number = 0; number < contents.groupCount; number++) {
+      if (!hasVariants && fields.count(contents.schemaOfGroup[number]) == 0) {
+        continue;
+      }
+      StreamGroup group = contents.groups[number];
+      int slots = group.slotsBefore(contents.streamCount);
+      int[] keyOfSlot = group.keys();
+      int[] streamOfSlot = group.streams();
+      for (int slot = 0; slot < slots; slot++) {
+        int stream = streamOfSlot[slot];
+        if (!hasVariants || fields.count(contents.schemaOf(stream)) > 0) {
+          int key = keyOfSlot[slot];
+          if (keys != null && only[key] == 0) {
+            keys[count++] = key;
+          }
+          only[key] = 1 + (only[key] == 0 ? stream : SEVERAL);
         }
-        only[key] = 1 + (only[key] == 0 ? stream : SEVERAL);
       }
     }
     onlyOfKey = only;

@@ -15,7 +15,7 @@ final class StreamIndex {
   /** Ends a key's list of streams, which starts with its first and so never leads to stream 0. */
   static final int NO_NEXT = 0;
 
-  private static final int STREAM_MASK = RowLog.STREAMS_MAX;
+  private static final int STREAM_MASK = (1 << 23) - 1;
   private static final int STREAM_BITS = Integer.bitCount(STREAM_MASK);
 
   /** By key: the low bits of its first stream's schema above that stream plus one, or zero. */
@@ -26,7 +26,7 @@ final class StreamIndex {
   /** Open addressing: the low bits of a hash above the stream plus one, or zero when free. */
   private int[] slots = new int[4];
 
-  private long[] records = {};
+  private int[] records = {};
   private int streamCount;
   private int keyCount;
   private int keyLimit;
@@ -36,7 +36,7 @@ final class StreamIndex {
     return (slot & STREAM_MASK) - 1;
   }
 
-  long[] records() {
+  int[] records() {
     return records;
   }
 
@@ -63,8 +63,8 @@ final class StreamIndex {
   }
 
   long heapBytes() {
-    return (long) Integer.BYTES * (firstOfKey.length + nextOfStream.length + slots.length)
-        + (long) Long.BYTES * records.length;
+    return (long) Integer.BYTES
+        * (firstOfKey.length + nextOfStream.length + slots.length + records.length);
   }
 
   /** Brings into the cache what {@link #guess} reads. The caller must keep the result. */

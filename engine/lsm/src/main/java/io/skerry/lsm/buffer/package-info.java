@@ -1,4 +1,4 @@
-/** The inside of a write buffer: rows in arrival order, chained by series. */
+/** The inside of a write buffer: each schema's newest rows as they came, the rest in columns. */
 @NullMarked
 package io.skerry.lsm.buffer;
 

@@ -10,6 +10,7 @@ import io.skerry.series.retention.TimeRanges;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable list of one series' points in stored form: each value is a tag and a number as {@link
@@ -22,6 +23,9 @@ public final class Column {
 
   /** Text counts against a reader's limits as the points that would take the same heap. */
   private static final int TEXT_BYTES_PER_POINT = 8;
+
+  /** Fewer points are turned into floats sooner one by one. */
+  private static final int VECTOR_POINTS_MIN = 24;
 
   private final ByteWriter text = new ByteWriter(0);
   private final LastWrites lastWrites = new LastWrites();
@@ -140,6 +144,12 @@ public final class Column {
     return reader.position();
   }
 
+  /** Sets a point's value to a string. */
+  public void setText(int index, byte[] source, int offset, int length) {
+    tags[index] = Values.STRING;
+    numbers[index] = addText(source, offset, keepsText ? length : 0);
+  }
+
   /** The number that a table gives to one of the strings. */
   int intern(long span, ByteKeyTable table) {
     return table.intern(text.array(), textOffset(span), textOffset(span) + textLength(span));
@@ -220,28 +230,32 @@ public final class Column {
     }
   }
 
-  /** Whether it has points, and all are decimals or signed integers. */
-  public boolean hasOnlyDecimals() {
-    int highest = 0;
-    for (int index = hasOneTag() ? size - 1 : 0; index < size; index++) {
-      highest = Math.max(highest, tags[index]);
-    }
-    return size > 0 && highest <= Values.INTEGER;
-  }
-
-  /** Only if it {@link #hasOnlyDecimals}. Valid until the column changes. */
-  public Floats toFloats() {
+  /**
+   * Its points, of which there must be one. Null unless all are finite floats or signed integers.
+   * Valid until the column changes.
+   */
+  public @Nullable Floats asFiniteFloats() {
     if (floats.length < size) {
       floats = new double[numbers.length];
     }
-    if (hasOneTag()) {
+    if (size >= VECTOR_POINTS_MIN && tags[0] <= Values.INTEGER && hasOneTag()) {
       Values.toDoubles(numbers, scaleAt(0), floats, size);
     } else {
       for (int index = 0; index < size; index++) {
-        floats[index] = Values.toDouble(numbers[index], scaleAt(index));
+        floats[index] = floatAt(index);
+        if (!Double.isFinite(floats[index])) {
+          return null;
+        }
       }
     }
     return new Floats(times, floats, size);
+  }
+
+  /** A float or a signed integer, and NaN for any other value. */
+  public double floatAt(int index) {
+    return tags[index] <= Values.INTEGER
+        ? Values.toDouble(numbers[index], scaleAt(index))
+        : tags[index] == Values.DOUBLE ? Double.longBitsToDouble(numbers[index]) : Double.NaN;
   }
 
   private boolean hasOneTag() {
@@ -254,7 +268,8 @@ public final class Column {
 
   /** Sorts by time and keeps, of the points with one time, the one that was added last. */
   public void resolve() {
-    if (size < 2) {
+    if (LastWrites.ascendFrom(times, ascending, size)) {
+      ascending = 0;
       return;
     }
     int written = size;

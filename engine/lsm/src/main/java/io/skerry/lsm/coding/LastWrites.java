@@ -27,6 +27,11 @@ public final class LastWrites {
     return endOfRun(times, 0, count) >= count;
   }
 
+  /** The same, if so many of the first are known to. */
+  static boolean ascendFrom(long[] times, int known, int count) {
+    return endOfRun(times, Math.max(0, known - 1), count) >= count;
+  }
+
   private static int endOfRun(long[] times, int start, int count) {
     int end = start + 1;
     while (end < count && times[end] > times[end - 1]) {

@@ -142,14 +142,18 @@ public final class FileScan implements SourceScan {
   }
 
   private Readers hold(Opened file, KeyIndex keyIndex) {
-    FileIndex index = file.index;
     Readers open = new Readers(file, keyIndex);
     readers = open;
+    holdReaders(file, guard, () -> readers = null);
+    return open;
+  }
+
+  static void holdReaders(Opened file, ScanGuard guard, Runnable letGo) {
+    FileIndex index = file.index;
     guard.hold(
         Math.min(READERS_HEAP_BYTES, 4096L + index.pageOffset(index.pageCount())),
         file.loaded ? index.heapBytes() : 0,
-        () -> readers = null);
-    return open;
+        letGo);
   }
 
   @Override
@@ -255,25 +259,12 @@ public final class FileScan implements SourceScan {
 
   @Override
   public int @Nullable [] numbersIn(KeyTable table) {
-    int[] known = readers().file.tableNumbers.apply(table);
-    if (known == null) {
-      return null;
-    }
+    Readers open = readers();
     guard.reserve((long) Integer.BYTES * keyCount());
-    int[] numbers = new int[keyCount()];
-    for (int number = 0; number < numbers.length; number++) {
-      int stored = storedNumber(number);
-      int found = known[stored] - 1;
-      if (found < 0) {
-        StringCursor key = readers().keyIndex.key(stored);
-        found = table.texts().tryFind(new Slice(key.bytes(), 0, key.length()));
-        known[stored] = found + 1;
-      }
-      if (found < 0 || found >= table.count()) {
-        guard.release((long) Integer.BYTES * keyCount());
-        return null;
-      }
-      numbers[number] = found;
+    int[] numbers = keys == null ? IntStream.range(0, storedKeyCount).toArray() : keys.clone();
+    if (!TableNumbers.translate(numbers, numbers.length, open.file, open.keyIndex, table)) {
+      guard.release((long) Integer.BYTES * keyCount());
+      return null;
     }
     return numbers;
   }
@@ -423,7 +414,7 @@ public final class FileScan implements SourceScan {
     return found >= 0 ? found : -found - 1;
   }
 
-  private static boolean isAt(ChunkCursor cursor, int key, long maxNanos) {
+  static boolean isAt(ChunkCursor cursor, int key, long maxNanos) {
     return cursor.key() == key && cursor.times().minNanos() <= maxNanos;
   }
 
@@ -436,13 +427,22 @@ public final class FileScan implements SourceScan {
     return readChunk(handle, selection.minNanos(), selection.maxNanos(), weightMax, into);
   }
 
-  private static long handle(ChunkCursor cursor) {
+  /** Of the chunk that a cursor is at. It is not negative. */
+  static long handle(ChunkCursor cursor) {
     return (long) cursor.run() << POSITION_BITS | (cursor.valuesBit() & POSITION_MASK);
   }
 
   private boolean readChunk(long handle, long fromNanos, long toNanos, int weightMax, Column into) {
-    int run = (int) (handle >>> POSITION_BITS);
-    return readers().chunks.read(run, handle & POSITION_MASK, fromNanos, toNanos, weightMax, into);
+    return readChunk(readers().chunks, handle, fromNanos, toNanos, weightMax, into);
+  }
+
+  static boolean readChunk(
+      ChunkReader chunks, long handle, long fromNanos, long toNanos, int weightMax, Column into) {
+    return chunks.read(runOf(handle), handle & POSITION_MASK, fromNanos, toNanos, weightMax, into);
+  }
+
+  static int runOf(long handle) {
+    return (int) (handle >>> POSITION_BITS);
   }
 
   @Override
@@ -450,7 +450,7 @@ public final class FileScan implements SourceScan {
     if (handle < 0) {
       return tails.get((int) ~handle).split(points);
     }
-    TimeRuns times = readers().chunks.times((int) (handle >>> POSITION_BITS));
+    TimeRuns times = readers().chunks.times(runOf(handle));
     return List.of(
         new Stretch(
             Math.max(times.minNanos(), selection.minNanos()),

@@ -1,13 +1,18 @@
 package io.skerry.lsm.migration;
 
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.scan.KeyTable;
+import io.skerry.lsm.scan.MetricPart;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
 import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.Selector;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A file or buffer with writes from before format level 6. See {@link WriteContests}. */
 public record OrderedSource(Source source) implements Source {
@@ -23,6 +28,17 @@ public record OrderedSource(Source source) implements Source {
   @Override
   public Optional<SourceScan> scan(Selection selection, ScanGuard guard) {
     return source.scan(selection, guard);
+  }
+
+  @Override
+  public @Nullable List<MetricPart> partsOf(
+      Slice metric, Selection range, KeyTable table, ScanGuard guard) {
+    return source.partsOf(metric, range, table, guard);
+  }
+
+  @Override
+  public boolean indexesAllLabels() {
+    return source.indexesAllLabels();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.skerry.lsm.scan;
 
 import io.skerry.series.Bucket;
 import io.skerry.series.Floats;
+import io.skerry.series.GroupedValues;
 import io.skerry.series.Grouper;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesCursor;
@@ -11,7 +12,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The series that have no marked key, and then those that have. The two share no key. */
-final class CursorSequence implements SeriesCursor {
+public final class CursorSequence implements SeriesCursor {
+  private final boolean joinsCopies;
   private SeriesCursor current;
 
   /** Null once it is the current one. */
@@ -19,9 +21,10 @@ final class CursorSequence implements SeriesCursor {
 
   private long earlierBatches;
 
-  CursorSequence(SeriesCursor unmarked, SeriesCursor marked) {
+  public CursorSequence(SeriesCursor unmarked, SeriesCursor marked) {
     current = unmarked;
     this.marked = marked;
+    joinsCopies = marked.joinsCopies();
   }
 
   @Override
@@ -32,6 +35,11 @@ final class CursorSequence implements SeriesCursor {
   @Override
   public boolean next(Predicate<SeriesKey> wanted) {
     return current.next(wanted) || (turnToMarked() && current.next(wanted));
+  }
+
+  @Override
+  public int nextLatest(Grouper grouper, GroupedValues into) {
+    return current.nextLatest(grouper, into);
   }
 
   private boolean turnToMarked() {
@@ -51,7 +59,7 @@ final class CursorSequence implements SeriesCursor {
 
   @Override
   public boolean joinsCopies() {
-    return true;
+    return joinsCopies;
   }
 
   @Override

@@ -278,11 +278,6 @@ final class ErasingScan implements SourceScan {
   }
 
   @Override
-  public boolean expect(long handle) {
-    return scan.expect(handle);
-  }
-
-  @Override
   public void readFrom(long handle, long instantNanos, Column into) {
     if (!partlyGone.isEmpty() && partlyGone.containsKey(handle)) {
       read(handle, Integer.MAX_VALUE, into);

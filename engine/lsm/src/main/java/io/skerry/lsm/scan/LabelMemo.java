@@ -18,13 +18,27 @@ public final class LabelMemo {
   private static final int SLOTS_MAX = 1 << 14;
   private static final int HEAP_PER_SLOT = Long.BYTES + Integer.BYTES;
 
+  private static final int SLOTS_PER_KEY = 4;
+
   private final LabelColumns.Values[] columns;
   private final int slotBits;
 
-  /** One more than the {@link #codeOf code} whose result each slot has, or zero. */
-  private final long[] codes;
+  /**
+   * One more than the {@link #codeOf code} whose result each slot has, or zero. Null if each code
+   * has its own slot.
+   */
+  private final long @Nullable [] codes;
 
+  /** One more than each slot's. */
   private final int[] results;
+
+  /** In the usual case, of one or two labels and a slot for each code: their columns. */
+  private final char @Nullable [] major;
+
+  private final char[] minor;
+
+  /** Zero for one label. */
+  private final int minorCount;
 
   /** For a scan of so many of a table's keys. Null if it would not pay. */
   public static @Nullable LabelMemo of(
@@ -45,17 +59,22 @@ public final class LabelMemo {
       columns[index] = column;
       combinations *= column.valueCount();
     }
-    int slots = Math.clamp(Math.min(combinations, keyCount), 1, SLOTS_MAX);
+    boolean allFit = combinations <= Math.min(SLOTS_MAX, (long) SLOTS_PER_KEY * keyCount);
+    int slots = Math.clamp(allFit ? combinations : keyCount, 1, SLOTS_MAX);
     int slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(slots - 1);
     guard.reserve((long) HEAP_PER_SLOT << slotBits);
-    return new LabelMemo(columns, slotBits);
+    return new LabelMemo(columns, slotBits, allFit);
   }
 
-  private LabelMemo(LabelColumns.Values[] columns, int slotBits) {
+  private LabelMemo(LabelColumns.Values[] columns, int slotBits, boolean allFit) {
     this.columns = columns;
     this.slotBits = slotBits;
-    codes = new long[1 << slotBits];
+    codes = allFit ? null : new long[1 << slotBits];
     results = new int[1 << slotBits];
+    boolean isUsual = allFit && (columns.length == 1 || columns.length == 2);
+    major = isUsual ? columns[0].ofKey() : null;
+    minor = isUsual ? columns[columns.length - 1].ofKey() : new char[0];
+    minorCount = columns.length == 2 ? columns[1].valueCount() : 0;
   }
 
   /** What it has reserved. */
@@ -65,15 +84,23 @@ public final class LabelMemo {
 
   /** The result for a key of the table, or {@link #UNKNOWN}. */
   public int get(int key) {
-    long code = codeOf(key);
-    int slot = slotOf(code);
-    return codes[slot] == code + 1 ? results[slot] : UNKNOWN;
+    return major == null
+        ? getByCode(codeOf(key))
+        : results[major[key] * minorCount + minor[key]] - 1;
   }
 
+  private int getByCode(long code) {
+    int slot = slotOf(code);
+    return codes == null || codes[slot] == code + 1 ? results[slot] - 1 : UNKNOWN;
+  }
+
+  /** The result is not negative. */
   public void put(int key, int result) {
     long code = codeOf(key);
-    codes[slotOf(code)] = code + 1;
-    results[slotOf(code)] = result;
+    if (codes != null) {
+      codes[slotOf(code)] = code + 1;
+    }
+    results[slotOf(code)] = result + 1;
   }
 
   /** The same for two keys only if they agree in all the labels. */
@@ -88,6 +115,6 @@ public final class LabelMemo {
   /** While there are no more codes than slots, each has its own. */
   private int slotOf(long code) {
     long scatter = ((code >>> slotBits) * 0x9E37_79B9_7F4A_7C15L) >>> Integer.SIZE;
-    return (int) (code + scatter) & (codes.length - 1);
+    return (int) (code + scatter) & (results.length - 1);
   }
 }

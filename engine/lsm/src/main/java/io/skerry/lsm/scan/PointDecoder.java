@@ -12,19 +12,19 @@ import java.util.List;
 import java.util.Map;
 
 /** A reader's {@link Column}, and the way from its stored values to {@link Points}. */
-final class PointDecoder {
+public final class PointDecoder {
   private final ScanGuard guard;
   private final Column column;
 
   /** A chunk stores a repeated string once, and so must its decoded form. */
   private final Map<Long, String> strings = new HashMap<>();
 
-  PointDecoder(ScanGuard guard) {
+  public PointDecoder(ScanGuard guard) {
     this.guard = guard;
     column = new Column(guard.wantsText());
   }
 
-  Column column() {
+  public Column column() {
     return column;
   }
 
@@ -51,7 +51,7 @@ final class PointDecoder {
   }
 
   /** Gives all that the column has. */
-  void decode(boolean keepsVoids, Points points) {
+  public void decode(boolean keepsVoids, Points points) {
     int count = column.size();
     strings.clear();
     points.reserve(count);

@@ -194,13 +194,6 @@ final class RevisionScan implements SourceScan {
     return scan.read(handle, weightMax, into);
   }
 
-  /** The pieces of the plain scans before it are still worth announcing. */
-  @Override
-  public boolean expect(long handle) {
-    scan.expect(handle);
-    return true;
-  }
-
   @Override
   public void readFrom(long handle, long instantNanos, Column into) {
     scan.readFrom(handle, instantNanos, into);

@@ -1,17 +1,34 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.base.bytes.Slice;
 import io.skerry.series.LabelSink;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.retention.Selector;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A buffer or a file, as scans see it. Immutable and safe to share between threads. */
 public interface Source {
   /** Selects keys and metrics. Empty means that nothing here can match. */
   Optional<SourceScan> scan(Selection selection, ScanGuard guard);
+
+  /**
+   * All its series of a metric, to be read in a selection's range whatever its matchers. Null if it
+   * cannot give them so, as when the table lacks a key. Blocks.
+   */
+  default @Nullable List<MetricPart> partsOf(
+      Slice metric, Selection range, KeyTable table, ScanGuard guard) {
+    return null;
+  }
+
+  /** Whether a further matcher makes a scan cheaper, and builds no index. */
+  default boolean indexesAllLabels() {
+    return true;
+  }
 
   /**
    * Whether its writes are from before format level 6, and so take part in {@code WriteContests}.

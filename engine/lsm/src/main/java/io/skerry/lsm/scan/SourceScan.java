@@ -149,14 +149,6 @@ public interface SourceScan {
    */
   boolean read(long handle, int weightMax, Column into);
 
-  /**
-   * Hears of listed pieces in the order in which they will be read, and says whether that is of
-   * use.
-   */
-  default boolean expect(long handle) {
-    return false;
-  }
-
   /** Like {@link #read}, but of the points up to an instant it may leave out all but the latest. */
   default void readFrom(long handle, long instantNanos, Column into) {
     read(handle, Integer.MAX_VALUE, into);

@@ -57,7 +57,7 @@ public final class Voids {
   }
 
   /** Whether the number in force at the time of a {@link Column}'s value is an earlier one. */
-  static boolean hidesNumber(int tag, long number) {
+  public static boolean hidesNumber(int tag, long number) {
     return tag == Values.STRING || (tag == Values.DOUBLE && number == ReplicaMarks.VOID_BITS);
   }
 }

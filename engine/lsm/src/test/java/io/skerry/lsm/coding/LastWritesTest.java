@@ -1,5 +1,6 @@
 package io.skerry.lsm.coding;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.series.Floats;
@@ -30,7 +31,7 @@ class LastWritesTest {
         }
       }
       column.resolve();
-      Floats found = column.toFloats();
+      Floats found = requireNonNull(column.asFiniteFloats());
       assertThat(Arrays.stream(found.timestamps(), 0, found.size()).boxed().toArray())
           .as("seed %d", seed)
           .isEqualTo(expected.keySet().toArray());

@@ -69,6 +69,13 @@ final class CachingCollector implements Collector {
   }
 
   @Override
+  public int acceptLatest(int filter, SeriesCursor series) {
+    int count = current().missing.acceptLatest(filter, series);
+    points += (SERIES_POINTS + 1L) * count;
+    return count;
+  }
+
+  @Override
   public @Nullable Rereading endScan(int filter, Selection selection) {
     return current().missing.endScan(filter, selection);
   }

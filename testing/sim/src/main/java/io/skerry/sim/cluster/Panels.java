@@ -13,6 +13,8 @@ import io.skerry.query.fanout.ReadListener;
 import io.skerry.query.fanout.ReadRequest;
 import io.skerry.query.protocol.Chunks;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,12 +24,17 @@ import java.util.stream.Stream;
 
 /**
  * Refreshes some panels over all that the other clients write. Each goes in one task with a twin
- * that no cache has seen, so the two read the same snapshots and must give the same answer.
+ * that no cache has seen and no wide scan serves, so the two read the same snapshots and must give
+ * the same answer.
  */
 public final class Panels {
   private static final long NOW_MILLIS = Writers.NOW_NANOS / 1_000_000;
   private static final long DAY_MILLIS = 86_400_000;
   private static final long LOOKBACK_MILLIS = 20_000;
+
+  /** It accepts every series, but a wide scan takes only one matcher on the name. */
+  public static final Matcher ORDINARY_SCAN =
+      new Matcher(Matcher.Type.NOT_EQUAL, Labels.METRIC_NAME, "no name");
 
   /** The text has a place for a twin's matcher. */
   public record Panel(String text, long startMillis, long stepMillis, int steps) {}
@@ -40,6 +47,7 @@ public final class Panels {
                   + " '__name__', '.+')",
               NOW_MILLIS - 12 * DAY_MILLIS, DAY_MILLIS, 14),
           new Panel("max_over_time(m_w{%s}[50ms])", NOW_MILLIS, 20, 25),
+          new Panel("max by (d) (m_w{%s})", NOW_MILLIS + 100, 200, 0),
           new Panel(
               "topk(2, max_over_time((m_a{%s} - m_b)[2d:1d]))",
               NOW_MILLIS - 9 * DAY_MILLIS, DAY_MILLIS, 10));
@@ -118,7 +126,9 @@ public final class Panels {
     ReadTask task() {
       List<Fragment> both = new ArrayList<>(cached.fragments());
       for (Fragment each : fresh.fragments()) {
-        both.add(new Fragment(each.matchers(), each.pipeline().after(cached.fragments().size())));
+        List<Matcher> matchers = new ArrayList<>(each.matchers());
+        matchers.add(ORDINARY_SCAN);
+        both.add(new Fragment(matchers, each.pipeline().after(cached.fragments().size())));
       }
       return ReadTask.Evaluate.of(both);
     }

@@ -23,6 +23,9 @@ import io.skerry.rows.BatchBuilder;
 import io.skerry.rows.ReplicaMarks;
 import io.skerry.rows.RoutedRows;
 import io.skerry.series.Matcher;
+import io.skerry.series.retention.Deletes;
+import io.skerry.series.retention.Deletion;
+import io.skerry.series.retention.Selector;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +66,25 @@ final class PairedCluster {
     List<WriteResult> results = new ArrayList<>();
     gateway.host().post(() -> gateway.node().write(rows, results::add));
     world.await("a write", PATIENCE, () -> results.contains(new WriteResult.Stored()));
+  }
+
+  /** The range is inclusive. */
+  void delete(List<Matcher> matchers, long fromMillis, long toMillis, String requestId) {
+    var deletion =
+        new Deletion(List.of(Selector.of(matchers)), fromMillis * 1_000_000, toMillis * 1_000_000);
+    change(
+        new AdminRequest.Delete(
+            deletion, Deletes.Reach.EVERYWHERE, deletion.requestKey(requestId)));
+  }
+
+  /** It returns once the node is back and the cluster has settled. */
+  void crashAStorageNode(int downSeconds) {
+    var host = world.pick(world.hosts(Role.STORAGE));
+    host.kill();
+    world.runFor(Duration.ofSeconds(downSeconds));
+    cluster.start(host);
+    cluster.awaitReady(PATIENCE);
+    operator.awaitSettled(Duration.ofMinutes(2));
   }
 
   /** A range query's series, or its {@link QueryException}. */

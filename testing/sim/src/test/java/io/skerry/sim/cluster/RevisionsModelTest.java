@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.skerry.base.RevisionMarks;
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.cluster.Role;
 import io.skerry.control.admin.AdminRequest;
 import io.skerry.lsm.FileStore;
 import io.skerry.promql.plan.PushDown;
@@ -23,11 +22,8 @@ import io.skerry.series.Points;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesKey;
 import io.skerry.series.retention.Cutoffs;
-import io.skerry.series.retention.Deletes;
-import io.skerry.series.retention.Deletion;
 import io.skerry.series.retention.RetentionChange;
 import io.skerry.series.retention.RollupPeriods;
-import io.skerry.series.retention.Selector;
 import io.skerry.sim.cluster.RevisionsModel.Cell;
 import io.skerry.sim.cluster.RevisionsModel.Row;
 import io.skerry.storage.backup.Backup;
@@ -161,7 +157,7 @@ final class RevisionsModelTest {
       case 0, 1, 2 -> test.operator.flush(PairedCluster.PATIENCE);
       case 3 -> test.operator.moveAnyRegion();
       case 4 -> test.operator.splitAnyRegion();
-      case 5 -> crashAStorageNode();
+      case 5 -> test.crashAStorageNode(random.nextInt(5));
       case 6, 7 -> delete();
       case 8 -> backUp();
       case 9 -> write(backedUp);
@@ -214,15 +210,6 @@ final class RevisionsModelTest {
     }
   }
 
-  private void crashAStorageNode() {
-    var host = test.world.pick(test.world.hosts(Role.STORAGE));
-    host.kill();
-    test.world.runFor(Duration.ofSeconds(random.nextInt(5)));
-    test.cluster.start(host);
-    test.cluster.awaitReady(PairedCluster.PATIENCE);
-    test.operator.awaitSettled(Duration.ofMinutes(2));
-  }
-
   /** A revision goes with the copy that has no replica. */
   private void delete() {
     int meter = random.nextInt(BUSY);
@@ -234,10 +221,7 @@ final class RevisionsModelTest {
     if (replicas.size() == 1) {
       matchers.add(Matcher.equal("replica", replicas.getFirst()).asOnReplica());
     }
-    var deletion = new Deletion(List.of(Selector.of(matchers)), from * 1_000_000, to * 1_000_000);
-    test.change(
-        new AdminRequest.Delete(
-            deletion, Deletes.Reach.EVERYWHERE, deletion.requestKey("id" + ++counter)));
+    test.delete(matchers, from, to, "id" + ++counter);
     model.delete(
         cell ->
             cell.meter() == meter

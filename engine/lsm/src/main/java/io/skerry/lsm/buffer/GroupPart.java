@@ -1,0 +1,159 @@
+package io.skerry.lsm.buffer;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.scan.MetricPart;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One field of all of a {@link StreamGroup}'s streams. An entry is a slot. */
+final class GroupPart implements MetricPart {
+  /** A part, and what a read of its ranges makes of each row of the tail. */
+  private static final int OBJECT_BYTES = 512;
+
+  private static final int HEAP_PER_TAIL_ROW = 18;
+
+  private final int field;
+  private final int lastOrder;
+  private final long minNanos;
+  private final long maxNanos;
+  private final long latestNanos;
+
+  /** Most series need no point from before this. */
+  private final long neededNanos;
+
+  private final ScanGuard guard;
+  private final int count;
+  private final int[] keys;
+  private final RowTail tail;
+  private final int tailCount;
+  private final RowBlock[] blocks;
+
+  /** Made for the first read of a range. */
+  private @Nullable GroupScan withTail;
+
+  /** Keeps the touching reads from being dropped. */
+  @SuppressWarnings("unused")
+  private int touched;
+
+  /** See {@link io.skerry.lsm.scan.Source#partsOf}. */
+  static @Nullable List<MetricPart> allOf(
+      BufferContents contents, Slice metric, Selection range, ScanGuard guard) {
+    List<MetricPart> parts = new ArrayList<>();
+    long bytes = 0;
+    for (int number = 0; number < contents.groupCount; number++) {
+      int field = contents.schemas.fieldNamed(contents.schemaOfGroup[number], metric);
+      if (field == Schemas.SEVERAL_FIELDS) {
+        return null;
+      } else if (field != Schemas.NO_FIELD) {
+        var part = new GroupPart(contents, contents.groups[number], field, range, guard);
+        parts.add(part);
+        bytes += OBJECT_BYTES + (long) HEAP_PER_TAIL_ROW * part.tailCount;
+        if (bytes > 2L * guard.batchBytes()) {
+          return null;
+        }
+      }
+    }
+    guard.reserve(bytes);
+    return parts;
+  }
+
+  private GroupPart(
+      BufferContents contents, StreamGroup group, int field, Selection range, ScanGuard guard) {
+    this.field = field;
+    this.guard = guard;
+    lastOrder = contents.rowCount;
+    latestNanos = contents.maxNanos;
+    minNanos = range.minNanos();
+    maxNanos = range.maxNanos();
+    neededNanos = range.firstInstantNanos();
+    count = group.slotsBefore(contents.streamCount);
+    keys = group.keys();
+    tail = group.shareTail();
+    tailCount = tail.countUpTo(lastOrder);
+    blocks = tail.blocksWithin(minNanos, maxNanos, lastOrder);
+  }
+
+  @Override
+  public int count() {
+    return count;
+  }
+
+  @Override
+  public int[] keys() {
+    return keys;
+  }
+
+  @Override
+  public long maxNanos() {
+    return latestNanos;
+  }
+
+  @Override
+  public void readLatest(int[] slots, int listed, Column into) {
+    long[] nanos = new long[count];
+    int[] offsets = new int[count];
+    tail.findLatest(tailCount, minNanos, maxNanos, nanos, offsets);
+    var older = new GroupScan(blocks, lastOrder, guard);
+    long olderNanos = older.maxNanos();
+    int first = into.extend(listed);
+    long[] times = into.times();
+    byte[] values = tail.values;
+    touch(values, offsets);
+    for (int at = 0; at < listed; at++) {
+      int slot = slots[at];
+      boolean inTail = offsets[slot] >= 0;
+      long found =
+          inTail && nanos[slot] >= olderNanos
+              ? GroupScan.NO_ROW
+              : older.latest(slot, inTail ? nanos[slot] + 1 : minNanos, maxNanos);
+      if (found != GroupScan.NO_ROW) {
+        times[first + at] = older.nanosOf(found);
+        older.partOf(found).readValue((int) found, field, into, first + at);
+      } else if (inTail) {
+        times[first + at] = nanos[slot];
+        into.setValue(first + at, values, offsets[slot], field);
+      } else {
+        times[first + at] = NO_POINT;
+      }
+    }
+  }
+
+  /** Lets the cache misses of the rows' values overlap. */
+  private void touch(byte[] values, int[] offsets) {
+    int sum = 0;
+    int reach = 6 * field;
+    for (int offset : offsets) {
+      sum += values[Math.max(0, offset)] + values[Math.min(values.length - 1, offset + reach + 1)];
+    }
+    touched = sum;
+  }
+
+  @Override
+  public long floorNanos(int slot, long instantNanos) {
+    GroupScan rows = withTail();
+    long found = rows.latest(slot, minNanos, instantNanos);
+    return found == GroupScan.NO_ROW ? NO_POINT : rows.nanosOf(found);
+  }
+
+  @Override
+  public void read(int slot, long fromNanos, Column into) {
+    withTail().read(slot, field, fromNanos, maxNanos, Integer.MAX_VALUE, into);
+  }
+
+  private GroupScan withTail() {
+    if (withTail == null) {
+      for (RowBlock block : blocks) {
+        touched += block.maxNanos() >= neededNanos ? block.touchAll(field) : 0;
+      }
+      RowBlock[] all = Arrays.copyOf(blocks, blocks.length + 1);
+      all[blocks.length] = BlockWriter.writeField(tail, tailCount, count, field);
+      withTail = new GroupScan(all, lastOrder, guard);
+    }
+    return withTail;
+  }
+}

@@ -1,0 +1,168 @@
+package io.skerry.lsm.file;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.Column;
+import io.skerry.lsm.scan.KeyTable;
+import io.skerry.lsm.scan.MetricPart;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One metric of a file, by its {@link MetricSeries}. It mostly needs none of the file's pages. */
+public final class FilePart implements MetricPart {
+  private final MetricSeries series;
+  private final Slice metric;
+  private final long minNanos;
+  private final long maxNanos;
+  private final Supplier<FileScan.Opened> opener;
+  private final ScanGuard guard;
+
+  /** They may be let go at any time, as those of a {@link FileScan}. */
+  private volatile @Nullable Readers readers;
+
+  /** See {@link io.skerry.lsm.scan.Source#partsOf}. */
+  public static @Nullable List<MetricPart> of(
+      MetricSeries series,
+      Slice metric,
+      Selection range,
+      KeyTable table,
+      Supplier<FileScan.Opened> opener,
+      ScanGuard guard) {
+    if (!series.isListedIn(table)) {
+      return null;
+    }
+    return series.count == 0
+        ? List.of()
+        : List.of(new FilePart(series, metric, range, opener, guard));
+  }
+
+  private FilePart(
+      MetricSeries series,
+      Slice metric,
+      Selection range,
+      Supplier<FileScan.Opened> opener,
+      ScanGuard guard) {
+    this.series = series;
+    this.metric = metric;
+    minNanos = range.minNanos();
+    maxNanos = range.maxNanos();
+    this.opener = opener;
+    this.guard = guard;
+    guard.reserve(series.heapBytes());
+  }
+
+  @Override
+  public int count() {
+    return series.count;
+  }
+
+  @Override
+  public int[] keys() {
+    return series.keys;
+  }
+
+  @Override
+  public long maxNanos() {
+    return series.maxNanos;
+  }
+
+  @Override
+  public void readLatest(int[] entries, int count, Column into) {
+    for (int at = 0; at < count; at++) {
+      int entry = entries[at];
+      int index = into.extend(1);
+      long lastNanos = series.lastNanos[entry];
+      if (lastNanos < minNanos) {
+        into.times()[index] = NO_POINT;
+      } else if (lastNanos > maxNanos || !series.tryReadLast(entry, into, index)) {
+        decodeLatest(entry, into, index);
+      }
+    }
+  }
+
+  /** The points before it pass through the column's end. */
+  private void decodeLatest(int entry, Column into, int index) {
+    long fromNanos = series.chunks[entry] < 0 ? floorNanos(entry, maxNanos) : minNanos;
+    read(entry, Math.max(minNanos, fromNanos), into);
+    int last = into.size() - 1;
+    into.times()[index] = last == index ? NO_POINT : into.times()[last];
+    into.tags()[index] = into.tags()[last];
+    into.numbers()[index] = into.numbers()[last];
+    into.truncate(index + 1);
+    if (into.times()[index] == series.lastNanos[entry]) {
+      series.rememberLast(entry, into.tags()[index], into.numbers()[index]);
+    }
+  }
+
+  @Override
+  public long floorNanos(int entry, long instantNanos) {
+    long chunk = series.chunks[entry];
+    if (series.lastNanos[entry] <= instantNanos) {
+      return series.lastNanos[entry];
+    } else if (chunk >= 0) {
+      long firstNanos = readers().chunks.times(FileScan.runOf(chunk)).minNanos();
+      return firstNanos <= instantNanos ? firstNanos : NO_POINT;
+    }
+    long floorNanos = NO_POINT;
+    int key = (int) ~chunk;
+    ChunkCursor cursor = readers().seek(key, minNanos);
+    for (; FileScan.isAt(cursor, key, instantNanos); cursor.nextUpTo(key)) {
+      floorNanos = cursor.times().minNanos();
+    }
+    return floorNanos;
+  }
+
+  @Override
+  public void read(int entry, long fromNanos, Column into) {
+    if (series.lastNanos[entry] < fromNanos) {
+      return;
+    }
+    long chunk = series.chunks[entry];
+    Readers open = readers();
+    if (chunk >= 0) {
+      FileScan.readChunk(open.chunks, chunk, fromNanos, maxNanos, Integer.MAX_VALUE, into);
+      return;
+    }
+    int key = (int) ~chunk;
+    ChunkCursor cursor = open.seek(key, fromNanos);
+    for (; FileScan.isAt(cursor, key, maxNanos); cursor.nextUpTo(key)) {
+      long handle = FileScan.handle(cursor);
+      FileScan.readChunk(open.chunks, handle, fromNanos, maxNanos, Integer.MAX_VALUE, into);
+      guard.admitPoints(into.weight());
+    }
+  }
+
+  private Readers readers() {
+    Readers open = readers;
+    if (open == null) {
+      guard.check();
+      FileScan.Opened file = opener.get();
+      open = new Readers(file);
+      readers = open;
+      FileScan.holdReaders(file, guard, () -> readers = null);
+    }
+    return open;
+  }
+
+  private final class Readers {
+    final ChunkReader chunks;
+    private final FileScan.Opened file;
+    private @Nullable Blocks blocks;
+
+    Readers(FileScan.Opened file) {
+      this.file = file;
+      chunks = new ChunkReader(file.index(), file.pages(), guard);
+    }
+
+    ChunkCursor seek(int key, long nanos) {
+      if (blocks == null) {
+        blocks = MetricSeries.blocksOf(file, metric);
+      }
+      ChunkCursor cursor = chunks.cursor(blocks);
+      cursor.seek(key, nanos);
+      return cursor;
+    }
+  }
+}

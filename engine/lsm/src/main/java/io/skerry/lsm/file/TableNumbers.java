@@ -1,0 +1,33 @@
+package io.skerry.lsm.file;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.scan.KeyTable;
+
+/** Finds a file's keys in a region's table. Scans share what they have found. */
+final class TableNumbers {
+  private TableNumbers() {}
+
+  /**
+   * Replaces the file's numbers of some keys with the table's, or returns false if it lacks one.
+   */
+  static boolean translate(
+      int[] numbers, int count, FileScan.Opened file, KeyIndex keys, KeyTable table) {
+    int[] known = file.tableNumbers().apply(table);
+    if (known == null) {
+      return false;
+    }
+    for (int at = 0; at < count; at++) {
+      int found = known[numbers[at]] - 1;
+      if (found < 0) {
+        StringCursor key = keys.key(numbers[at]);
+        found = table.texts().tryFind(new Slice(key.bytes(), 0, key.length()));
+        known[numbers[at]] = found + 1;
+      }
+      if (found < 0 || found >= table.count()) {
+        return false;
+      }
+      numbers[at] = found;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,32 @@
+package io.skerry.lsm.scan;
+
+import io.skerry.lsm.coding.Column;
+
+/**
+ * Some series of one metric in one source, within a scan's range of time. Its <em>entries</em> are
+ * numbered from 0, and each has another key of the region's table. For one reader.
+ */
+public interface MetricPart {
+  /** Stands for the time of a point that there is not. No scan's range has it. */
+  long NO_POINT = Long.MIN_VALUE;
+
+  int count();
+
+  /** The table's number for each entry's key. It may be too long. */
+  int[] keys();
+
+  /** No point is later. */
+  long maxNanos();
+
+  /** Appends to a column each listed entry's latest point, or {@link #NO_POINT}. */
+  void readLatest(int[] entries, int count, Column into);
+
+  /**
+   * A time at which an entry has a point, and that is not after an instant: the latest, if that
+   * costs little. It may also give {@link #NO_POINT}, or a time before the range.
+   */
+  long floorNanos(int entry, long instantNanos);
+
+  /** Appends an entry's points from a time on, so that of equal times the last write is last. */
+  void read(int entry, long fromNanos, Column into);
+}

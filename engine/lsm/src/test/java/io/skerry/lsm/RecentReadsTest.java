@@ -1,0 +1,270 @@
+package io.skerry.lsm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.skerry.base.RevisionMarks;
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.BatchBuilder;
+import io.skerry.rows.Digests;
+import io.skerry.rows.Keys;
+import io.skerry.rows.Schema;
+import io.skerry.rows.Spellings;
+import io.skerry.series.GroupedValues;
+import io.skerry.series.Grouper;
+import io.skerry.series.Labels;
+import io.skerry.series.Matcher;
+import io.skerry.series.Points;
+import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import io.skerry.series.SeriesCursor;
+import io.skerry.series.SeriesKey;
+import io.skerry.series.SeriesSnapshot;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Reads of one metric as PromQL makes them, over buffers with many blocks and the files before
+ * them. Snapshots are also read long after they were taken.
+ */
+final class RecentReadsTest {
+  private static final long MILLI = 1_000_000;
+  private static final List<String> METRICS = List.of("a", "b", "c");
+  private static final List<Matcher> MATCHERS =
+      List.of(
+          new Matcher(Matcher.Type.REGEX, "zone", "z0|z1|z3"),
+          new Matcher(Matcher.Type.NOT_EQUAL, "site", "s1"),
+          new Matcher(Matcher.Type.NOT_REGEX, "device", ".*7"),
+          Matcher.equal("site", "s0"));
+
+  private static final class PromQl implements ScanGuard {
+    long keys;
+
+    @Override
+    public void check() {}
+
+    @Override
+    public boolean wantsText() {
+      return false;
+    }
+
+    @Override
+    public void admitKeys(int count) {
+      keys += count;
+    }
+  }
+
+  private static final class ByZone implements Grouper {
+    @Override
+    public List<byte[]> labelNames() {
+      return List.of("zone".getBytes(UTF_8));
+    }
+
+    @Override
+    public int groupOf(SeriesKey key) {
+      return zoneOf(key.toLabels());
+    }
+  }
+
+  private record Moment(SeriesSnapshot view, Model model, long millis) {}
+
+  private final FileStore store = new Fixtures().start(LsmSettings.defaults());
+  private final List<FileInfo> files = new ArrayList<>();
+  private final List<BufferSnapshot> frozen = new ArrayList<>();
+  private SeriesTable table = new SeriesTable(1, new Digests(0));
+  private WriteBuffer live = new WriteBuffer(table, 0, new Spellings());
+  private int reads;
+  private int wideReads;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("skerry.seeds", 24));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everySnapshotShowsItsOwnWrites(long seed) throws IOException {
+    Random random = new Random(seed * 0x9e3779b97f4a7c15L);
+    int devices = List.of(3, 40, 120).get(random.nextInt(3));
+    // Each of these sends some reads the ordinary way.
+    boolean isAwkward = seed % 3 == 0;
+    Model model = new Model();
+    List<Moment> moments = new ArrayList<>();
+    for (int step = 1; step <= 40; step++) {
+      live.append(batch(random, devices, 100L * step, isAwkward, model));
+      if (random.nextInt(9) == 0) {
+        frozen.add(live.freeze());
+        table = isAwkward && random.nextInt(4) == 0 ? new SeriesTable(step, new Digests(0)) : table;
+        live = new WriteBuffer(table, 0, new Spellings());
+      }
+      if (!frozen.isEmpty() && random.nextInt(3) == 0) {
+        files.add(store.flush(frozen.removeFirst(), "f" + files.size()));
+      }
+      moments.add(new Moment(view(), model.copy(), 100L * step));
+      for (int read = random.nextInt(4); read > 0; read--) {
+        check(random.nextBoolean() ? moments.getLast() : pick(random, moments), random);
+      }
+    }
+    assertThat(wideReads).isGreaterThanOrEqualTo(isAwkward ? 0 : reads / 2);
+  }
+
+  private static Slice batch(
+      Random random, int devices, long millis, boolean awkward, Model model) {
+    var batch = new BatchBuilder();
+    for (int rows = random.nextInt(1, 300); rows > 0; rows--) {
+      // The highest devices are seldom heard from.
+      int device = random.nextInt(1 + random.nextInt(devices));
+      int kind = awkward && random.nextInt(1500) == 0 ? random.nextInt(2) : device % 2;
+      List<String> metrics = kind == 0 ? METRICS : List.of(pick(random, METRICS));
+      int lag = pick(random, List.of(100, 100, 100, 100, 1000, 100_000));
+      long nanos = MILLI * (millis - random.nextInt(lag) / 5 * 5 + (device == 4 ? 300 : 0));
+      nanos += device == 5 ? random.nextInt(2) : 0;
+      Object[] values = metrics.stream().map(_ -> value(random, awkward)).toArray();
+      batch.row(Schema.of("", metrics), Keys.encode(labels(device)), nanos, values);
+      Labels.Builder series = Labels.builder();
+      labels(device).forEach(series::set);
+      for (int field = 0; field < values.length; field++) {
+        model.put(series.set(Labels.METRIC_NAME, metrics.get(field)).build(), nanos, values[field]);
+      }
+    }
+    return batch.build();
+  }
+
+  private static Map<String, String> labels(int device) {
+    return Map.of("device", "d" + device, "site", "s" + device % 3, "zone", "z" + device % 4);
+  }
+
+  private static int zoneOf(Labels series) {
+    return series.get("zone").charAt(1) - '0';
+  }
+
+  private static Object value(Random random, boolean hasText) {
+    return switch (random.nextInt(40)) {
+      case 0 -> pick(random, List.of(Double.longBitsToDouble(Points.STALE_BITS), -0.0, 1 / 0.0));
+      case 1 -> random.nextLong();
+      case 2 -> hasText && random.nextInt(4) == 0 ? "" : random.nextDouble();
+      default -> BigDecimal.valueOf(random.nextInt(9999), random.nextInt(3));
+    };
+  }
+
+  private static <T> T pick(Random random, List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private void check(Moment moment, Random random) {
+    List<Matcher> matchers = new ArrayList<>(List.of(Matcher.metric(pick(random, METRICS))));
+    random
+        .ints(random.nextInt(3), 0, MATCHERS.size())
+        .forEach(at -> matchers.add(MATCHERS.get(at)));
+    long max = MILLI * (moment.millis - random.nextInt(pick(random, List.of(1, 200, 1500))));
+    long min = max - 5 * MILLI * random.nextInt(pick(random, List.of(20, 400)));
+    var range = new Selection(matchers, min, max, Selection.Need.ALL_POINTS);
+    var expected = moment.model.expected(range);
+
+    assertThat(Model.read(moment.view, range, new PromQl())).isEqualTo(expected);
+
+    long instant = random.nextLong(min, max + 1);
+    var fromInstant = Model.read(moment.view, range.withFirstInstant(instant), new PromQl());
+    assertThat(needed(fromInstant, instant)).isEqualTo(needed(expected, instant));
+
+    Selection latest = range.withNeed(Selection.Need.LATEST_NUMBER);
+    assertThat(needed(Model.read(moment.view, latest, new PromQl()), max))
+        .isEqualTo(needed(expected, max));
+    assertThat(latestByZone(moment.view.open(latest, new PromQl()), random))
+        .containsExactlyInAnyOrderElementsOf(
+            needed(expected, max).entrySet().stream()
+                .map(each -> zoneOf(each.getKey()) + " " + asFloat(each.getValue().lastEntry()))
+                .toList());
+  }
+
+  private static double asFloat(Map.Entry<Long, Object> point) {
+    return point.getValue() instanceof Model.FloatBits(long bits)
+        ? Double.longBitsToDouble(bits)
+        : ((Number) point.getValue()).doubleValue();
+  }
+
+  /** The numbers after an instant, and the last one up to it. */
+  private static Map<Labels, NavigableMap<Long, Object>> needed(
+      Map<Labels, NavigableMap<Long, Object>> all, long instant) {
+    Map<Labels, NavigableMap<Long, Object>> needed = new TreeMap<>();
+    all.forEach(
+        (labels, points) -> {
+          var numbers = new TreeMap<>(points);
+          numbers.values().removeIf(String.class::isInstance);
+          Long from = numbers.floorKey(instant);
+          if (!numbers.isEmpty()) {
+            needed.put(labels, numbers.tailMap(from == null ? instant : from, true));
+          }
+        });
+    return needed;
+  }
+
+  private List<String> latestByZone(SeriesCursor series, Random random) {
+    int size = random.nextInt(1, 20);
+    var room = new GroupedValues(new int[size], new double[size], Long.MIN_VALUE, Long.MAX_VALUE);
+    var grouper = new ByZone();
+    List<String> found = new ArrayList<>();
+    int together = 0;
+    while (true) {
+      int count = series.nextLatest(grouper, room);
+      for (int at = 0; at < count; at++) {
+        found.add(room.groups()[at] + " " + room.values()[at]);
+      }
+      together += count;
+      if (count == 0 && !series.next()) {
+        reads += found.isEmpty() ? 0 : 1;
+        wideReads += together > 0 ? 1 : 0;
+        return found;
+      }
+      Points points = count == 0 ? series.points() : new Points();
+      for (int at = points.size() - 1; at >= 0; at--) {
+        if (points.kinds()[at] != Points.STRING) {
+          found.add(series.group(grouper) + " " + points.number(at));
+          break;
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRevisedSeriesLeavesItsNeighboursToTheWideScan() throws IOException {
+    int devices = 3000;
+    for (int round = 1; round <= 3; round++) {
+      var batch = new BatchBuilder();
+      for (int device = 0; device < devices; device++) {
+        batch.point("a", labels(device), round, 1L);
+      }
+      if (round == 1) {
+        batch.row(Schema.of("a"), RevisionMarks.after(Keys.encode(labels(8)), 1), 3, 5L);
+      }
+      live.append(batch.build());
+      if (round < 3) {
+        files.add(store.flush(live.freeze(), "f" + round));
+        live = new WriteBuffer(table, 0, new Spellings());
+      }
+    }
+    var latest = new Selection(List.of(Matcher.metric("a")), 0, 9, Selection.Need.LATEST_NUMBER);
+    var guard = new PromQl();
+
+    List<String> found = latestByZone(view().open(latest, guard), new Random(1));
+
+    assertThat(found).hasSize(devices).containsOnlyOnce("0 5.0");
+    assertThat(wideReads).isOne();
+    assertThat(guard.keys).as("the files' keys are not selected again").isLessThan(5L * devices);
+  }
+
+  private SeriesSnapshot view() {
+    List<BufferSnapshot> buffers = new ArrayList<>(frozen);
+    buffers.add(live.snapshot());
+    return store.view(List.copyOf(files), buffers, Long.MIN_VALUE, () -> {});
+  }
+}
