@@ -84,6 +84,28 @@ groups:
           summary: "{{ $value }} topics would stop if one more log node restarted"
 
       # Damage that a node finds as it starts is counted before its first scrape.
+      - alert: SkerryZoneLossWouldStopTopics
+        expr: max by (zone) (skerry_controller_zone_topics_at_risk) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of zone {{ $labels.zone }} would stop {{ $value }} topics, and could lose writes"
+
+      - alert: SkerryLogDiskFilling
+        expr: skerry_log_disk_free_bytes < 8 * skerry_log_disk_reserve_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log's disk on {{ $labels.instance }} has {{ $value | humanize1024 }}B free"
+
+      # For daily backups. A cluster that has never been backed up has no such metric.
+      - alert: SkerryBackupStale
+        expr: time() - max(skerry_backup_last_success_timestamp_seconds) > 26 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The latest backup ended {{ $value | humanizeDuration }} ago"
+
       - alert: SkerryLogDamaged
         expr: >
           increase(skerry_log_damaged_total[1h]) > 0

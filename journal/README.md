@@ -91,6 +91,7 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Fewer, larger log nodes](large-log-nodes.md)
 - [One dead log node and one restart](log-quorum.md)
 - [Log recovery: every start, both peers, the best whole log](log-recovery.md)
+- [Rejoining without a dead peer, unreadable sectors, and topics that stand alone](log-rejoin.md)
 - [Scrubbing the log](log-scrub.md)
 - [A log that is behind the store](log-behind-the-store.md) (superseded in part)
 - [A forced recovery asks instead of guessing](forced-recovery-asks.md)

@@ -27,7 +27,7 @@ Thirteen scripts were left. As open bugs they did harm: each round tried them ag
 
 Two senders of one series belong here too. Two OTLP workers with no id, whose counters rose by 10 each, gave an `increase` of 55,105. To the store that is one counter that often restarts. Refusing cumulative sums without an id would turn away several SDKs' defaults.
 
-**One argument is weaker than it looks.** An idle topic's old disks equal its latest only because it logs nothing. If it logged and noted an empty entry every 10 s, that case would become the short rollback. [The plan for level 6](formats-of-level-6.md) has that.
+**One argument is weaker than it looks.** An idle topic's old disks equal its latest only because it logs nothing. If it logged and noted an empty entry every 10 s, that case would become the short rollback. [It does now](log-rejoin.md#an-idle-topics-own-proof).
 
 ## An independent check
 

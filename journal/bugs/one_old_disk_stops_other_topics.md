@@ -1,3 +1,5 @@
+[Fixed in 0.9.0](../log-rejoin.md#an-idle-topics-own-proof). This note is from before that.
+
 # Open: one old disk and a late node in one topic stop the others
 
 **Found by** an independent test of [the fix for idle topics](idle_topic_passes_one_late_node.md) (66959851), which caused it. That fix stays, since its bug lost writes.

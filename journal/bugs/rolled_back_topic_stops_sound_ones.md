@@ -1,3 +1,5 @@
+[Fixed in 0.9.0](../log-rejoin.md#an-idle-topics-own-proof). This note is from before that.
+
 # Open: one topic's old disks stop sound topics that start with it
 
 **Found by.** An independent test of [the fix for idle topics](idle_topic_on_other_log_nodes.md), whose cost it is.

@@ -1,3 +1,5 @@
+[Fixed in 0.9.0](../log-rejoin.md#an-unreadable-sector). This note is from before that.
+
 # One unreadable sector keeps a log node from starting
 
 **Open.** Two fixes were tried and undone, because each lost data.

@@ -1,7 +1,7 @@
 """Two nearly full log disks, whose nodes both restart, stop a topic until an operator frees space, though a flush would free plenty.
 
 Promised: a full disk and any crashes are tolerated, and cost only time (P6). Under two reserves, regions flush and so free the log (L6).
-The leader has logged one large append when other files fill both followers' disks to 1 MiB, and all three restart.
+The leader has logged one large append when other files fill both followers' disks to 1 MiB, and all three machines restart.
 The control has the full disks and the restarts, but no append in flight.
 """
 import os, sys
@@ -31,7 +31,7 @@ c.pause(b)
 if not CONTROL:
     bg(c.write, large)
 time.sleep(1)
-c.kill(a, b, topic['leader'])
+c.reboot(a, b, topic['leader'])
 c.start(topic['leader'])
 for id in a, b:
     with open(f'{c.dir}/{id}/other', 'wb') as other:

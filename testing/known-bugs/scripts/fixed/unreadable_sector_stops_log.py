@@ -1,7 +1,7 @@
 """One unreadable sector on one log disk keeps its node from starting. After a power loss the other two wait for it, so all is down.
 
 Promised: a topic survives any crashes and one corrupt disk (L1), and damaged entries are fetched from a peer (L5).
-All log nodes are killed. Reads of one sector of l3's journal then give EIO, as a disk reports a bad one. Needs cc.
+All log machines restart. Reads of one sector of l3's journal then give EIO, as a disk reports a bad one. Needs cc.
 In the control the same sector reads as rubbish instead.
 """
 import os, subprocess
@@ -23,7 +23,7 @@ ssize_t pread(int fd, void *into, size_t count, off_t at) { return pread64(fd, i
 c = Cluster(n=(3, 1, 1, 1), regions=1)
 for k in range(200):
     assert until(lambda: c.write(f'm,k={k} v=1 {ms()}')[0] == 204)
-c.kill('l1', 'l2', 'l3')
+c.reboot('l1', 'l2', 'l3')
 journal = max(glob.glob(c.dir + '/l3/data/journal-*'), key=os.path.getsize)
 if CONTROL:
     with open(journal, 'r+b') as file:

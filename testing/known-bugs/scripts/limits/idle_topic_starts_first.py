@@ -1,4 +1,4 @@
-"""An idle topic's old disks are as good as its latest, so it serves from them. If they are swapped back, it notices, and the write that they took can be exported.
+"""An idle topic serves from old disks only if no note of its progress has passed them. If they are then swapped back, it notices, and the write that they took can be exported.
 
 There are six log nodes. The idle topic's three start on old directories, while the busy one's stay down. In the control the old directories are never used.
 """

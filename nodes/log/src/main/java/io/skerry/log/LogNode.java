@@ -99,6 +99,9 @@ public final class LogNode implements Node {
   private void updateGauges() {
     gaugesDue = false;
     gauges.update(topics());
+    if (host != null) {
+      host.store().showRoom();
+    }
   }
 
   private void reconcile() {

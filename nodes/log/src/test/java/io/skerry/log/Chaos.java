@@ -140,6 +140,7 @@ final class Chaos {
       }
       wishes.forEach(cluster::want);
       if (!corrupted && !badDisk.isEmpty() && recovered(badDisk)) {
+        cluster.host(badDisk).disk().makeReadable();
         badDisk = "";
       }
     }
@@ -293,8 +294,12 @@ final class Chaos {
     }
   }
 
-  /** A disk that fails only at a start, and not for good, does not count as the bad one. */
+  /** A sector that is given up is damage, so this counts as the bad disk too. */
   private void failReadsForAWhile(SimHost host) {
+    if (!badDisk.isEmpty() && !badDisk.equals(host.id())) {
+      return;
+    }
+    badDisk = host.id();
     host.losePower();
     Map<String, byte[]> files = host.disk().image().files();
     List<String> names =

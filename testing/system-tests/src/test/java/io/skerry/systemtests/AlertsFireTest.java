@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -104,6 +105,33 @@ class AlertsFireTest {
     }
     last.start();
     monitor.await("LogDamaged");
+  }
+
+  @Test
+  void forWhatWouldMakeALossWorse() throws Exception {
+    start("--storage 1 --regions 2 --topics 1");
+    long fifthOfFreeMib = dir.toFile().getUsableSpace() / 5 >> 20;
+    for (NodeProcess log : cluster.nodes("log")) {
+      log.kill();
+      log.start(
+          "--zone=" + (log.id().equals("l3") ? "b" : "a"),
+          "--disk-reserve=" + fifthOfFreeMib + "MiB");
+    }
+    monitor.await("ZoneLossWouldStopTopics", "LogDiskFilling");
+    assertThat(cluster.client().get("/admin/problems").toString())
+        .contains("The loss of zone a would stop log topic 0")
+        .doesNotContain("zone b");
+
+    cluster.awaitHealthy();
+    Programs.run(
+        Programs.skerry(), "backup", "--url=" + cluster.url(), "--to=" + dir.resolve("backups"));
+    NodeProcess gateway = cluster.node("g1");
+    assertThat(gateway.metric("skerry_backup_last_success_timestamp_seconds"))
+        .isGreaterThan(Instant.now().getEpochSecond() - 3600);
+    gateway.kill();
+    Files.writeString(cluster.dataDir().resolve("store/cluster/backups/ended"), "1000");
+    gateway.start();
+    monitor.await("BackupStale");
   }
 
   @Test

@@ -84,6 +84,10 @@ class CommandLineTest {
 
     failsInOneLine(
         "init --store a --log-nodes l1,l2,l3 --partition-by site;zone", "between commas");
+    failsInOneLine("init --store a --log-nodes l1@x,l2@x,l3@y,l4@y", "only the zones x and y");
+    assertThat(succeeds("init --store two --log-nodes l1@x,l2@x,l3@y --accept-zone-loss"))
+        .startsWith("formatted");
+    assertThat(succeeds("init --store two --log-nodes l1@x,l2@x,l3@y")).startsWith("kept");
     assertThat(succeeds("init --store a --log-nodes l1@x,l2@y,l3@z")).startsWith("formatted");
     assertThat(succeeds("init --store a --log-nodes l1@x,l2@y,l3@z")).startsWith("kept");
     failsInOneLine("init --store a --log-nodes m1,m2,m3", "already holds a cluster");

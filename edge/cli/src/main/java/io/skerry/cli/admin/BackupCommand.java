@@ -152,6 +152,16 @@ public final class BackupCommand extends AdminCommand {
     return new Result(summary, text.toString());
   }
 
+  /** The backup is whole either way, and a gateway of 0.8.0 knows nothing of this. */
+  private static void noteEnd(ClusterClient client, String admin) {
+    try {
+      var _ = client.post(admin + "/store/backup-ended");
+    } catch (IOException failure) {
+      System.err.println(
+          "skerry: the cluster's metrics will not show this backup: " + failure.getMessage());
+    }
+  }
+
   private Result backUp(ClusterClient client, String admin) throws IOException {
     if (keep != null && keep < 1) {
       throw new StartupException("--keep must be at least 1");
@@ -170,6 +180,7 @@ public final class BackupCommand extends AdminCommand {
         withProgress(
             () -> backup.run(startedMillis, source.location(), UUID.randomUUID()),
             () -> CopyThreads.describe(copier.progress().counts()));
+    noteEnd(client, admin);
     int deleted = keep == null ? 0 : backup.prune(keep);
     Progress.Counts counts = copier.progress().counts();
     return new Result(

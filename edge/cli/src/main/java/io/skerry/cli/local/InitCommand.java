@@ -31,6 +31,13 @@ public final class InitCommand implements Callable<Integer> {
       description = "The first log nodes, three or more.")
   List<String> logNodes;
 
+  @Option(
+      names = "--accept-zone-loss",
+      description =
+          "Format although the log nodes are in under three zones, so that losing one would stop"
+              + " the cluster and could lose writes.")
+  boolean acceptZoneLoss;
+
   @Mixin FormatOptions format = new FormatOptions();
   @Mixin S3Options s3 = new S3Options();
 
@@ -39,6 +46,9 @@ public final class InitCommand implements Callable<Integer> {
     Map<String, String> zones = LogNodes.zones(logNodes);
     ObjectStore objects = s3.create(store.location);
     boolean existed = ClusterSpec.load(objects).isPresent();
+    if (!existed && !acceptZoneLoss) {
+      refuseTooFewZones(zones);
+    }
     ClusterSpec cluster =
         format.loadOrFormat(
             objects,
@@ -54,6 +64,20 @@ public final class InitCommand implements Callable<Integer> {
         "%s cluster %s with %d regions on %d topics%n",
         existed ? "kept" : "formatted", cluster.id(), cluster.regions(), cluster.topics());
     return 0;
+  }
+
+  /** With three zones or more, each topic's founders are in different ones. */
+  private static void refuseTooFewZones(Map<String, String> zones) {
+    List<String> named =
+        zones.values().stream().filter(zone -> !zone.isEmpty()).distinct().sorted().toList();
+    if (!named.isEmpty()
+        && named.size() < ClusterSpec.REPLICAS
+        && zones.size() >= ClusterSpec.REPLICAS) {
+      throw new StartupException(
+          ("the log nodes name only the zone%s %s, so one zone's loss would stop the cluster and"
+                  + " could lose acknowledged writes. Use three zones, or give --accept-zone-loss")
+              .formatted(named.size() == 1 ? "" : "s", String.join(" and ", named)));
+    }
   }
 
   private void checkFounders(ClusterSpec cluster, Map<String, String> zones) {

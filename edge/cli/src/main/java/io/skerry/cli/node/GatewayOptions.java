@@ -1,6 +1,7 @@
 package io.skerry.cli.node;
 
 import io.skerry.api.admin.AdminApi;
+import io.skerry.api.admin.LastBackup;
 import io.skerry.api.admin.LimitsApi;
 import io.skerry.api.admin.OtlpApi;
 import io.skerry.api.admin.StoreApi;
@@ -206,6 +207,7 @@ public final class GatewayOptions implements RoleOptions {
     WriteApi writeApi = new WriteApi(context, gateway, limiter, nominalBufferBytes());
     routes.addAll(writeApi.routes());
     routes.addAll(new LimitsApi(context, gateway.controlLink(), limiter, tokens).routes());
+    routes.add(new LastBackup(context).route());
     routes.addAll(new StoreApi(context.store(), storeLocation).routes());
     ReadSettings reads =
         ReadSettings.defaults().withMemoryBytes(queryBytes(Runtime.getRuntime().maxMemory()));

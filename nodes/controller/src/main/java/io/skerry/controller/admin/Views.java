@@ -53,6 +53,7 @@ public final class Views {
   private final Roster roster;
   private final RegionMap regions;
   private final WaitBoard waits;
+  private final ZoneRisks zoneRisks;
   private final Set<Region> unserved = new HashSet<>();
   private final Set<Region> held = new HashSet<>();
 
@@ -69,6 +70,7 @@ public final class Views {
     this.roster = roster;
     this.regions = regions;
     this.waits = waits;
+    zoneRisks = new ZoneRisks(roster);
     unserved.addAll(regions.all());
   }
 
@@ -228,6 +230,7 @@ public final class Views {
     awaitingStore().ifPresent(problems::add);
     firstDamage().ifPresent(problems::add);
     stuckReplays().ifPresent(problems::add);
+    problems.addAll(zoneRisks.problems(topics));
     around.certificates().problem().ifPresent(problems::add);
     problems.sort(Comparator.comparing(problem -> !problem.blocking()));
     return new AdminReply.Problems(problems);
@@ -364,6 +367,7 @@ public final class Views {
             "skerry_store_outage_seconds_left",
             "How long writes would last without the object store; +Inf on a standby")
         .set(active ? backlog().secondsLeft() : Double.POSITIVE_INFINITY);
+    zoneRisks.publish(around.metrics(), topics, active);
     publishWaits(topics, scale);
   }
 

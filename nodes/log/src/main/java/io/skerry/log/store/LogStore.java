@@ -2,6 +2,7 @@ package io.skerry.log.store;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.cluster.NodeContext;
+import io.skerry.base.env.Metrics;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -176,6 +177,18 @@ public final class LogStore {
   public DiskSpace exactRoom() {
     countUncommitted();
     return room();
+  }
+
+  public void showRoom() {
+    if (space.measured()) {
+      Metrics metrics = context.metrics();
+      metrics
+          .gauge("skerry_log_disk_free_bytes", "Free space on this node's disk")
+          .set((double) Math.max(0, space.bytes()));
+      metrics
+          .gauge("skerry_log_disk_reserve_bytes", "Its --disk-reserve. Writes stop at twice that")
+          .set((double) settings.diskReserveBytes());
+    }
   }
 
   /** Whether the disk is refusing writes. */

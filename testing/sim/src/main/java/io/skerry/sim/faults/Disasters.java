@@ -104,10 +104,6 @@ public final class Disasters {
     stallUploads(world.hosts(), true);
     Map<SimHost, SimDisk.Image> old = logDisks();
     clients.writeEveryRegion(PATIENCE);
-    if (cluster.shape().splitDepth() > 0 && cluster.shape().log() > ClusterSpec.REPLICAS) {
-      // Splits may leave a topic idle and with no busy neighbour, which is a known issue.
-      world.runFor(Duration.ofSeconds(2));
-    }
     world.hosts(Role.LOG).forEach(SimHost::losePower);
     stallUploads(world.hosts(Role.LOG), false);
     if (world.chance(0.5)) {
@@ -254,13 +250,13 @@ public final class Disasters {
   private void rollBackAndRepent(Map<SimHost, SimDisk.Image> old) throws IOException {
     old.keySet().forEach(SimHost::losePower);
     Map<SimHost, SimDisk.Image> right = logDisks();
-    NewTopics newTopics = new NewTopics(world);
+    IdleTopics idleTopics = new IdleTopics(world);
     replaceLogDisks(old);
     // A topic that served would now demote this node.
     runUpTo(4);
     world.pick(world.hosts(Role.LOG)).kill();
     world.runFor(QUIET);
-    Map<Integer, List<String>> wentOn = newTopics.thatWentOn();
+    Map<Integer, List<String>> wentOn = idleTopics.thatWentOn();
     replaceLogDisks(right);
     world.runFor(QUIET);
     if (!wentOn.isEmpty() && !right.keySet().stream().allMatch(cluster::ready)) {

@@ -46,8 +46,13 @@ public final class Rejoins {
   public Optional<Promise> run() throws IOException {
     SimDisk.Image old = restarted.disk().image();
     world.network().isolate(behind.id());
+    long cutNanos = world.nowNanos();
+    double written = writtenBytes();
+    // If it led, the others write nothing until they have missed it.
+    world.await("the image to be old", LIMIT, () -> writtenBytes() > written + 1_000);
     // It is not away for long enough to be demoted.
-    world.runFor(Duration.ofMillis(world.random().nextInt(300, 1_500)));
+    long leftMillis = 1_500 - (world.nowNanos() - cutNanos) / 1_000_000;
+    world.runFor(Duration.ofMillis(world.random().nextLong(Math.max(1, leftMillis))));
     end(dead);
     int way = world.random().nextInt(6);
     if (way < 2) {
@@ -66,6 +71,10 @@ public final class Rejoins {
     }
     cluster.start(dead);
     return promise;
+  }
+
+  private double writtenBytes() {
+    return restarted.metrics().sum("skerry_log_written_bytes_total");
   }
 
   private Promise afterCrashes() {

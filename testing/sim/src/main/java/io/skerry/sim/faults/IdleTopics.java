@@ -1,37 +1,45 @@
 package io.skerry.sim.faults;
 
-import io.skerry.base.cluster.ClusterSpec;
-import io.skerry.base.cluster.Role;
+import io.skerry.base.cluster.RegionLayout;
 import io.skerry.log.ForcedRecovery;
 import io.skerry.log.members.StoredMembership;
+import io.skerry.log.state.ProgressNote;
 import io.skerry.logclient.LogMessage;
 import io.skerry.logclient.ManifestKey;
 import io.skerry.testkit.SimNetwork;
 import io.skerry.testkit.SimWorld;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Watches, from a rollback on, the topics that a split has added and that have flushed nothing. No
- * proof of the rollback need exist for them, so they alone may go on from the old disks, and only
- * if there are more log nodes than voters. Otherwise they must wait with their neighbours.
+ * Watches, from a rollback on, the topics that may have taken no write: those that a split has
+ * added and that have flushed nothing, and topic 0 once splits have taken all its regions. No proof
+ * of a brief rollback need exist for them, so they alone may go on from the old disks.
  */
-final class NewTopics implements SimNetwork.Filter {
+final class IdleTopics implements SimNetwork.Filter {
   private final SimWorld world;
   private final Map<Integer, StoredMembership> members;
+  private final Map<Integer, String> notes = new HashMap<>();
   private final Set<Integer> flushed = new HashSet<>();
   private final Set<Integer> wentOn = new HashSet<>();
 
-  NewTopics(SimWorld world) throws IOException {
+  IdleTopics(SimWorld world) throws IOException {
     this.world = world;
     members = StoredMembership.latest(world.store(), Map.of());
+    members.keySet().forEach(topic -> notes.put(topic, noteOf(topic)));
     for (String key : world.store().list(ManifestKey.PREFIX)) {
       ManifestKey.parse(key).ifPresent(manifest -> flushed.add(manifest.topic()));
     }
     world.network().addFilter(this);
+  }
+
+  private String noteOf(int topic) {
+    return world.store().get(ProgressNote.key(topic)).map(Arrays::toString).orElse("");
   }
 
   @Override
@@ -42,24 +50,30 @@ final class NewTopics implements SimNetwork.Filter {
     return true;
   }
 
-  /** Stops watching. Gives the members of those that have answered a client or changed members. */
+  /**
+   * Stops watching. Gives the members of those that have answered a client or changed the store.
+   */
   Map<Integer, List<String>> thatWentOn() throws IOException {
     world.network().removeFilter(this);
     StoredMembership.latest(world.store(), Map.of())
         .forEach(
             (topic, now) -> {
-              if (!now.equals(members.get(topic))) {
+              if (!now.equals(members.get(topic)) || !noteOf(topic).equals(notes.get(topic))) {
                 wentOn.add(topic);
               }
             });
     Map<Integer, List<String>> all = ForcedRecovery.members(world.store(), world.cluster());
+    boolean firstIsEmpty =
+        RegionLayout.load(world.cluster(), world.store())
+            .leaves()
+            .noneMatch(region -> world.cluster().topicOf(region) == 0);
+    all.keySet().retainAll(wentOn);
     all.keySet()
         .removeIf(
             topic ->
-                world.hosts(Role.LOG).size() <= ClusterSpec.REPLICAS
-                    || topic < world.cluster().topics()
-                    || flushed.contains(topic)
-                    || !wentOn.contains(topic));
+                topic == 0
+                    ? !firstIsEmpty
+                    : topic < world.cluster().topics() || flushed.contains(topic));
     return all;
   }
 }
