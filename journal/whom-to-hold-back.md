@@ -24,6 +24,9 @@ The node halves the rate until the region's own has halved. So four times the ra
 
 An expiry lets in one more burst, a 512th of the buffer, and the request that passes it.
 
+At first an expired verdict was simply forgotten. A flood that was between two verdicts when its leader died then met the next leader unknown, and reads waited up to 18 s for the replay. `FloodTest`'s own eight cases passed. Of 128 cases with more seeds, 8 failed, against 2 with no expiry.
+A verdict that has expired now stands again at a new leader.
+
 ## `status` was guessing
 
 It called a region hot if it held over half of its node's buffer, which needed a survey of the node at each call. Regions are slowed at 40%, or far less on a full node, so the guess hardly ever came true. The node now says which regions it slows, and the survey is gone.

@@ -18,10 +18,10 @@ import io.skerry.promql.syntax.Expr;
 import io.skerry.promql.syntax.Parser;
 import io.skerry.promql.syntax.QueryTimes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ public final class Query {
   private final List<Integer> sliceOfFragment = new ArrayList<>();
   private final QueryBudget budget;
   private final Notes notes = new Notes();
-  private OptionalInt passedThrough = OptionalInt.empty();
+  private final BitSet passedThrough = new BitSet();
 
   /**
    * Parses and plans a query.
@@ -75,7 +75,7 @@ public final class Query {
       query.addSlice(text, times, null, Grid.instant(times.startMillis()), lookbacks, pushDown);
       return query;
     }
-    List<QueryTimes.Run> runs = times.runs(text);
+    List<QueryTimes.Run> runs = times.runs(text, slices);
     if ((long) runs.size() * text.length() > PLANNED_TEXT_MAX) {
       throw QueryException.badRequest(
           "the step changes its length too often for a query this long: use a shorter range");
@@ -123,11 +123,31 @@ public final class Query {
   }
 
   /**
-   * A fragment whose partials each become a series of the answer, whatever else there is. An
-   * instant query may then be finished once without them, and once with each few of them alone.
+   * Whether a fragment's partials each become a series of its slice, whatever else there is. A
+   * query may then be finished once without them, and once {@linkplain #finishPassed with each
+   * few}.
    */
-  public OptionalInt passedThrough() {
-    return passedThrough;
+  public boolean passesThrough(int fragment) {
+    return passedThrough.get(fragment);
+  }
+
+  public boolean passesAnyThrough() {
+    return !passedThrough.isEmpty();
+  }
+
+  /** The series of some such partials alone. One comes once for each slice that it is in. */
+  public List<Result.Series> finishPassed(List<List<Partial>> outputs) {
+    var run = new Run(outputs, budget, notes);
+    return passedThrough.stream()
+        .filter(fragment -> !outputs.get(fragment).isEmpty())
+        .map(this::sliceOf)
+        .distinct()
+        .mapToObj(slice -> slices.get(slice).apply(run))
+        .flatMap(
+            result ->
+                (result instanceof Result.Vector vector ? vector.series() : seriesOf(result))
+                    .stream())
+        .toList();
   }
 
   /**
@@ -180,7 +200,7 @@ public final class Query {
         yield run -> new Result.Scalar(millis, scalar.evaluate(run).at(0));
       }
       case INSTANT_VECTOR -> {
-        var rows = planner.planResult(expr, time, this::passThrough);
+        var rows = planner.planResult(expr, time, passedThrough::set);
         yield run -> new Result.Vector(Result.Series.of(rows.apply(run), time, run.budget()));
       }
       case RANGE_VECTOR -> planner.planRange(expr, time).andThen(Query::sortedMatrix);
@@ -190,12 +210,8 @@ public final class Query {
   private Function<Run, Result> range(Planner planner, Expr expr, Grid times) {
     Expr vector =
         ValueType.of(expr) == ValueType.SCALAR ? new Expr.Call("vector", List.of(expr)) : expr;
-    var rows = planner.planResult(vector, times, this::passThrough);
+    var rows = planner.planResult(vector, times, passedThrough::set);
     return run -> sortedMatrix(Result.Series.of(rows.apply(run), times, run.budget()));
-  }
-
-  private void passThrough(int fragment) {
-    passedThrough = OptionalInt.of(fragment);
   }
 
   private static Result sortedMatrix(List<Result.Series> series) {

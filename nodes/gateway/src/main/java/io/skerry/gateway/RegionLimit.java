@@ -94,7 +94,12 @@ final class RegionLimit {
     long filledNanos;
     long arrivedNanos;
     boolean heavy;
-    long judgedNanos;
+
+    /** Whether it is no longer heavy only because its verdict has expired. */
+    boolean onTrial;
+
+    /** When that verdict expires; empty until it first holds a request back at this leader. */
+    OptionalLong expiryNanos = OptionalLong.empty();
   }
 
   /** A region that has had a limit for this long is flooded, and not just taking a burst. */
@@ -127,7 +132,7 @@ final class RegionLimit {
   }
 
   boolean hasHeavyFlows() {
-    return flows.values().stream().anyMatch(flow -> flow.heavy);
+    return flows.values().stream().anyMatch(flow -> flow.heavy || flow.onTrial);
   }
 
   /**
@@ -142,6 +147,11 @@ final class RegionLimit {
     var next = new RegionLimit(open, null);
     next.sinceNanos = sinceNanos;
     next.flows.putAll(flows);
+    for (Flow flow : flows.values()) {
+      // A new leader has no room to find a flood again.
+      flow.heavy |= flow.onTrial;
+      flow.expiryNanos = OptionalLong.empty();
+    }
     next.visits.putAll(visits);
     return next;
   }
@@ -199,8 +209,11 @@ final class RegionLimit {
 
   private boolean isHeavy(FlowKey key, long nowNanos) {
     Flow flow = flows.get(key);
-    if (flow != null && flow.heavy && nowNanos - flow.judgedNanos > VERDICT_NANOS) {
+    if (flow != null && flow.heavy && flow.expiryNanos.isEmpty()) {
+      flow.expiryNanos = OptionalLong.of(nowNanos + VERDICT_NANOS);
+    } else if (flow != null && flow.heavy && nowNanos - flow.expiryNanos.getAsLong() > 0) {
       flow.heavy = false;
+      flow.onTrial = true;
     }
     return flow != null && flow.heavy;
   }
@@ -256,7 +269,7 @@ final class RegionLimit {
     }
     if (flow.levelBytes > burstBytes) {
       flow.heavy = true;
-      flow.judgedNanos = nowNanos;
+      flow.expiryNanos = OptionalLong.empty();
     }
     flow.levelBytes += bytes;
     flow.filledNanos = nowNanos;

@@ -1,5 +1,6 @@
 package io.skerry.systemtests;
 
+import static io.skerry.systemtests.DuckDb.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,16 +30,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -527,24 +522,6 @@ class InAndOutTest {
   }
 
   /** Each row, with its columns as DuckDB prints them. */
-  private static List<String> sql(String query) throws SQLException {
-    List<String> rows = new ArrayList<>();
-    try (Connection duck =
-            DriverManager.getConnection("jdbc:duckdb:;autoinstall_known_extensions=false");
-        Statement statement = duck.createStatement();
-        ResultSet result =
-            statement.executeQuery("SELECT COLUMNS(*)::VARCHAR FROM (" + query + ")")) {
-      while (result.next()) {
-        StringJoiner row = new StringJoiner("|");
-        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-          row.add(result.getString(column));
-        }
-        rows.add(row.toString());
-      }
-    }
-    return rows;
-  }
-
   private static Path download(String name, String selector, String parameters) throws IOException {
     String path = "/api/v1/export?" + parameters + "&match=" + StoreClient.escape(selector);
     try (InputStream body = cluster.client().open("GET", path)) {

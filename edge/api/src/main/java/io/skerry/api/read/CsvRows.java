@@ -8,8 +8,10 @@ import io.skerry.rows.Values;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;
 import java.io.IOException;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
 
-/** An export as CSV (RFC 4180). Labels are one JSON object, so that the header is known at once. */
+/** An export as CSV (RFC 4180). Labels are one JSON object, unless they have columns. */
 final class CsvRows extends ExportRows {
   static final String CONTENT_TYPE = "text/csv; charset=utf-8";
 
@@ -17,27 +19,51 @@ final class CsvRows extends ExportRows {
   private static final String FORMULA_STARTS = "=+-@\t\r";
 
   private final JsonResponse out;
+  private final @Nullable LabelColumns columns;
+  private final @Nullable ReadableTimes readable;
   private final JsonWriter labels = new JsonWriter();
   private final SeriesKey withoutMetric = new SeriesKey();
 
   /** The cells that all rows of the current series start with. */
   private final ByteWriter start = new ByteWriter();
 
-  CsvRows(JsonResponse out, boolean inNanos) {
+  /** With a zone, times are written as RFC 3339 has them. */
+  CsvRows(
+      JsonResponse out, boolean inNanos, @Nullable LabelColumns columns, @Nullable ZoneId zone) {
     super(inNanos);
     this.out = out;
-    out.raw("metric,labels,timestamp,value,text\n");
+    this.columns = columns;
+    readable = zone == null ? null : new ReadableTimes(zone, inNanos);
+    out.raw("metric,");
+    if (columns == null) {
+      out.raw("labels,");
+    } else {
+      for (String heading : columns.headings()) {
+        writeCell(Slice.of(heading.getBytes(UTF_8)), out.bytes());
+        out.raw(',');
+      }
+    }
+    out.raw("timestamp,value,text\n");
   }
 
   @Override
   public void begin(SeriesKey key) {
-    labels.bytes().reset();
-    labels.labels(withoutMetric.set("", key.bytes(), key.offset(), key.length()));
     start.reset();
     writeCell(Slice.of(key.metric().getBytes(UTF_8)), start);
     start.writeByte(',');
-    writeCell(labels.bytes().slice(), start);
-    start.writeByte(',');
+    if (columns == null) {
+      labels.bytes().reset();
+      labels.labels(withoutMetric.set("", key.bytes(), key.offset(), key.length()));
+      writeCell(labels.bytes().slice(), start);
+      start.writeByte(',');
+      return;
+    }
+    for (Slice value : columns.valuesOf(key)) {
+      if (value.length() > 0) {
+        writeCell(value, start);
+      }
+      start.writeByte(',');
+    }
   }
 
   @Override
@@ -79,7 +105,7 @@ final class CsvRows extends ExportRows {
   private void beginRow(long time) throws IOException {
     out.sendIfFull();
     out.bytes().write(start.array(), 0, start.size());
-    out.integer(time).raw(',');
+    (readable == null ? out.integer(time) : out.raw(readable.of(time))).raw(',');
   }
 
   private static void writeCell(Slice utf8, ByteWriter cell) {

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +50,17 @@ final class Evaluation implements AutoCloseable {
   private final QueryMemory disk;
   private final String text;
   private final Lookbacks lookbacks;
+  private final int leastSlices;
   private PushDown pushDown;
   private @Nullable Spool spool;
 
   Evaluation(Request request, QueryTimes times, QueryMemory disk) {
+    this(request, times, disk, 1);
+  }
+
+  /** Each slice may have as many steps as a whole query otherwise may. */
+  Evaluation(Request request, QueryTimes times, QueryMemory disk, int leastSlices) {
+    this.leastSlices = leastSlices;
     this.request = request;
     this.times = times;
     this.disk = disk;
@@ -73,13 +81,23 @@ final class Evaluation implements AutoCloseable {
     try {
       return evaluate();
     } catch (QueryException failure) {
-      if (!pushDown.joinsByKey() || !TypeLabels.stopped(failure)) {
-        throw failure;
-      }
+      avoidOrThrow(failure);
       budget.release(budget.reservedBytes());
-      pushDown = pushDown.withoutJoinsByKey();
       return evaluate();
     }
+  }
+
+  /** Changes later plans, if another plan would not meet this failure. */
+  void avoidOrThrow(QueryException failure) {
+    if (!pushDown.joinsByKey() || !TypeLabels.stopped(failure)) {
+      throw failure;
+    }
+    pushDown = pushDown.withoutJoinsByKey();
+  }
+
+  /** For a caller that reads the outputs itself. */
+  Query plan(QueryBudget memory) {
+    return plan(pushDown, 1, memory);
   }
 
   private Answer evaluate() throws IOException {
@@ -101,12 +119,12 @@ final class Evaluation implements AutoCloseable {
         throw failure;
       }
       budget.release(budget.reservedBytes());
-      if (times.isInstant()) {
-        return inPieces(query.passedThrough().orElseThrow(() -> failure));
+      if (times.isInstant() && !query.passesAnyThrough()) {
+        throw failure;
+      } else if (times.isInstant()) {
+        return inPieces();
       }
-      return query.passedThrough().isPresent() && query.sliceCount() == 1
-          ? asItComes(query.passedThrough().getAsInt())
-          : inSlices();
+      return query.passesAnyThrough() && query.sliceCount() == 1 ? asItComes() : inSlices();
     }
   }
 
@@ -121,9 +139,9 @@ final class Evaluation implements AutoCloseable {
     return new Answer(result, query.notes(), Collections.emptyIterator());
   }
 
-  private Answer inPieces(int passedThrough) throws IOException {
+  private Answer inPieces() throws IOException {
     Query query = plan(pushDown, 1);
-    Spool entries = readIntoSpool(query, fragment -> fragment == passedThrough ? 1 : 0);
+    Spool entries = readIntoSpool(query, fragment -> query.passesThrough(fragment) ? 1 : 0);
     Result others = query.finish(load(entries.read(0), query, budget));
     long keptBytes = budget.reservedBytes();
     return new Answer(
@@ -134,8 +152,7 @@ final class Evaluation implements AutoCloseable {
             .map(
                 piece -> {
                   budget.release(budget.reservedBytes() - keptBytes);
-                  return ((Result.Vector) query.finish(load(Stream.of(piece), query, budget)))
-                      .series();
+                  return query.finishPassed(load(Stream.of(piece), query, budget));
                 })
             .iterator());
   }
@@ -145,33 +162,20 @@ final class Evaluation implements AutoCloseable {
    * finished as it arrives, and an answer that is itself too large is refused once that shows. What
    * is left for the gateway to compute may not fit either, and then takes slices.
    */
-  private Answer asItComes(int passedThrough) throws IOException {
+  private Answer asItComes() throws IOException {
     record Gathered(List<Result.Series> series, Spool others, QueryBudget memory) {}
     QueryBudget scratch = budget.newPart();
     Query query = plan(pushDown, 1, scratch);
-    int fragments = query.fragments().size();
-    long planBytes = scratch.reservedBytes();
     Gathered all =
         request.gather(
             taskOf(query),
             memory -> new Gathered(new ArrayList<>(), newSpool(), memory),
             (into, chunk) -> {
-              var passed = new ByteWriter();
-              Chunks.forEachPartial(
-                  chunk,
-                  (entry, fragment) -> {
-                    if (fragment % fragments == passedThrough) {
-                      passed.write(entry);
-                    } else {
-                      into.others.add(0, entry);
-                    }
-                  });
-              var partials = load(Stream.of(passed.slice()), query, scratch);
-              for (Result.Series series : ((Result.Matrix) query.finish(partials)).series()) {
+              for (Result.Series series :
+                  finishPassed(chunk, query, scratch, entry -> into.others.add(0, entry))) {
                 into.memory.reserve(series.heapBytes());
                 into.series.add(series);
               }
-              scratch.release(scratch.reservedBytes() - planBytes);
               return true;
             });
     Result others;
@@ -188,6 +192,32 @@ final class Evaluation implements AutoCloseable {
     all.series.addAll(((Result.Matrix) others).series());
     all.series.sort(Comparator.comparing(Result.Series::labels));
     return new Answer(new Result.Matrix(all.series), query.notes(), Collections.emptyIterator());
+  }
+
+  /**
+   * The series that a chunk passes through, which are not charged.
+   *
+   * @param scratch the memory with which the query was planned
+   * @param others takes the chunk's other entries
+   */
+  static List<Result.Series> finishPassed(
+      Slice chunk, Query query, QueryBudget scratch, Consumer<Slice> others) {
+    int fragments = query.fragments().size();
+    long planBytes = scratch.reservedBytes();
+    var passed = new ByteWriter();
+    Chunks.forEachPartial(
+        chunk,
+        (entry, fragment) -> {
+          if (query.passesThrough(fragment % fragments)) {
+            passed.write(entry);
+          } else {
+            others.accept(entry);
+          }
+        });
+    List<Result.Series> series =
+        query.finishPassed(load(Stream.of(passed.slice()), query, scratch));
+    scratch.release(scratch.reservedBytes() - planBytes);
+    return series;
   }
 
   private Spool readIntoSpool(Query query, IntUnaryOperator binOf) throws IOException {
@@ -208,7 +238,7 @@ final class Evaluation implements AutoCloseable {
     return spool;
   }
 
-  private static List<List<Partial>> load(Stream<Slice> spooled, Query query, QueryBudget memory) {
+  static List<List<Partial>> load(Stream<Slice> spooled, Query query, QueryBudget memory) {
     List<Slice> chunks = new ArrayList<>();
     spooled.forEach(
         chunk -> {
@@ -227,7 +257,8 @@ final class Evaluation implements AutoCloseable {
   }
 
   private Query plan(PushDown allowed, int slices, QueryBudget memory) {
-    Query query = Query.planInSlices(text, times, lookbacks, allowed, slices, memory);
+    Query query =
+        Query.planInSlices(text, times, lookbacks, allowed, Math.max(slices, leastSlices), memory);
     for (Fragment fragment : query.fragments()) {
       Selection read = fragment.selection();
       request.gaps().warningFor(read.minNanos(), read.maxNanos()).ifPresent(query.notes()::warn);
@@ -237,7 +268,7 @@ final class Evaluation implements AutoCloseable {
     return query;
   }
 
-  private ReadTask taskOf(Query query) {
+  ReadTask taskOf(Query query) {
     return request
         .parameters()
         .scope()

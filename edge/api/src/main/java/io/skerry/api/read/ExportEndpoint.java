@@ -3,12 +3,14 @@ package io.skerry.api.read;
 import io.skerry.base.bytes.ByteReader;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.model.QueryException;
-import io.skerry.promql.plan.Result;
 import io.skerry.query.protocol.ReadTask;
 import io.skerry.query.protocol.ReplicaFilters;
 import io.skerry.query.protocol.SeriesStreamReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -16,10 +18,28 @@ import java.util.List;
  */
 final class ExportEndpoint {
   /** What is exported. */
-  @FunctionalInterface
   interface Source {
+    /** Those of all its series, and perhaps more. */
+    Collection<String> labelNames() throws IOException;
+
     void send(SeriesStreamReader.Listener writer, boolean timestampsFirst) throws IOException;
   }
+
+  private record RawPoints(Request request, List<ReadTask.Filter> filters, JsonResponse out)
+      implements Source {
+    @Override
+    public Collection<String> labelNames() throws IOException {
+      return LabelColumns.namesIn(filters, request);
+    }
+
+    @Override
+    public void send(SeriesStreamReader.Listener writer, boolean timestampsFirst)
+        throws IOException {
+      stream(request, new ReadTask.StreamPoints(filters, timestampsFirst), writer, out);
+    }
+  }
+
+  private static final String TIME_FORMAT = "time_format";
 
   private final QueryEndpoints queries;
   private final ParquetTurns parquetTurns;
@@ -37,19 +57,28 @@ final class ExportEndpoint {
     parameters.refuseUnless("max_rows_per_line", "0");
     boolean exact = parameters.choice("exact", "false", "true").equals("true");
     boolean isQuery = parameters.text("query").isPresent();
-    if (format.equals("json") && !isQuery) {
+    boolean inColumns = parameters.choice(LabelColumns.PARAMETER, "false", "true").equals("true");
+    boolean readable = parameters.choice(TIME_FORMAT, "unix", "rfc3339").equals("rfc3339");
+    ZoneId zone = parameters.zone().orElse(ZoneOffset.UTC);
+    if (readable && !format.equals("csv")) {
+      throw Parameters.invalid(
+          TIME_FORMAT, "only CSV has times as text. Parquet's are typed, and JSON's are numbers");
+    } else if (inColumns && format.equals("json")) {
+      throw Parameters.invalid(LabelColumns.PARAMETER, "it needs the format csv or parquet");
+    } else if (format.equals("json") && !isQuery) {
       lines(request, new ExportLines(out, nanos, exact), exact, out);
       return;
-    }
-    Source source = isQuery ? result(request, out) : points(request, out);
-    if (format.equals("json")) {
-      source.send(new ExportLines(out, nanos, exact), false);
+    } else if (format.equals("json")) {
+      result(request, true, out).send(new ExportLines(out, nanos, exact), false);
       return;
     }
     parameters.refuseUnless("exact", "false");
+    Source source =
+        isQuery ? result(request, false, out) : new RawPoints(request, filters(request), out);
+    LabelColumns columns = inColumns ? new LabelColumns(source.labelNames()) : null;
     if (format.equals("csv")) {
       out.setContentType(CsvRows.CONTENT_TYPE);
-      streamRows(source, new CsvRows(out, nanos));
+      streamRows(source, new CsvRows(out, nanos, columns, readable ? zone : null));
       return;
     }
     out.setContentType(ParquetRows.CONTENT_TYPE);
@@ -57,33 +86,24 @@ final class ExportEndpoint {
         request.budget(),
         () -> {
           try (QueryBudget memory = request.budget().newPart()) {
-            streamRows(source, new ParquetRows(out, nanos, memory));
+            streamRows(source, new ParquetRows(out, nanos, columns, memory));
           }
         });
   }
 
-  private Source result(Request request, JsonResponse out) throws IOException {
+  private Source result(Request request, boolean wholeSeries, JsonResponse out) throws IOException {
     Parameters parameters = request.parameters();
     parameters.refuseUnless("match[]", "");
     parameters.refuseUnless("match", "");
     parameters.refuseUnless(FlattenedRollups.PARAMETER, "");
-    Evaluation.Answer answer = queries.matrix(request);
-    out.warnInHeader(answer.notes().warnings());
-    return new ExportedResult((Result.Matrix) answer.result(), out);
+    return new QueryExport(request, queries, wholeSeries, out);
   }
 
   private static List<ReadTask.Filter> filters(Request request) throws IOException {
-    request.parameters().refuseUnless(RangeParameters.TIMEZONE, RangeParameters.UTC);
     List<ReadTask.Filter> filters =
         request.replicas().together(PointSelection.of(request.parameters()));
     FlattenedRollups.refuseUnlessAskedFor(request, filters);
     return filters;
-  }
-
-  private static Source points(Request request, JsonResponse out) throws IOException {
-    List<ReadTask.Filter> filters = filters(request);
-    return (writer, timestampsFirst) ->
-        stream(request, new ReadTask.StreamPoints(filters, timestampsFirst), writer, out);
   }
 
   /** Series that are older than the replica label are read apart from copies, which look alike. */

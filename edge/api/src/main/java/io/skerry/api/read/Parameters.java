@@ -16,13 +16,17 @@ import io.skerry.series.Selection;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Parameters {
   static final String MAX_REVISION = "max_revision";
 
+  private static final Pattern PLAIN_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final int SELECTORS_MAX = 1000;
   private static final int NUMBER_LENGTH_MAX = 40;
   private static final BigDecimal SECONDS_MAX = BigDecimal.valueOf(QueryTimes.MILLIS_MAX / 1000);
@@ -105,6 +110,33 @@ final class Parameters {
     return limit == 0 ? Integer.MAX_VALUE : Math.clamp(limit, 1, Integer.MAX_VALUE);
   }
 
+  /** The request's time zone, unless that is UTC. */
+  Optional<ZoneId> zone() {
+    return text(RangeParameters.TIMEZONE)
+        .filter(name -> !name.matches(RangeParameters.UTC))
+        .map(RangeParameters::zone);
+  }
+
+  /**
+   * The text of a time. If there is a {@code timezone}, a plain date stands for its start there.
+   */
+  Optional<String> time(String name) {
+    return text(name)
+        .map(
+            value -> {
+              if (text(RangeParameters.TIMEZONE).isEmpty()
+                  || !PLAIN_DATE.matcher(value).matches()) {
+                return value;
+              }
+              try {
+                var start = LocalDate.parse(value).atStartOfDay(zone().orElse(ZoneOffset.UTC));
+                return start.toInstant().toString();
+              } catch (DateTimeParseException e) {
+                throw invalid(name, "there is no date " + value);
+              }
+            });
+  }
+
   /** A time given as seconds since 1970 or in RFC 3339, exactly, in seconds. */
   Optional<BigDecimal> seconds(String name) {
     return text(name).map(value -> seconds(name, value));
@@ -121,7 +153,7 @@ final class Parameters {
 
   /** As Prometheus reads a time: a number is rounded, and a date is cut to its millisecond. */
   Optional<Long> millis(String name) {
-    return text(name)
+    return time(name)
         .map(
             value ->
                 toMillis(
@@ -258,7 +290,13 @@ final class Parameters {
       return BigDecimal.valueOf(time.getEpochSecond()).add(BigDecimal.valueOf(time.getNano(), 9));
     } catch (DateTimeParseException e) {
       throw invalid(
-          name, "cannot parse " + Labels.quote(text) + " as Unix seconds or an RFC 3339 time");
+          name,
+          "cannot parse "
+              + Labels.quote(text)
+              + " as Unix seconds or an RFC 3339 time"
+              + (PLAIN_DATE.matcher(text).matches()
+                  ? ": add a time and an offset, as in " + text + "T00:00:00Z"
+                  : ""));
     }
   }
 }

@@ -192,6 +192,9 @@ abstract sealed class ParquetColumn {
     private final ByteWriter pattern = new ByteWriter();
     private final ByteWriter packed = new ByteWriter();
 
+    /** Which rows have a text, in a label's own column. */
+    private final ParquetLevels.Runs defined = new ParquetLevels.Runs();
+
     Names(ColumnDescriptor descriptor) {
       super(descriptor);
     }
@@ -222,6 +225,7 @@ abstract sealed class ParquetColumn {
       }
       packed.setSize(start + length);
       statistics.incrementNumNulls(length == 0 ? rows : 0);
+      defined.add(length > 0, rows);
       pattern.reset();
     }
 
@@ -232,8 +236,10 @@ abstract sealed class ParquetColumn {
     @Override
     void endPage(PageWriter out, int rows, ParquetLevels labels) throws IOException {
       BytesInput page = asPlaces(packed);
-      if (descriptor.getMaxRepetitionLevel() == 0) {
+      if (descriptor.getMaxDefinitionLevel() == 0) {
         write(out, rows, rows, page, Encoding.RLE_DICTIONARY);
+      } else if (descriptor.getMaxRepetitionLevel() == 0) {
+        write(out, rows, rows, BytesInput.concat(defined.finish(), page), Encoding.RLE_DICTIONARY);
       } else {
         write(
             out,
@@ -243,6 +249,7 @@ abstract sealed class ParquetColumn {
             Encoding.RLE_DICTIONARY);
       }
       packed.reset();
+      defined.reset();
     }
 
     @Override

@@ -32,6 +32,7 @@ final class ParquetLevels {
 
     void reset() {
       out.reset();
+      length = 0;
     }
 
     private void endRun() {

@@ -2,18 +2,23 @@ package io.skerry.api.read;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.promql.model.QueryBudget;
-import io.skerry.rows.Keys;
 import io.skerry.series.Points;
 import io.skerry.series.SeriesKey;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Types;
+import org.jspecify.annotations.Nullable;
 
 /** An export as Parquet. */
 final class ParquetRows extends ExportRows {
@@ -40,6 +45,21 @@ final class ParquetRows extends ExportRows {
         .formatted(timeUnit);
   }
 
+  /** The same, with a column for each label in place of the map. */
+  private static MessageType withColumns(MessageType schema, LabelColumns labels) {
+    List<Type> fields = new ArrayList<>(schema.getFields());
+    int place = schema.getFieldIndex("labels");
+    fields.remove(place);
+    for (String heading : labels.headings()) {
+      fields.add(
+          place++,
+          Types.optional(PrimitiveTypeName.BINARY)
+              .as(LogicalTypeAnnotation.stringType())
+              .named(heading));
+    }
+    return new MessageType(schema.getName(), fields);
+  }
+
   private static final int PAGE_ROWS = 32 << 10;
   private static final int PAGE_LABELS = 128 << 10;
   private static final int PAGE_TEXT_BYTES = 128 << 10;
@@ -51,8 +71,11 @@ final class ParquetRows extends ExportRows {
 
   private final ParquetStream file;
   private final ParquetColumn.Names metrics;
-  private final ParquetColumn.Names labelNames;
-  private final ParquetColumn.Names labelValues;
+  private final @Nullable LabelColumns apart;
+
+  /** Each label's column, or else the map's two. */
+  private final List<ParquetColumn.Names> ofLabels;
+
   private final ParquetColumn.Times times;
   private final ParquetColumn.Values floats;
   private final ParquetColumn.Values integers;
@@ -66,8 +89,8 @@ final class ParquetRows extends ExportRows {
 
   private Slice metric = Slice.EMPTY;
 
-  /** The current series' label names and values, in turn. */
-  private final List<Slice> labels = new ArrayList<>();
+  /** The current series' label names and values in turn, or else a value for each column. */
+  private List<Slice> labels = List.of();
 
   /** The rows in the open page, of which the first {@code namedRows} have their series' names. */
   private int rows;
@@ -77,33 +100,36 @@ final class ParquetRows extends ExportRows {
   /** The page is full at this many rows, if the current series goes on. */
   private int rowsMax;
 
-  ParquetRows(JsonResponse out, boolean inNanos, QueryBudget budget) throws IOException {
+  ParquetRows(JsonResponse out, boolean inNanos, @Nullable LabelColumns apart, QueryBudget budget)
+      throws IOException {
     super(inNanos);
+    this.apart = apart;
     budget.reserve(WORKING_BYTES);
     var schema = MessageTypeParser.parseMessageType(schemaText(inNanos ? "NANOS" : "MILLIS"));
+    schema = apart == null ? schema : withColumns(schema, apart);
     file = new ParquetStream(schema, out, budget);
     Iterator<ColumnDescriptor> next = schema.getColumns().iterator();
     metrics = new ParquetColumn.Names(next.next());
-    labelNames = new ParquetColumn.Names(next.next());
-    labelValues = new ParquetColumn.Names(next.next());
+    ofLabels =
+        Stream.generate(() -> new ParquetColumn.Names(next.next()))
+            .limit(apart == null ? 2 : apart.headings().size())
+            .toList();
     times = new ParquetColumn.Times(next.next());
     floats = new ParquetColumn.Values(next.next());
     integers = new ParquetColumn.Values(next.next());
     unsigned = new ParquetColumn.Values(next.next());
     texts = new ParquetColumn.Values(next.next());
-    columns = List.of(metrics, labelNames, labelValues, times, floats, integers, unsigned, texts);
+    columns =
+        Stream.<ParquetColumn>concat(
+                ofLabels.stream(), Stream.of(metrics, times, floats, integers, unsigned, texts))
+            .toList();
   }
 
   @Override
   public void begin(SeriesKey key) {
     nameRows();
     metric = Slice.of(key.metric().getBytes(StandardCharsets.UTF_8));
-    byte[] copy = Arrays.copyOfRange(key.bytes(), key.offset(), key.offset() + key.length());
-    labels.clear();
-    for (int text = 0; text < copy.length; text = Keys.textEnd(copy, text)) {
-      int start = Keys.textStart(copy, text);
-      labels.add(new Slice(copy, start, Keys.textEnd(copy, text) - start));
-    }
+    labels = apart == null ? LabelColumns.textsOf(key) : apart.valuesOf(key);
     rowsMax = dictionariesAreFull() ? rows : rowsThatFit();
   }
 
@@ -164,14 +190,14 @@ final class ParquetRows extends ExportRows {
     int count = rows - namedRows;
     if (count > 0) {
       metrics.name(metric);
-      for (int index = 0; index < labels.size(); index += 2) {
-        labelNames.name(labels.get(index));
-        labelValues.name(labels.get(index + 1));
+      for (int index = 0; index < labels.size(); index++) {
+        if (apart == null || labels.get(index).length() > 0) {
+          ofLabels.get(index % ofLabels.size()).name(labels.get(index));
+        }
       }
       metrics.addRows(count);
-      labelNames.addRows(count);
-      labelValues.addRows(count);
-      levels.addRows(count, labels.size() / 2);
+      ofLabels.forEach(column -> column.addRows(count));
+      levels.addRows(count, entriesPerRow());
       namedRows = rows;
     }
   }
@@ -190,11 +216,19 @@ final class ParquetRows extends ExportRows {
 
   private int rowsThatFit() {
     return Math.min(
-        PAGE_ROWS, rows + (PAGE_LABELS - levels.entries()) / Math.max(1, labels.size() / 2));
+        PAGE_ROWS, rows + (PAGE_LABELS - levels.entries()) / Math.max(1, entriesPerRow()));
+  }
+
+  /** Each takes two places in dictionaries. */
+  private int entriesPerRow() {
+    return Math.ceilDiv(labels.size(), 2);
   }
 
   private boolean dictionariesAreFull() {
-    return metrics.dictionaryBytes() + labelNames.dictionaryBytes() + labelValues.dictionaryBytes()
-        >= DICTIONARY_BYTES;
+    long bytes = metrics.dictionaryBytes();
+    for (ParquetColumn.Names column : ofLabels) {
+      bytes += column.dictionaryBytes();
+    }
+    return bytes >= DICTIONARY_BYTES;
   }
 }

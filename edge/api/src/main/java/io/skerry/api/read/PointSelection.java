@@ -47,8 +47,8 @@ public final class PointSelection {
 
   static List<ReadTask.Filter> of(Parameters parameters) {
     return parameters.filters(
-        first(parameters.text("start").orElse("")),
-        last(parameters.text("end").orElse(""), inNanos(parameters)),
+        first(parameters.time("start").orElse("")),
+        last(parameters.time("end").orElse(""), inNanos(parameters)),
         Selection.Need.ALL_POINTS,
         false);
   }

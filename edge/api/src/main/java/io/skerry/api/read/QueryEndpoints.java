@@ -34,12 +34,12 @@ final class QueryEndpoints {
     serve(request, RangeParameters.times(request.parameters()), out);
   }
 
-  /** A range query's answer, which is all in memory. */
-  Evaluation.Answer matrix(Request request) throws IOException {
-    try (var evaluation =
-        new Evaluation(request, RangeParameters.times(request.parameters()), disk)) {
-      return turns.run(request, evaluation::run);
-    }
+  Evaluation evaluation(Request request, QueryTimes times, int leastSlices) {
+    return new Evaluation(request, times, disk, leastSlices);
+  }
+
+  Evaluation.Answer inTurn(Request request, Evaluation evaluation) throws IOException {
+    return turns.run(request, evaluation::run);
   }
 
   private void serve(Request request, QueryTimes times, JsonResponse out) throws IOException {

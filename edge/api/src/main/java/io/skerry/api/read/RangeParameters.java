@@ -17,17 +17,26 @@ final class RangeParameters {
   /** The values of that parameter which change no answer but that of a step in years. */
   static final String UTC = "(Etc/)?UTC|Z";
 
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final int DAYS_MAX = 100_000;
 
   private RangeParameters() {}
 
   static QueryTimes times(Parameters parameters) {
+    return times(parameters, false);
+  }
+
+  /** An export's zone is also that of its dates, so it may go with steps that divide an hour. */
+  static QueryTimes timesOfExport(Parameters parameters) {
+    return times(parameters, true);
+  }
+
+  private static QueryTimes times(Parameters parameters, boolean ofExport) {
     long start = parameters.millis("start").orElseThrow(() -> Parameters.missing("start"));
     long end = parameters.millis("end").orElseThrow(() -> Parameters.missing("end"));
     String step = parameters.text("step").orElseThrow(() -> Parameters.missing("step"));
-    Optional<ZoneId> zone =
-        parameters.text(TIMEZONE).filter(name -> !name.matches(UTC)).map(RangeParameters::zone);
+    Optional<ZoneId> zone = parameters.zone();
     Period period;
     if (step.matches("[1-9]\\d{0,2}mo")) {
       period = Period.ofMonths(Integer.parseInt(step.replace("mo", "")));
@@ -35,7 +44,7 @@ final class RangeParameters {
       period = Period.ofYears(Integer.parseInt(step.replace("y", "")));
     } else {
       long millis = parameters.durationMillis("step").orElseThrow();
-      if (zone.isEmpty()) {
+      if (zone.isEmpty() || (ofExport && HOUR_MILLIS % millis == 0)) {
         return new QueryTimes(start, end, millis);
       }
       if (millis % DAY_MILLIS != 0 || millis / DAY_MILLIS > DAYS_MAX) {
@@ -47,7 +56,7 @@ final class RangeParameters {
     return new QueryTimes(start, end, 0, new CalendarStep(period, zone.orElse(ZoneOffset.UTC)));
   }
 
-  private static ZoneId zone(String name) {
+  static ZoneId zone(String name) {
     try {
       // A plus arrives as a space when a URL is typed by hand.
       return ZoneId.of(name.replace(' ', '+'));

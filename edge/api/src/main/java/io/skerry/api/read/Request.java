@@ -287,6 +287,11 @@ final class Request implements AutoCloseable {
     run(requestFor(task), handler);
   }
 
+  /** The same for a query's task, which is otherwise answered whole. */
+  void streamOutputs(ReadTask task, ChunkHandler handler) throws IOException {
+    run(requestFor(replicas.translate(task)).streamed(), handler);
+  }
+
   /**
    * Gathers a task's chunks as they come. The client has been sent nothing meanwhile, so the read
    * starts over if it loses a storage node in the middle of a region.

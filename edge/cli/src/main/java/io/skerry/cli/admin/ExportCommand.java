@@ -56,7 +56,9 @@ public final class ExportCommand extends AdminCommand {
   @Option(
       names = "--timezone",
       paramLabel = "ZONE",
-      description = "Whose days and months the steps follow, such as Europe/Berlin (default: UTC).")
+      description =
+          "Whose days and months the steps follow, such as Europe/Berlin. With it, --start and"
+              + " --end may be plain dates.")
   String timezone = "";
 
   @Option(
@@ -85,6 +87,21 @@ public final class ExportCommand extends AdminCommand {
       description = "The timestamps' unit: ms or ns (default: ms).")
   String precision = "ms";
 
+  @Option(names = "--label-columns", description = "Give each label a column, in CSV or Parquet.")
+  boolean labelColumns;
+
+  @Option(
+      names = "--time-format",
+      paramLabel = "FORMAT",
+      description = "How CSV shows times: unix, or rfc3339 in --timezone (default: unix).")
+  String timeFormat = "";
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      description = "Give up after this long (default: never).")
+  String timeout = "";
+
   @Option(
       names = {"-o", "--output"},
       paramLabel = "FILE",
@@ -105,8 +122,8 @@ public final class ExportCommand extends AdminCommand {
       if (selects || points.start.isEmpty() || points.end.isEmpty() || step.isEmpty()) {
         throw new StartupException("--query needs --start, --end and --step, and no selector");
       }
-    } else if (!step.isEmpty() || !timezone.isEmpty() || !lookback.isEmpty()) {
-      throw new StartupException("--step, --timezone and --lookback need --query");
+    } else if (!step.isEmpty() || !lookback.isEmpty()) {
+      throw new StartupException("--step and --lookback need --query");
     } else if (!selects) {
       throw new StartupException("give a selector; '{__name__!=\"\"}' exports everything");
     }
@@ -123,6 +140,9 @@ public final class ExportCommand extends AdminCommand {
             parameter("lookback_delta", lookback),
             parameter("rollups", rollups.parameter()),
             parameter("max_revision", Objects.toString(maxRevision, "")),
+            parameter("label_columns", labelColumns ? "true" : ""),
+            parameter("time_format", timeFormat),
+            parameter("timeout", timeout),
             parameter("format", format()),
             parameter("precision", precision),
             parameter("exact", Boolean.toString(format().equals("json")))));

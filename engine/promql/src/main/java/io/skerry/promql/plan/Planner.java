@@ -32,6 +32,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Plans one query. It pushes as much as it can into fragments: each selector, the per-series
@@ -88,13 +89,22 @@ public final class Planner {
   /**
    * Plans a whole query's vector.
    *
-   * @param onPassedThrough hears of a fragment whose partials are each a series of the result
+   * @param onPassedThrough hears of each fragment whose partials are each a series of the result
    */
   public Function<Run, List<Row>> planResult(Expr expr, Grid times, IntConsumer onPassedThrough) {
     VectorPlan plan = vector(expr, times);
-    VectorPlan fetchedFirst = plan instanceof VectorPlan.Divided parts ? parts.placed() : plan;
-    if (fetchedFirst instanceof VectorPlan.Pushed(Fragment series) && !series.namesMayCollide()) {
-      onPassedThrough.accept(fragments.size());
+    List<VectorPlan> fetchedFirst =
+        switch (plan) {
+          case VectorPlan.Divided divided -> List.of(divided.placed());
+          case VectorPlan.Parts parts -> parts.each();
+          case VectorPlan.Pushed _, VectorPlan.Local _ -> List.of(plan);
+        };
+    if (fetchedFirst.stream()
+        .allMatch(
+            each ->
+                each instanceof VectorPlan.Pushed(Fragment series) && !series.namesMayCollide())) {
+      IntStream.range(fragments.size(), fragments.size() + fetchedFirst.size())
+          .forEach(onPassedThrough);
     }
     return rows(plan);
   }

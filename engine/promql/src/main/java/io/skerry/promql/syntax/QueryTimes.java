@@ -43,8 +43,10 @@ public record QueryTimes(
    */
   public record Run(Grid steps, CalendarStep.@Nullable Place place) {}
 
-  /** A range query's steps. Only a calendar makes several runs. */
-  public List<Run> runs(String query) {
+  /**
+   * A range query's steps. Only a calendar makes several runs. Each slice may have the most steps.
+   */
+  public List<Run> runs(String query, int slices) {
     if (endMillis < startMillis) {
       throw QueryException.badRequest("end timestamp must not be before start time");
     }
@@ -52,7 +54,7 @@ public record QueryTimes(
       return calendar.runs(startMillis, endMillis, distancesIn(query, calendar));
     }
     long intervals = (endMillis - startMillis) / stepMillis;
-    checkSteps(intervals);
+    checkSteps(Math.ceilDiv(intervals, slices));
     return List.of(new Run(new Grid(startMillis, stepMillis, (int) intervals + 1), null));
   }
 
