@@ -94,7 +94,8 @@ In one more run, on a busier host, the cold start took 110 s to catch up. Then t
 - Under a backlog most of a gateway's young generation survives. On the slice it paused for 40 to 200 ms every 0.7 s, and once for a full collection.
 - An answer waits for the witness file, and so for one more turn of a loop that is behind: 100 to 400 ms.
 - The balancer goes on under overload, and made 340 to 650 moves in those runs.
-- A small cluster's top rate with the shorter lead was measured only beside other work, where one build's runs differed by a factor of 1.8.
+
+The shorter lead did not cost a small cluster's top rate. By shuffled remote write on a quiet machine, 528c83a7 took 8.6, 9.4 and 9.5M points/s, and 0.8.0 took 7.2, 8.8 and 9.9M, in turn.
 
 ## Wrong guesses
 
