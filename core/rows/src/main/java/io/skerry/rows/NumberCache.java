@@ -33,6 +33,8 @@ public final class NumberCache {
   private static final int SLOT_WORDS = 3;
   private static final int SLOT_BYTES = SLOT_WORDS * Long.BYTES;
 
+  private static final int LINE_WORDS = 8;
+
   private static final int SEGMENTS = 64;
   private static final int SLOTS_MIN = 4;
   private static final int SLOTS_MAX = 1 << 26;
@@ -43,11 +45,53 @@ public final class NumberCache {
   /** A segment that may not grow makes room by forgetting one entry in so many. */
   private static final int EVICTED_ONE_IN = 8;
 
-  /** Every segment that has no entry. Nothing is added to it. */
-  private static final long[] EMPTY = new long[SLOT_WORDS];
+  /**
+   * Its size is kept beside its array. Large arrays all start at like addresses, so their lengths
+   * push each other out of the processor's cache.
+   */
+  private static final class Segment {
+    /** Nothing is added to it. */
+    static final Segment EMPTY = new Segment(1);
+
+    /** Two cache lines follow the last slot, so that any may be warmed with those after it. */
+    final long[] words;
+
+    final int slots;
+
+    Segment(int slots) {
+      this.slots = slots;
+      words = new long[SLOT_WORDS * slots + 2 * LINE_WORDS];
+    }
+
+    int first(long low) {
+      return SLOT_WORDS * (int) ((low >>> Integer.SIZE) * slots >>> Integer.SIZE);
+    }
+
+    int next(int at) {
+      return at + SLOT_WORDS == SLOT_WORDS * slots ? 0 : at + SLOT_WORDS;
+    }
+
+    /** The slot that has a text under any home, or else the free one that ends the search. */
+    int slotOf(long low, long top) {
+      int at = first(low);
+      while (words[at + ENTRY] != UNKNOWN
+          && (lowAt(at) != low || (words[at + TOP] ^ top) >>> Integer.SIZE != 0)) {
+        at = next(at);
+      }
+      return at;
+    }
+
+    long lowAt(int at) {
+      return words[at + CHECK] ^ words[at + TOP] ^ words[at + ENTRY];
+    }
+
+    long bytes() {
+      return slots < SLOTS_MIN ? 0 : (long) SLOT_BYTES * slots;
+    }
+  }
 
   private final Currency currency;
-  private final long[][] segments = new long[SEGMENTS][];
+  private final Segment[] segments = new Segment[SEGMENTS];
   private final int[] counts = new int[SEGMENTS];
 
   /** For a segment that may not grow: how many newcomers it refuses once it is full. */
@@ -60,7 +104,7 @@ public final class NumberCache {
 
   public NumberCache(Currency currency) {
     this.currency = currency;
-    Arrays.fill(segments, EMPTY);
+    Arrays.fill(segments, Segment.EMPTY);
   }
 
   /**
@@ -86,21 +130,23 @@ public final class NumberCache {
     return (int) entry & Rows.MAX_KEY_BYTES;
   }
 
-  /** Pulls a text's slot and the next two into the processor's cache, if the result is kept. */
+  /** Pulls a text's slot and the next four into the processor's cache, if the result is kept. */
   public long warm(long low) {
-    long[] slots = segments[segmentOf(low)];
-    int at = firstSlot(low, slots);
-    return slots[at] + slots[Math.min(at + 3 * SLOT_WORDS - 1, slots.length - 1)];
+    Segment segment = segments[segmentOf(low)];
+    int at = segment.first(low);
+    long[] words = segment.words;
+    return words[at + 2 * LINE_WORDS - 2] + words[at + LINE_WORDS - 1] + words[at];
   }
 
   /** The entry of a text that has this home, or {@link #UNKNOWN}. */
   public long find(long low, long high, int home) {
-    long[] slots = segments[segmentOf(low)];
+    Segment segment = segments[segmentOf(low)];
+    long[] words = segment.words;
     long top = top(high, home);
-    for (int at = firstSlot(low, slots); ; at = next(at, slots)) {
-      long entry = slots[at + ENTRY];
+    for (int at = segment.first(low); ; at = segment.next(at)) {
+      long entry = words[at + ENTRY];
       if (entry == UNKNOWN
-          || ((slots[at + CHECK] ^ top ^ entry) == low && slots[at + TOP] == top)) {
+          || ((words[at + CHECK] ^ top ^ entry) == low && words[at + TOP] == top)) {
         return entry;
       }
     }
@@ -108,17 +154,18 @@ public final class NumberCache {
 
   /** Says whether it knows the key with a hash, and if so fills in the rest of its digest. */
   public boolean find(long low, long high, KeyDigest key) {
-    long[] slots = segments[segmentOf(low)];
-    for (int at = firstSlot(low, slots); ; at = next(at, slots)) {
-      long entry = slots[at + ENTRY];
-      long top = slots[at + TOP];
-      if ((slots[at + CHECK] ^ top ^ entry) == low && (top ^ high) >>> Integer.SIZE == 0) {
+    Segment segment = segments[segmentOf(low)];
+    long[] words = segment.words;
+    for (int at = segment.first(low); ; at = segment.next(at)) {
+      long entry = words[at + ENTRY];
+      long top = words[at + TOP];
+      if (entry == UNKNOWN) {
+        return false;
+      } else if ((words[at + CHECK] ^ top ^ entry) == low && (top ^ high) >>> Integer.SIZE == 0) {
         key.setHash(low, high, keyLength(entry));
         key.partition = (int) top;
         key.entry = entry;
-        return entry != UNKNOWN;
-      } else if (entry == UNKNOWN) {
-        return false;
+        return true;
       }
     }
   }
@@ -128,23 +175,23 @@ public final class NumberCache {
    * series in order, so if it took each, a fleet that is too large would never be found.
    */
   public void put(long low, long high, int home, long entry) {
-    int segment = segmentOf(low);
+    int index = segmentOf(low);
     long top = top(high, home);
-    long[] slots = segments[segment];
-    int at = slotOf(low, top, slots);
-    if (slots[at + ENTRY] == UNKNOWN) {
-      if (isFull(segment) && --refusalsLeft[segment] < 0) {
-        slots = rebuild(segment);
-        at = slotOf(low, top, slots);
+    int at = segments[index].slotOf(low, top);
+    if (segments[index].words[at + ENTRY] == UNKNOWN) {
+      if (isFull(index) && --refusalsLeft[index] < 0) {
+        rebuild(index);
+        at = segments[index].slotOf(low, top);
       }
-      if (isFull(segment)) {
+      if (isFull(index)) {
         return;
       }
-      counts[segment]++;
+      counts[index]++;
     }
-    slots[at + CHECK] = low ^ top ^ entry;
-    slots[at + TOP] = top;
-    slots[at + ENTRY] = entry;
+    long[] words = segments[index].words;
+    words[at + CHECK] = low ^ top ^ entry;
+    words[at + TOP] = top;
+    words[at + ENTRY] = entry;
   }
 
   public long heapBytes() {
@@ -155,82 +202,61 @@ public final class NumberCache {
   public void fitInto(long bytes) {
     limitBytes = bytes;
     for (; heapBytes > Math.max(0, bytes); nextToDrop = (nextToDrop + 1) % SEGMENTS) {
-      replace(nextToDrop, EMPTY, 0);
+      replace(nextToDrop, Segment.EMPTY, 0);
     }
   }
 
-  private boolean isFull(int segment) {
-    return counts[segment] + 1 > LOAD_MAX * (segments[segment].length / SLOT_WORDS);
+  private boolean isFull(int index) {
+    return counts[index] + 1 > LOAD_MAX * segments[index].slots;
   }
 
   /** Leaves out the entries that are of no use, and makes room if the limit allows. */
-  private long[] rebuild(int segment) {
-    long[] old = segments[segment];
+  private void rebuild(int index) {
+    Segment old = segments[index];
     int count = 0;
-    for (int at = 0; at < old.length; at += SLOT_WORDS) {
-      count += isCurrent(old, at) ? 1 : 0;
+    for (int slot = 0; slot < old.slots; slot++) {
+      count += isCurrent(old, SLOT_WORDS * slot) ? 1 : 0;
     }
-    int size = slotsFor(segment, count);
-    if (size < SLOTS_MIN) {
-      return old;
+    int slots = slotsFor(index, count);
+    if (slots < SLOTS_MIN) {
+      return;
     }
-    boolean evicts = count > LOAD_AFTER_REBUILD_MAX * size;
+    boolean evicts = count > LOAD_AFTER_REBUILD_MAX * slots;
     int evicted = evicts ? Math.floorMod(rebuilds++, EVICTED_ONE_IN) : -1;
-    long[] slots = new long[size * SLOT_WORDS];
+    var segment = new Segment(slots);
     count = 0;
-    for (int at = 0; at < old.length; at += SLOT_WORDS) {
-      if (isCurrent(old, at) && at / SLOT_WORDS % EVICTED_ONE_IN != evicted) {
-        System.arraycopy(old, at, slots, slotOf(lowAt(old, at), old[at + TOP], slots), SLOT_WORDS);
+    for (int slot = 0, at = 0; slot < old.slots; slot++, at += SLOT_WORDS) {
+      if (isCurrent(old, at) && slot % EVICTED_ONE_IN != evicted) {
+        int to = segment.slotOf(old.lowAt(at), old.words[at + TOP]);
+        System.arraycopy(old.words, at, segment.words, to, SLOT_WORDS);
         count++;
       }
     }
-    replace(segment, slots, count);
-    refusalsLeft[segment] = evicts ? size / 2 : 0;
-    return slots;
+    replace(index, segment, count);
+    refusalsLeft[index] = evicts ? slots / 2 : 0;
   }
 
   /** Each segment has sizes of its own, or all would grow in the same moment. */
-  private int slotsFor(int segment, int count) {
-    double wanted = SLOTS_MIN * StrictMath.pow(GROWTH, (double) segment / SEGMENTS);
+  private int slotsFor(int index, int count) {
+    double wanted = SLOTS_MIN * StrictMath.pow(GROWTH, (double) index / SEGMENTS);
     while (count + 1 > LOAD_AFTER_REBUILD_MAX * wanted) {
       wanted *= GROWTH;
     }
-    long present = segments[segment].length / SLOT_WORDS;
-    long allowed = Math.min(limitBytes / SEGMENTS, limitBytes - heapBytes + bytesOf(segment));
-    return (int) Math.min(wanted, Math.clamp(allowed / SLOT_BYTES, present, SLOTS_MAX));
+    Segment present = segments[index];
+    long allowed = Math.min(limitBytes / SEGMENTS, limitBytes - heapBytes + present.bytes());
+    return (int) Math.min(wanted, Math.clamp(allowed / SLOT_BYTES, present.slots, SLOTS_MAX));
   }
 
-  private void replace(int segment, long[] slots, int count) {
-    heapBytes -= bytesOf(segment);
-    segments[segment] = slots;
-    heapBytes += bytesOf(segment);
-    counts[segment] = count;
-    refusalsLeft[segment] = 0;
+  private void replace(int index, Segment segment, int count) {
+    heapBytes += segment.bytes() - segments[index].bytes();
+    segments[index] = segment;
+    counts[index] = count;
+    refusalsLeft[index] = 0;
   }
 
-  private long bytesOf(int segment) {
-    return segments[segment].length == EMPTY.length
-        ? 0
-        : (long) Long.BYTES * segments[segment].length;
-  }
-
-  private boolean isCurrent(long[] slots, int at) {
-    return slots[at + ENTRY] != UNKNOWN
-        && currency.isCurrent((int) slots[at + TOP], slots[at + ENTRY]);
-  }
-
-  /** The slot that has a text under any home, or else the free one that ends the search. */
-  private static int slotOf(long low, long top, long[] slots) {
-    int at = firstSlot(low, slots);
-    while (slots[at + ENTRY] != UNKNOWN
-        && (lowAt(slots, at) != low || (slots[at + TOP] ^ top) >>> Integer.SIZE != 0)) {
-      at = next(at, slots);
-    }
-    return at;
-  }
-
-  private static long lowAt(long[] slots, int at) {
-    return slots[at + CHECK] ^ slots[at + TOP] ^ slots[at + ENTRY];
+  private boolean isCurrent(Segment segment, int at) {
+    long entry = segment.words[at + ENTRY];
+    return entry != UNKNOWN && currency.isCurrent((int) segment.words[at + TOP], entry);
   }
 
   private static long top(long high, int home) {
@@ -239,14 +265,5 @@ public final class NumberCache {
 
   private static int segmentOf(long low) {
     return (int) low & (SEGMENTS - 1);
-  }
-
-  private static int firstSlot(long low, long[] slots) {
-    return SLOT_WORDS
-        * (int) ((low >>> Integer.SIZE) * (slots.length / SLOT_WORDS) >>> Integer.SIZE);
-  }
-
-  private static int next(int at, long[] slots) {
-    return at + SLOT_WORDS == slots.length ? 0 : at + SLOT_WORDS;
   }
 }

@@ -34,11 +34,24 @@ public final class NumberedRows {
       byte[] out, int offset, int schema, int key, int valuesLength, long stepNanos) {
     long step = Bytes.zigzag(stepNanos);
     int stepBytes = (Long.SIZE + 7 - Long.numberOfLeadingZeros(step)) >>> 3;
-    int at = Bytes.putVarLong(out, offset, schema);
-    at = Bytes.putVarLong(out, at, key);
-    at = Bytes.putVarLong(out, at, valuesLength << STEP_BITS | stepBytes);
+    int at = putVarInt(out, offset, schema);
+    at = putVarInt(out, at, key);
+    at = putVarInt(out, at, valuesLength << STEP_BITS | stepBytes);
     Bytes.putLong(out, at, step);
     return at + stepBytes;
+  }
+
+  /** An unsigned varint, with no branch on its size. It overwrites eight bytes. */
+  public static int putVarInt(byte[] out, int at, int value) {
+    long bits = Integer.toUnsignedLong(value);
+    int bytes = Bytes.varLongSize(bits);
+    // Each step moves all higher groups of seven bits up by one.
+    bits += bits & (-1L << 7);
+    bits += bits & (-1L << 15);
+    bits += bits & (-1L << 23);
+    bits += bits & (-1L << 31);
+    Bytes.putLong(out, at, bits | 0x80_80_80_80L >>> (5 - bytes) * Byte.SIZE);
+    return at + bytes;
   }
 
   static int stepBytes(int lengths) {

@@ -9,21 +9,29 @@ import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.base.format.Feature;
 import io.skerry.control.wire.GatewayIdentity;
+import io.skerry.write.NumberedFrameWriter;
 import io.skerry.write.WriteMessage;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Packs a cut's parts into one frame for each storage node, and sends probes. */
+/**
+ * Packs a cut's parts into one frame for each storage node, and sends probes. All frames are
+ * written side by side, so that the cut is read from front to back.
+ */
 final class Frames {
   /** A frame this large takes no more parts, so that a node works on it for about a millisecond. */
   private static final int FULL_FRAME_BYTES = 256 << 10;
 
-  private static final int END = -1;
+  /** Of the memory of frames that have been sent, so much is used again. */
+  private static final long KEPT_BYTES = 16 << 20;
 
   private final Loop loop;
   private final FormatLevel formats;
@@ -40,12 +48,14 @@ final class Frames {
   private final Metrics.Counter partsSent;
   private final Metrics.Counter bytesSent;
 
-  // For each part that was added: the next one for the same node, and the cut that it follows.
-  private int[] nextParts = {};
-  private long[] previousCuts = {};
+  private final Deque<NumberedFrameWriter> spareFrames = new ArrayDeque<>();
+  private long spareBytes;
 
-  /** The parts of the node in hand. */
+  // The parts that were added, with their nodes and the cuts that they follow.
   private int[] parts = {};
+  private Peer[] peers = {};
+  private long[] previousCuts = {};
+  private int count;
 
   Frames(
       NodeContext context,
@@ -71,22 +81,16 @@ final class Frames {
   }
 
   void resize(int regions) {
-    nextParts = new int[regions];
+    peers = new Peer[regions];
     previousCuts = new long[regions];
     parts = new int[regions];
   }
 
   /** Adds a part of the cut that is flushed next. It follows {@code previousCut}, or none for 0. */
   void add(Peer peer, int part, long previousCut) {
-    if (peer.firstPart == END) {
-      begun.add(peer);
-      peer.firstPart = part;
-    } else {
-      nextParts[peer.lastPart] = part;
-    }
-    peer.lastPart = part;
-    nextParts[part] = END;
-    previousCuts[part] = previousCut;
+    parts[count] = part;
+    peers[count] = peer;
+    previousCuts[count++] = previousCut;
   }
 
   /** Sends the parts that were added, of a cut that has just been made. */
@@ -109,50 +113,49 @@ final class Frames {
 
   /** Only a new cut has staged runs. */
   private void flush(Cut cut, TickTimer.Timing timing, @Nullable StagedRuns staged) {
+    boolean together = staged == null || timing == TickTimer.Timing.WAVE;
+    for (int index = 0, warm = 0; index < count; index++) {
+      Peer peer = peers[index];
+      NumberedFrameWriter frame = peer.frame != null ? peer.frame : begin(peer);
+      if (frame.rows().size() >= FULL_FRAME_BYTES) {
+        sendFrame(peer, cut, frame, timing, together);
+      }
+      long gap = previousCuts[index] == 0 ? 0 : cut.number - previousCuts[index];
+      if (staged == null) {
+        writer.writeAlone(frame, cut, parts[index], gap);
+      } else {
+        warm = index < warm ? warm : prefetcher.fetch(cut, staged, parts, index, count);
+        writer.write(frame, cut, staged, parts[index], gap);
+      }
+    }
+    partsSent.add(count);
+    count = 0;
+
     // All gateways take the nodes in one order, so that each node hears them at one moment.
     begun.sort(Peer.SENDING_ORDER);
     for (Peer peer : begun) {
-      int count = takeParts(peer);
-      for (int next = 0; next < count; ) {
-        next = pack(cut, next, count, staged);
-        sendFrame(
-            peer, cut, writer.parts(), timing, staged == null || timing == TickTimer.Timing.WAVE);
+      NumberedFrameWriter frame = Objects.requireNonNull(peer.frame);
+      peer.frame = null;
+      sendFrame(peer, cut, frame, timing, together);
+      if (spareBytes + frame.heapBytes() <= KEPT_BYTES) {
+        spareBytes += frame.heapBytes();
+        spareFrames.add(frame);
       }
-      partsSent.add(count);
     }
     begun.clear();
   }
 
-  /** Moves a node's parts to {@link #parts}, and returns their count. */
-  private int takeParts(Peer peer) {
-    int count = 0;
-    for (; peer.firstPart != END; peer.firstPart = nextParts[peer.firstPart]) {
-      parts[count++] = peer.firstPart;
-    }
-    return count;
+  private NumberedFrameWriter begin(Peer peer) {
+    NumberedFrameWriter frame = spareFrames.poll();
+    spareBytes -= frame == null ? 0 : frame.heapBytes();
+    peer.frame = frame == null ? new NumberedFrameWriter() : frame;
+    begun.add(peer);
+    return peer.frame;
   }
 
-  /** Packs as many of the parts as fit a frame, and returns the index of the next. */
-  private int pack(Cut cut, int first, int end, @Nullable StagedRuns staged) {
-    writer.beginFrame();
-    int index = first;
-    for (int warm = first; index < end && writer.size() < FULL_FRAME_BYTES; index++) {
-      if (index == warm && staged != null) {
-        warm = prefetcher.fetch(cut, staged, parts, index, end);
-      }
-      int part = parts[index];
-      long gap = previousCuts[part] == 0 ? 0 : cut.number - previousCuts[part];
-      if (staged != null) {
-        writer.write(cut, staged, part, gap);
-      } else {
-        writer.writeAlone(cut, part, gap);
-      }
-    }
-    return index;
-  }
-
+  /** Leaves the writer empty. */
   private void sendFrame(
-      Peer peer, Cut cut, Slice packed, TickTimer.Timing timing, boolean together) {
+      Peer peer, Cut cut, NumberedFrameWriter frame, TickTimer.Timing timing, boolean together) {
     var content =
         new WriteMessage.Frame(
             identity.slot(),
@@ -160,22 +163,22 @@ final class Frames {
             cut.number,
             peer.deadline(cut, lifetimeNanos, loop.nowNanos()),
             Slice.EMPTY,
-            packed,
+            frame.parts(),
             timing != TickTimer.Timing.AT_ONCE,
             wantedPeriods.getAsInt(),
             formats.has(Feature.FIXED_RANK),
             true,
-            writer.requests());
+            frame.requests());
     WriteMessage message = new WriteMessage.Numbered(content);
     if (together) {
       channel.send(peer.address, message);
     } else {
-      // The network carries one frame while the next is packed.
       channel.sendNow(peer.address, message);
     }
     framesSent.increment();
     peer.sentFrame(cut.nanos);
-    bytesSent.add(packed.length() + content.requests().length());
+    bytesSent.add(content.parts().length() + content.requests().length());
+    frame.reset();
   }
 
   /** Asks about a node's unconfirmed regions before a write needs them, once in this turn. */

@@ -97,6 +97,10 @@ final class KeyNumbers {
     return numberIn(region, schemas.find(inRegion(low, region), high, region));
   }
 
+  int warmStamp(int region) {
+    return stamps[region];
+  }
+
   long warmSchema(int region, long low) {
     return schemas.warm(inRegion(low, region));
   }

@@ -130,8 +130,11 @@ public final class Packer {
     long sum = 0;
     for (int row = from; row < to; row++) {
       sum += numbers.warmSchema(regions[row], schemaHashes[2 * schemaIndexes[row]]);
-      sum +=
-          rows.keyEntry(row) == NumberCache.UNKNOWN ? numbers.keys().warm(rows.keyHashLow(row)) : 0;
+    }
+    for (int row = from; row < to; row++) {
+      long entry = rows.keyEntry(row);
+      sum += entry == NumberCache.UNKNOWN ? numbers.keys().warm(rows.keyHashLow(row)) : 0;
+      sum += numbers.warmStamp(regions[row]);
     }
     warmed = sum;
     for (int row = from; row < to; row++) {

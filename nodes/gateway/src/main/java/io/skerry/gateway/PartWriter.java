@@ -21,10 +21,10 @@ final class PartWriter {
   private static final long[] NONE_SPELLED = NumberSlots.withRoomFor(0);
 
   private final KeyNumbers numbers;
-  private final NumberedFrameWriter frame = new NumberedFrameWriter();
   private final ByteWriter tags = new ByteWriter();
 
   // The part in hand.
+  private NumberedFrameWriter frame = new NumberedFrameWriter();
   private int region;
   private int knownTexts;
   private long[] spelled = NONE_SPELLED;
@@ -34,32 +34,14 @@ final class PartWriter {
     this.numbers = numbers;
   }
 
-  void beginFrame() {
-    frame.reset();
-  }
-
-  int size() {
-    return frame.rows().size();
-  }
-
-  /** The frame's parts, valid until the next frame is begun. */
-  Slice parts() {
-    return frame.parts();
-  }
-
-  /** The same of its requests for numbers. */
-  Slice requests() {
-    return frame.requests();
-  }
-
   /** Writes a part of a cut that has just been made. */
-  void write(Cut cut, StagedRuns staged, int part, long gap) {
+  void write(NumberedFrameWriter into, Cut cut, StagedRuns staged, int part, long gap) {
     int known = numbers.usableCount(cut.region(part));
     if (known == 0) {
-      writeAlone(cut, part, gap);
+      writeAlone(into, cut, part, gap);
       return;
     }
-    begin(cut, part, gap, known);
+    begin(into, cut, part, gap, known);
     boolean allHold = numbers.isUnchangedSince(region, staged.oldestVersion());
     long[] heads = staged.heads();
     ByteWriter out = frame.rows();
@@ -79,8 +61,8 @@ final class PartWriter {
   }
 
   /** Writes a part that spells out all its texts, so that any leader can take it. */
-  void writeAlone(Cut cut, int part, long gap) {
-    begin(cut, part, gap, 0);
+  void writeAlone(NumberedFrameWriter into, Cut cut, int part, long gap) {
+    begin(into, cut, part, gap, 0);
     long lastNanos = 0;
     for (int run = cut.firstRun(part); run < cut.endRun(part); run++) {
       lastNanos = writeRows(cut, run, lastNanos);
@@ -88,8 +70,9 @@ final class PartWriter {
     end();
   }
 
-  private void begin(Cut cut, int part, long gap, int known) {
+  private void begin(NumberedFrameWriter into, Cut cut, int part, long gap, int known) {
     int rows = cut.rowCount(part);
+    frame = into;
     region = cut.region(part);
     knownTexts = known;
     int numbering = known == 0 ? 0 : numbers.numbering(region);

@@ -4,6 +4,7 @@ import io.skerry.base.env.Address;
 import io.skerry.control.WitnessClocks;
 import io.skerry.write.Deadline;
 import io.skerry.write.NodeClock;
+import io.skerry.write.NumberedFrameWriter;
 import io.skerry.write.Room;
 import io.skerry.write.WriteMessage;
 import java.util.Comparator;
@@ -57,10 +58,8 @@ final class Peer {
   /** How many regions it is believed to lead. */
   int regions;
 
-  /** The ends of its chain of parts in {@link Frames}; the first is -1 while it has none. */
-  int firstPart = -1;
-
-  int lastPart;
+  /** The frame that {@link Frames} is writing for it, if any. */
+  @Nullable NumberedFrameWriter frame;
 
   /**
    * When its present process was first heard. Its monotonic clock cannot vouch for the time before.

@@ -25,6 +25,9 @@ public final class NumberedFrameWriter {
 
   private static final int KEPT_BYTES = 2 << 20;
 
+  /** Six numbers, and the slack of the last. */
+  private static final int HEAD_BYTES_MAX = 5 * 5 + 10 + Long.BYTES;
+
   /** The two lengths of a part that has no sample and no definitions. */
   private static final int NO_TEXTS_BYTES = 2;
 
@@ -52,14 +55,16 @@ public final class NumberedFrameWriter {
   public void beginPart(
       int region, long gap, int rows, int spelledBytes, int numbering, int known) {
     partCount++;
-    parts.writeVarInt(region);
-    parts.writeVarLong(gap);
-    parts.writeVarInt(rows);
-    parts.writeVarInt(spelledBytes);
-    parts.writeVarInt(numbering);
-    parts.writeVarInt(known);
-    parts.writeByte(0);
-    parts.writeByte(0);
+    byte[] out = parts.reserve(HEAD_BYTES_MAX + NO_TEXTS_BYTES);
+    int at = NumberedRows.putVarInt(out, parts.size(), region);
+    at = Bytes.putVarLong(out, at, gap);
+    at = NumberedRows.putVarInt(out, at, rows);
+    at = NumberedRows.putVarInt(out, at, spelledBytes);
+    at = NumberedRows.putVarInt(out, at, numbering);
+    at = NumberedRows.putVarInt(out, at, known);
+    out[at] = 0;
+    out[at + 1] = 0;
+    parts.setSize(at + NO_TEXTS_BYTES);
     rowsOffset = parts.size();
     bytesUntilSample -= spelledBytes;
   }
@@ -110,6 +115,13 @@ public final class NumberedFrameWriter {
     parts.setSize(parts.size() + rowBytes);
     sample.reset();
     definitions.reset();
+  }
+
+  public long heapBytes() {
+    return (long) parts.array().length
+        + definitions.array().length
+        + requests.array().length
+        + sample.array().length;
   }
 
   private static int sizedBytes(ByteWriter texts) {

@@ -24,7 +24,7 @@ final class PlainSeries {
   static final int SAMPLE_VALUE = 1 << 3 | FIXED_64;
   static final int SAMPLE_TIME = 2 << 3 | VARINT;
 
-  private static final int RUN_MAX = 32;
+  private static final int RUN_MAX = 64;
 
   /** A tag, and milliseconds from 1971 to 2109. Of these bytes, the tag and the varint's marks. */
   private static final int TIME_BYTES = 7;
