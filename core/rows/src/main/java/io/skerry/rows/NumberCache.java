@@ -90,6 +90,41 @@ public final class NumberCache {
     }
   }
 
+  /** Gathers calls of {@link #put}, so that their cache misses overlap. */
+  public final class Puts {
+    private static final int COUNT_MAX = 64;
+
+    private final long[] lows = new long[COUNT_MAX];
+    private final long[] tops = new long[COUNT_MAX];
+    private final long[] entries = new long[COUNT_MAX];
+    private int count;
+
+    /** Keeps the reads that warm the cache from being dropped. */
+    @SuppressWarnings("UnusedVariable")
+    private long warmed;
+
+    public void add(long low, long high, int home, long entry) {
+      lows[count] = low;
+      tops[count] = top(high, home);
+      entries[count] = entry;
+      if (++count == COUNT_MAX) {
+        flush();
+      }
+    }
+
+    public void flush() {
+      long sum = 0;
+      for (int index = 0; index < count; index++) {
+        sum += warm(lows[index]);
+      }
+      warmed = sum;
+      for (int index = 0; index < count; index++) {
+        put(lows[index], tops[index], (int) tops[index], entries[index]);
+      }
+      count = 0;
+    }
+  }
+
   private final Currency currency;
   private final Segment[] segments = new Segment[SEGMENTS];
   private final int[] counts = new int[SEGMENTS];

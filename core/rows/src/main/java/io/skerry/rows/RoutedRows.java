@@ -144,6 +144,16 @@ public final class RoutedRows {
     return sentLength(row) == 0 ? text : keyOfSent.apply(text);
   }
 
+  /** Pulls a row's key and values into the processor's cache, if the caller keeps the result. */
+  public int warm(int row) {
+    int text = textOffset(row);
+    int length = textLength(row);
+    return bodies[text]
+        + bodies[text + length / 2]
+        + bodies[text + length]
+        + bodies[valuesOffset(row)];
+  }
+
   public int keyLength(int row) {
     return (int) words[WORDS * row + HIGH] & Rows.MAX_KEY_BYTES;
   }

@@ -135,6 +135,18 @@ final class Cut {
     return firstPlace(run) + length(run);
   }
 
+  /** Reads what closing some parts will, and returns a sum that the caller must keep. */
+  long warm(int[] parts, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += regions[parts[index]] + bytes[parts[index]] + firstRuns[parts[index]];
+    }
+    for (int index = 0; index < count; index++) {
+      sum += runs[firstRuns[parts[index]]];
+    }
+    return sum;
+  }
+
   /**
    * Ends a part, and reports each write that then has no open row.
    *

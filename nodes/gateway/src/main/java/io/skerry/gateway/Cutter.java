@@ -67,10 +67,11 @@ final class Cutter {
     return cut.parts();
   }
 
+  /** A piece may end within a run, so it is sent as if nothing had a number. */
   private StagedRuns loose(int runs) {
     reserveHeads(runs);
     for (int run = 0; run < runs; run++) {
-      PackedRun.putLoose(heads, PackedRun.HEAD_WORDS * run);
+      PackedRun.putLoose(heads, PackedRun.HEAD_WORDS * run, PackedRun.NO_TAIL);
     }
     return new StagedRuns(heads, 0);
   }

@@ -50,6 +50,11 @@ final class Destinations {
     return unansweredBytes[region];
   }
 
+  /** Reads what a receipt for the region will, and returns a sum that the caller must keep. */
+  long warm(int region) {
+    return unansweredBytes[region] + (stalled[region] ? 1 : 0) + (leaders[region] == null ? 1 : 0);
+  }
+
   void hold(int region, long bytes) {
     unansweredBytes[region] += bytes;
     Peer leader = leaders[region];

@@ -40,7 +40,7 @@ final class Frames {
   private final long lifetimeNanos;
   private final IntSupplier wantedPeriods;
   private final PartWriter writer;
-  private final Prefetcher prefetcher;
+  private final Prefetcher prefetcher = new Prefetcher();
   private final KeyNumbers numbers;
   private final List<Peer> begun = new ArrayList<>();
   private final Set<Peer> toAsk = new LinkedHashSet<>();
@@ -70,7 +70,6 @@ final class Frames {
     this.channel = channel;
     this.numbers = numbers;
     writer = new PartWriter(numbers);
-    prefetcher = new Prefetcher(numbers);
     this.identity = identity;
     lifetimeNanos = partLifetime.toNanos();
 
@@ -124,7 +123,9 @@ final class Frames {
       if (staged == null) {
         writer.writeAlone(frame, cut, parts[index], gap);
       } else {
-        warm = index < warm ? warm : prefetcher.fetch(cut, staged, parts, index, count);
+        if (cut.endRun(parts[index]) > warm) {
+          warm = prefetcher.fetch(cut, staged, cut.firstRun(parts[index]));
+        }
         writer.write(frame, cut, staged, parts[index], gap);
       }
     }

@@ -2,7 +2,6 @@ package io.skerry.gateway;
 
 import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Bytes;
-import io.skerry.base.bytes.Slice;
 import io.skerry.control.RegionTree;
 import io.skerry.rows.NumberCache;
 import io.skerry.write.NumberAnswer;
@@ -34,13 +33,12 @@ final class KeyNumbers {
   private static final int TAG_PARTITION = TAG_HIGH + Integer.BYTES;
   private static final int TAG_LENGTH = TAG_PARTITION + Integer.BYTES;
 
-  /** The cache misses of so many texts overlap. */
-  private static final int TEXTS_PER_STEP = 128;
-
-  // What every part needs of its region.
+  // A region's state, together so that a part reads one cache line.
   private static final int NUMBERING_AND_COUNT = 0;
   private static final int STAMPED_AT = 1;
-  private static final int USE_WORDS = 2;
+  private static final int PREFIX_COUNT = 2;
+  private static final int PREFIX_TABLE_AND_CHECKSUM = 3;
+  private static final int USE_WORDS = 4;
 
   private final RegionTree tree;
   private final LongSupplier limitBytes;
@@ -49,25 +47,24 @@ final class KeyNumbers {
   private final NumberCache keys;
 
   private final NumberCache schemas;
+  private final NumberCache.Puts newKeys;
+  private final NumberCache.Puts newSchemas;
 
   private volatile long version;
 
   // By region.
   private volatile int[] stamps = {};
-  private TablePrefix[] prefixes = {};
 
   /** The count is zero while the numbers are in doubt. */
   private long[] uses = {};
-
-  /** Keeps the reads that warm the cache from being dropped. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmed;
 
   KeyNumbers(RegionTree tree, LongSupplier limitBytes) {
     this.tree = tree;
     this.limitBytes = limitBytes;
     keys = new NumberCache((partition, entry) -> isCurrent(tree.regionOf(partition), entry));
     schemas = new NumberCache(this::isCurrent);
+    newKeys = keys.new Puts();
+    newSchemas = schemas.new Puts();
   }
 
   NumberCache keys() {
@@ -116,7 +113,9 @@ final class KeyNumbers {
   }
 
   TablePrefix prefix(int region) {
-    return prefixes[region];
+    long word = uses[USE_WORDS * region + PREFIX_TABLE_AND_CHECKSUM];
+    int count = (int) uses[USE_WORDS * region + PREFIX_COUNT];
+    return new TablePrefix((int) (word >>> Integer.SIZE), count, (int) word);
   }
 
   int regions() {
@@ -128,12 +127,10 @@ final class KeyNumbers {
   }
 
   void resize(int regions) {
-    int known = prefixes.length;
+    int known = stamps.length;
     int[] more = Arrays.copyOf(stamps, regions);
     Arrays.fill(more, known, regions, 1);
     stamps = more;
-    prefixes = Arrays.copyOf(prefixes, regions);
-    Arrays.fill(prefixes, known, regions, TablePrefix.NONE);
     uses = Arrays.copyOf(uses, USE_WORDS * regions);
   }
 
@@ -168,13 +165,9 @@ final class KeyNumbers {
   /** Takes in answers from the regions' present leaders. */
   void learn(List<NumberAnswer> answers) {
     fit();
-    for (int first = 0, end = 0; first < answers.size(); first = end) {
-      for (int texts = 0; end < answers.size() && texts < TEXTS_PER_STEP; end++) {
-        warm(answers.get(end).request(), 0);
-        texts += answers.get(end).request().texts();
-      }
-      answers.subList(first, end).forEach(this::learn);
-    }
+    answers.forEach(this::learn);
+    newKeys.flush();
+    newSchemas.flush();
   }
 
   /** Lets go of as many numbers as the limit calls for. */
@@ -187,51 +180,36 @@ final class KeyNumbers {
   private void learn(NumberAnswer answer) {
     int region = answer.region();
     NumberRequest request = answer.request();
-    if (answer.numbering() != numbering(region) && !request.known().equals(prefixes[region])) {
+    if (answer.numbering() != numbering(region) && !request.known().equals(prefix(region))) {
       forget(region);
     }
     if (stamps[region] > NumberCache.STAMP_MAX) {
       return;
     }
     // One leader's answers may come in any order.
-    if (answer.table().count() > prefixes[region].count()) {
-      prefixes[region] = answer.table();
+    if (answer.table().count() > prefix(region).count()) {
+      setPrefix(region, answer.table());
     }
-    use(region, answer.numbering(), prefixes[region].count());
+    use(region, answer.numbering(), prefix(region).count());
 
     byte[] tags = request.tags().array();
     for (int text = 0; text < request.texts(); text++) {
-      if (text > 0 && text % TEXTS_PER_STEP == 0) {
-        warm(request, text);
-      }
-      int tag = tagAt(request.tags(), text);
-      int length = lengthAt(tags, tag);
-      cacheFor(length)
-          .put(
+      int tag = request.tags().offset() + NumberRequest.TAG_BYTES * text;
+      int length = Bytes.getInt(tags, tag + TAG_LENGTH - Short.BYTES) >>> Short.SIZE;
+      boolean ofSchema = length == OF_SCHEMA;
+      (ofSchema ? newSchemas : newKeys)
+          .add(
               Bytes.getLong(tags, tag),
               (long) Bytes.getInt(tags, tag + TAG_HIGH) << Integer.SIZE,
               Bytes.getInt(tags, tag + TAG_PARTITION),
-              NumberCache.entry(
-                  stamps[region], answer.number(text), length == OF_SCHEMA ? 0 : length));
+              NumberCache.entry(stamps[region], answer.number(text), ofSchema ? 0 : length));
     }
-  }
-
-  private void warm(NumberRequest request, int first) {
-    byte[] tags = request.tags().array();
-    for (int text = first; text < Math.min(request.texts(), first + TEXTS_PER_STEP); text++) {
-      int tag = tagAt(request.tags(), text);
-      warmed += cacheFor(lengthAt(tags, tag)).warm(Bytes.getLong(tags, tag));
-    }
-  }
-
-  private NumberCache cacheFor(int length) {
-    return length == OF_SCHEMA ? schemas : keys;
   }
 
   /** Stamps never repeat. A region that has used them all up spells its keys out for good. */
   private void restamp(int region, int after) {
     stamps[region] = Math.min(after, NumberCache.STAMP_MAX) + 1;
-    prefixes[region] = TablePrefix.NONE;
+    setPrefix(region, TablePrefix.NONE);
     use(region, 0, 0);
     long next = version + 1;
     uses[USE_WORDS * region + STAMPED_AT] = next;
@@ -242,19 +220,17 @@ final class KeyNumbers {
     uses[USE_WORDS * region + NUMBERING_AND_COUNT] = (long) numbering << Integer.SIZE | count;
   }
 
+  private void setPrefix(int region, TablePrefix prefix) {
+    uses[USE_WORDS * region + PREFIX_COUNT] = prefix.count();
+    uses[USE_WORDS * region + PREFIX_TABLE_AND_CHECKSUM] =
+        (long) prefix.table() << Integer.SIZE | Integer.toUnsignedLong(prefix.checksum());
+  }
+
   private boolean isCurrent(int region, long entry) {
     return NumberCache.stamp(entry) == stamps[region];
   }
 
   private static long inRegion(long low, int region) {
     return low + region * 0x9E37_79B9_7F4A_7C15L;
-  }
-
-  private static int tagAt(Slice tags, int text) {
-    return tags.offset() + NumberRequest.TAG_BYTES * text;
-  }
-
-  private static int lengthAt(byte[] tags, int tag) {
-    return Bytes.getInt(tags, tag + TAG_LENGTH - Short.BYTES) >>> Short.SIZE;
   }
 }

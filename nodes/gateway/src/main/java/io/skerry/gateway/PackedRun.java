@@ -14,12 +14,20 @@ import io.skerry.rows.Values;
  * <p>A shuffled sample is a run by itself, and its head holds its value too, so the loop reads
  * nothing else of it. Any other run has a <i>tail</i>, with the first row's values and the other
  * rows.
+ *
+ * <p>A <i>loose</i> run has rows that lack a number. Its tail has only the numbers of each row.
  */
 final class PackedRun {
   static final int HEAD_WORDS = 3;
 
   /** The most values that a head holds. */
   static final int SHORT_BYTES = Values.MAX_NUMBER_BYTES;
+
+  /** Of a run whose texts are all to be spelled out. */
+  static final int NO_TAIL = -1;
+
+  private static final long NO_SCHEMA = 0b101L << 61;
+  private static final long NO_KEY = 0b110L << 61;
 
   private static final int NANOS = 0;
 
@@ -43,12 +51,33 @@ final class PackedRun {
 
   /** A row's numbers in one word, which is negative if either is {@link KeyNumbers#ABSENT}. */
   static long numbers(int schema, int key) {
-    return (long) schema << NumberCache.NUMBER_BITS | key;
+    long absent = (schema < 0 ? NO_SCHEMA : 0) | (key < 0 ? NO_KEY : 0);
+    return absent | (long) (schema & NUMBER_MASK) << NumberCache.NUMBER_BITS | (key & NUMBER_MASK);
   }
 
-  /** Makes the head of a run whose rows are not numbered. */
-  static void putLoose(long[] heads, int head) {
+  static int schema(long numbers) {
+    return (numbers & NO_SCHEMA) == NO_SCHEMA
+        ? KeyNumbers.ABSENT
+        : (int) (numbers >>> NumberCache.NUMBER_BITS) & NUMBER_MASK;
+  }
+
+  static int key(long numbers) {
+    return (numbers & NO_KEY) == NO_KEY ? KeyNumbers.ABSENT : (int) numbers & NUMBER_MASK;
+  }
+
+  /** Makes the head of a loose run, whose tail is at an offset or is {@link #NO_TAIL}. */
+  static void putLoose(long[] heads, int head, int tail) {
     heads[head + NUMBERS] = -1;
+    heads[head + REST] = tail;
+  }
+
+  static int tail(long[] heads, int head) {
+    return (int) heads[head + REST];
+  }
+
+  /** The {@link #numbers} of one of a loose run's rows. */
+  static long looseNumbers(byte[] tails, int tail, int index) {
+    return tail == NO_TAIL ? NO_SCHEMA | NO_KEY : Bytes.getLong(tails, tail + Long.BYTES * index);
   }
 
   /** Makes a whole run of one row. Its values must be followed by slack. */
@@ -101,7 +130,7 @@ final class PackedRun {
 
   /** Reads the start of a tail. See {@link Prefetcher}. */
   static int touchTail(long[] heads, int head, byte[] tails) {
-    int tail = (int) heads[head + REST];
+    int tail = tail(heads, head);
     return tails[tail] + tails[Math.min(tail + 4 * TAIL_HEADER_BYTES, tails.length - 1)];
   }
 
@@ -120,7 +149,7 @@ final class PackedRun {
 
   /** Writes any other after a row of the given time, and returns the time of its own last row. */
   static long copyLong(long[] heads, int head, byte[] tails, long lastNanos, ByteWriter out) {
-    int tail = (int) heads[head + REST];
+    int tail = tail(heads, head);
     int tailBytes = Bytes.getInt(tails, tail + TAIL_BYTES);
     byte[] array = out.reserve(NumberedRows.HEAD_BYTES_MAX + tailBytes + Bytes.SHORT_COPY);
     int at =

@@ -207,7 +207,10 @@ public final class Packer {
       int head = HEAD_WORDS * run;
       int valuesBytes = rows.valuesLength(row);
       if (rowNumbers[row] < 0) {
-        PackedRun.putLoose(heads, head);
+        PackedRun.putLoose(heads, head, tails.size());
+        for (int place = first; place < end; place++) {
+          tails.writeLong(rowNumbers[PackedRows.row(order, place)]);
+        }
       } else if (end == first + 1 && valuesBytes > 0 && valuesBytes <= PackedRun.SHORT_BYTES) {
         PackedRun.putShort(
             heads,

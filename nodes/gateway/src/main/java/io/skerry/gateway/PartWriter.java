@@ -8,6 +8,7 @@ import io.skerry.rows.NumberedRows;
 import io.skerry.rows.RoutedRows;
 import io.skerry.write.NumberRequest;
 import io.skerry.write.NumberedFrameWriter;
+import java.util.Arrays;
 
 /**
  * Writes a frame's parts. It copies the runs that were packed with numbers that are still good. Of
@@ -18,16 +19,15 @@ final class PartWriter {
   /** So that a part of very many new keys still fits a message. The rest is asked for next time. */
   private static final int ASKED_TEXTS_MAX = 1 << 17;
 
-  private static final long[] NONE_SPELLED = NumberSlots.withRoomFor(0);
-
   private final KeyNumbers numbers;
+  private final long[] fewSpelled = NumberSlots.withRoomFor(4);
   private final ByteWriter tags = new ByteWriter();
 
   // The part in hand.
   private NumberedFrameWriter frame = new NumberedFrameWriter();
   private int region;
   private int knownTexts;
-  private long[] spelled = NONE_SPELLED;
+  private long[] spelled = fewSpelled;
   private int spelledTexts;
 
   PartWriter(KeyNumbers numbers) {
@@ -48,9 +48,10 @@ final class PartWriter {
     long lastNanos = 0;
     for (int run = cut.firstRun(part), end = cut.endRun(part); run < end; run++) {
       int head = PackedRun.HEAD_WORDS * run;
-      if (PackedRun.isLoose(heads, head)
-          || !(allHold || numbers.isUnchangedSince(region, cut.rows(run).numbersVersion))) {
-        lastNanos = writeRows(cut, run, lastNanos);
+      if (!allHold && !numbers.isUnchangedSince(region, cut.rows(run).numbersVersion)) {
+        lastNanos = writeRows(cut, run, PackedRun.NO_TAIL, lastNanos);
+      } else if (PackedRun.isLoose(heads, head)) {
+        lastNanos = writeRows(cut, run, PackedRun.tail(heads, head), lastNanos);
       } else if (PackedRun.isShort(heads, head)) {
         lastNanos = PackedRun.copyShort(heads, head, lastNanos, out);
       } else {
@@ -65,7 +66,7 @@ final class PartWriter {
     begin(into, cut, part, gap, 0);
     long lastNanos = 0;
     for (int run = cut.firstRun(part); run < cut.endRun(part); run++) {
-      lastNanos = writeRows(cut, run, lastNanos);
+      lastNanos = writeRows(cut, run, PackedRun.NO_TAIL, lastNanos);
     }
     end();
   }
@@ -86,22 +87,26 @@ final class PartWriter {
     if (spelledTexts > 0) {
       frame.ask(new NumberRequest(numbers.prefix(region), tags.slice()));
       tags.reset();
-      spelled = NONE_SPELLED;
+      Arrays.fill(fewSpelled, 0);
+      spelled = fewSpelled;
       spelledTexts = 0;
     }
     frame.endPart();
   }
 
   /** Returns the time of the run's last row. */
-  private long writeRows(Cut cut, int run, long nanosBefore) {
+  private long writeRows(Cut cut, int run, int tail, long nanosBefore) {
     PackedRows packed = cut.rows(run);
     RoutedRows rows = packed.rows();
     ByteWriter out = frame.rows();
     long lastNanos = nanosBefore;
     for (int place = cut.firstPlace(run); place < cut.endPlace(run); place++) {
       int row = packed.row(place);
-      int schema = schemaNumber(packed, rows.schemaIndexes()[row]);
-      int key = keyNumber(rows, row);
+      long known = PackedRun.looseNumbers(packed.tails, tail, place - cut.firstPlace(run));
+      int schema = PackedRun.schema(known);
+      schema = schema >= 0 ? schema : spellSchema(packed, rows.schemaIndexes()[row]);
+      int key = PackedRun.key(known);
+      key = key >= 0 ? key : spellKey(rows, row);
       int valuesBytes = rows.valuesLength(row);
       byte[] array = out.reserve(NumberedRows.HEAD_BYTES_MAX + valuesBytes + Bytes.SHORT_COPY);
       int at =
@@ -114,11 +119,10 @@ final class PartWriter {
     return lastNanos;
   }
 
-  private int schemaNumber(PackedRows packed, int index) {
+  private int spellSchema(PackedRows packed, int index) {
     long low = packed.schemaHashes[2 * index];
     long high = packed.schemaHashes[2 * index + 1];
-    int number = knownTexts == 0 ? KeyNumbers.ABSENT : numbers.schemaNumber(region, low, high);
-    number = number >= 0 ? number : NumberSlots.find(spelled, low, high);
+    int number = NumberSlots.find(spelled, low, high);
     if (number >= 0) {
       return number;
     } else if (spelledTexts < ASKED_TEXTS_MAX) {
@@ -127,24 +131,21 @@ final class PartWriter {
     return spell(low, high, packed.rows().schemas()[index].bytes());
   }
 
-  private int keyNumber(RoutedRows rows, int row) {
+  private int spellKey(RoutedRows rows, int row) {
     long low = rows.keyHashLow(row);
     long high = rows.keyHashHigh(row);
-    int partition = rows.partition(row);
-    int number =
-        knownTexts == 0 ? KeyNumbers.ABSENT : numbers.keyNumber(region, low, high, partition);
-    number = number >= 0 ? number : NumberSlots.find(spelled, low, high);
+    int number = NumberSlots.find(spelled, low, high);
     if (number >= 0) {
       return number;
     } else if (spelledTexts < ASKED_TEXTS_MAX) {
-      KeyNumbers.writeKeyTag(low, high, partition, rows.keyLength(row), tags);
+      KeyNumbers.writeKeyTag(low, high, rows.partition(row), rows.keyLength(row), tags);
     }
     return spell(low, high, rows.key(row));
   }
 
   private int spell(long low, long high, Slice text) {
     frame.definitions().writeSized(text);
-    if (spelledTexts == 0 || NumberSlots.isCrowded(spelled, spelledTexts + 1)) {
+    if (NumberSlots.isCrowded(spelled, spelledTexts + 1)) {
       spelled = NumberSlots.copy(spelled, 0, NumberSlots.withRoomFor(spelledTexts + 1));
     }
     int number = knownTexts + spelledTexts++;

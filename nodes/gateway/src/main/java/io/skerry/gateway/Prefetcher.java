@@ -3,82 +3,56 @@ package io.skerry.gateway;
 import io.skerry.rows.RoutedRows;
 
 /**
- * Pulls into the processor's cache what a {@link PartWriter} is about to read. Other cores wrote
- * most of it, and a row that is not packed lies behind a chain of pointers. Each loop here follows
- * one more of them for many rows, so that their cache misses overlap.
+ * Pulls into the processor's cache what a {@link PartWriter} is about to read of runs that are not
+ * short. Other cores wrote it, and a loose row lies behind a chain of pointers. Each loop here
+ * follows one more of them for many rows, so that their cache misses overlap.
  */
 final class Prefetcher {
   /** What so many runs need fits the second-level cache. */
   private static final int RUNS = 512;
 
-  private final KeyNumbers numbers;
-
-  // For each row that is not packed.
+  // For each loose row.
   private final int[] runs = new int[RUNS];
   private final int[] places = new int[RUNS];
-  private final int[] regions = new int[RUNS];
-  private int looseRows;
 
   /** Keeps the reads from being dropped. */
   @SuppressWarnings("UnusedVariable")
   private long fetched;
 
-  Prefetcher(KeyNumbers numbers) {
-    this.numbers = numbers;
-  }
-
-  /** Fetches for some of a new cut's parts, at least one, and returns the index of the next. */
-  int fetch(Cut cut, StagedRuns staged, int[] parts, int first, int end) {
-    looseRows = 0;
+  /** Fetches for some of a new cut's runs, and returns the next. */
+  int fetch(Cut cut, StagedRuns staged, int first) {
+    long[] heads = staged.heads();
+    int end = Math.min(first + RUNS, cut.firstRun(cut.parts()));
+    int looseRows = 0;
     long sum = 0;
-    int index = first;
-    for (int count = 0; index < end && count < RUNS; index++) {
-      int part = parts[index];
-      count += cut.endRun(part) - cut.firstRun(part);
-      sum += fetchRuns(cut, staged.heads(), part);
-    }
-    fetched = sum + fetchLooseRows(cut);
-    return index;
-  }
-
-  private long fetchRuns(Cut cut, long[] heads, int part) {
-    int region = cut.region(part);
-    long sum = numbers.usableCount(region);
-    for (int run = cut.firstRun(part); run < cut.endRun(part); run++) {
+    for (int run = first; run < end; run++) {
       int head = PackedRun.HEAD_WORDS * run;
-      if (PackedRun.isShort(heads, head)) {
-        continue;
-      } else if (!PackedRun.isLoose(heads, head)) {
-        sum += PackedRun.touchTail(heads, head, cut.rows(run).tails);
+      if (PackedRun.isShort(heads, head) || PackedRun.tail(heads, head) == PackedRun.NO_TAIL) {
         continue;
       }
-      for (int place = cut.firstPlace(run); place < cut.endPlace(run) && looseRows < RUNS; ) {
-        runs[looseRows] = run;
-        places[looseRows] = place++;
-        regions[looseRows++] = region;
+      sum += PackedRun.touchTail(heads, head, cut.rows(run).tails);
+      if (PackedRun.isLoose(heads, head)) {
+        for (int place = cut.firstPlace(run); place < cut.endPlace(run) && looseRows < RUNS; ) {
+          runs[looseRows] = run;
+          places[looseRows++] = place++;
+        }
       }
     }
-    return sum;
+    fetched = sum + fetchLooseRows(cut, looseRows);
+    return end;
   }
 
-  private long fetchLooseRows(Cut cut) {
+  private long fetchLooseRows(Cut cut, int count) {
     long sum = 0;
-    for (int index = 0; index < looseRows; index++) {
-      sum += cut.rows(runs[index]).row(places[index]);
-    }
-    for (int index = 0; index < looseRows; index++) {
+    for (int index = 0; index < count; index++) {
       PackedRows packed = cut.rows(runs[index]);
       int row = packed.row(places[index]);
       RoutedRows rows = packed.rows();
-      sum += rows.keyHashLow(row) + rows.schemaIndexes()[row] + rows.nanos(row);
+      sum += rows.keyHashLow(row) + rows.schemaIndexes()[row] + rows.valuesOffset(row);
     }
-    for (int index = 0; index < looseRows; index++) {
+    for (int index = 0; index < count; index++) {
       PackedRows packed = cut.rows(runs[index]);
-      int row = packed.row(places[index]);
-      RoutedRows rows = packed.rows();
-      sum += numbers.keys().warm(rows.keyHashLow(row));
-      sum += numbers.warmSchema(regions[index], packed.schemaHashes[2 * rows.schemaIndexes()[row]]);
-      sum += rows.bodies()[rows.valuesOffset(row)];
+      sum += packed.rows().warm(packed.row(places[index]));
     }
     return sum;
   }

@@ -65,6 +65,12 @@ final class Retransmitter {
   private final Metrics.Counter resends;
   private final ReceiptRecords receipts = new ReceiptRecords();
 
+  private final int[] warmRegions = new int[2048];
+
+  /** Keeps the reads that warm the cache from being dropped. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmed;
+
   /** The cuts with open parts by number, oldest first. */
   private final Map<Long, Cut> cuts = new LinkedHashMap<>();
 
@@ -199,6 +205,7 @@ final class Retransmitter {
     long nowNanos = loop.nowNanos();
     Cut cut = null;
     Peer timed = null;
+    warm(records);
     for (receipts.reset(records); receipts.next(); ) {
       if (cut == null || cut.number != receipts.cut()) {
         cut = cuts.get(receipts.cut());
@@ -220,6 +227,27 @@ final class Retransmitter {
         }
       }
     }
+  }
+
+  /**
+   * Receipts name regions in no order. Each loop follows one more index for all of them, so that
+   * the cache misses overlap. It takes them to be for their regions' newest parts, in one cut.
+   */
+  private void warm(Slice records) {
+    int count = 0;
+    for (receipts.reset(records); count < warmRegions.length && receipts.next(); ) {
+      int region = receipts.region();
+      warmRegions[count] = region;
+      count += region >= 0 && region < newestParts.length ? 1 : 0;
+    }
+    Cut cut = count == 0 ? null : cuts.get(receipts.cut());
+    long sum = 0;
+    for (int index = 0; cut != null && index < count; index++) {
+      int region = warmRegions[index];
+      sum += openParts[region] + destinations.warm(region);
+      warmRegions[index] = Math.min(newestParts[region], cut.parts() - 1);
+    }
+    warmed = sum + (cut == null ? 0 : cut.warm(warmRegions, count));
   }
 
   private void noteProgress(int topic, Cut cut) {
