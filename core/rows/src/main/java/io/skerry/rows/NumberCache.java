@@ -53,14 +53,14 @@ public final class NumberCache {
     /** Nothing is added to it. */
     static final Segment EMPTY = new Segment(1);
 
-    /** Two cache lines follow the last slot, so that any may be warmed with those after it. */
+    /** A cache line follows the last slot, so that any may be warmed with those after it. */
     final long[] words;
 
     final int slots;
 
     Segment(int slots) {
       this.slots = slots;
-      words = new long[SLOT_WORDS * slots + 2 * LINE_WORDS];
+      words = new long[SLOT_WORDS * slots + LINE_WORDS];
     }
 
     int first(long low) {
@@ -165,12 +165,12 @@ public final class NumberCache {
     return (int) entry & Rows.MAX_KEY_BYTES;
   }
 
-  /** Pulls a text's slot and the next four into the processor's cache, if the result is kept. */
+  /** Pulls a text's slot and the next two into the processor's cache, if the result is kept. */
   public long warm(long low) {
     Segment segment = segments[segmentOf(low)];
     int at = segment.first(low);
     long[] words = segment.words;
-    return words[at + 2 * LINE_WORDS - 2] + words[at + LINE_WORDS - 1] + words[at];
+    return words[at] + words[at + LINE_WORDS];
   }
 
   /** The entry of a text that has this home, or {@link #UNKNOWN}. */

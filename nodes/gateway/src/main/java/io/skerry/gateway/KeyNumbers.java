@@ -94,12 +94,8 @@ final class KeyNumbers {
     return numberIn(region, schemas.find(inRegion(low, region), high, region));
   }
 
-  int warmStamp(int region) {
-    return stamps[region];
-  }
-
   long warmSchema(int region, long low) {
-    return schemas.warm(inRegion(low, region));
+    return schemas.warm(inRegion(low, region)) + stamps[region];
   }
 
   /** What a part must name to use the region's numbers. */

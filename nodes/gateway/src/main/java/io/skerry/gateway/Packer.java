@@ -45,6 +45,10 @@ public final class Packer {
   private int[] regions = {};
   private long[] rowNumbers = {};
 
+  // For each of the rows' schemas, the region in which it was last looked up, and what that gave.
+  private int[] regionOfSchema = {};
+  private int[] numberOfSchema = {};
+
   /** By region, its rows in the request in hand. All are zero between requests. */
   private int[] rowsOfRegion = {};
 
@@ -68,13 +72,16 @@ public final class Packer {
     long version = numbers.version();
 
     int count = rows.count();
-    if (count > regions.length) {
-      resize(count);
+    if (Math.max(count, rows.schemas().length) > regions.length) {
+      resize(Math.max(count, rows.schemas().length));
     }
     int changes = route(rows, routedBy.tree());
     long[] schemaHashes = hashSchemas(rows);
+    Arrays.fill(regionOfSchema, 0, rows.schemas().length, -1);
     for (int from = 0; from < count; from += ROWS_PER_STEP) {
-      lookUp(rows, schemaHashes, from, Math.min(count, from + ROWS_PER_STEP));
+      int to = Math.min(count, from + ROWS_PER_STEP);
+      warmed = warm(rows, schemaHashes, from, to);
+      lookUp(rows, schemaHashes, from, to);
     }
     int[] order = group(rows, changes);
     int runCount = addRuns(rows, order);
@@ -88,7 +95,7 @@ public final class Packer {
             Arrays.copyOf(runs, RUN_INTS * runCount + 1),
             Arrays.copyOf(heads, HEAD_WORDS * runCount),
             tails.toArray());
-    if (count > KEPT_ROWS || tails.size() > KEPT_BYTES) {
+    if (regions.length > KEPT_ROWS || tails.size() > KEPT_BYTES) {
       resize(0);
       tails = new ByteWriter();
     }
@@ -98,6 +105,8 @@ public final class Packer {
   private void resize(int rows) {
     regions = new int[rows];
     rowNumbers = new long[rows];
+    regionOfSchema = new int[rows];
+    numberOfSchema = new int[rows];
     runs = new int[rows * RUN_INTS + 1];
     heads = new long[rows * HEAD_WORDS];
   }
@@ -125,28 +134,39 @@ public final class Packer {
     return hashes;
   }
 
-  private void lookUp(RoutedRows rows, long[] schemaHashes, int from, int to) {
+  /** Returns the sum of what it read. See {@link NumberCache#warm}. */
+  private long warm(RoutedRows rows, long[] schemaHashes, int from, int to) {
     int[] schemaIndexes = rows.schemaIndexes();
     long sum = 0;
     for (int row = from; row < to; row++) {
-      sum += numbers.warmSchema(regions[row], schemaHashes[2 * schemaIndexes[row]]);
+      sum +=
+          rows.keyEntry(row) == NumberCache.UNKNOWN ? numbers.keys().warm(rows.keyHashLow(row)) : 0;
     }
     for (int row = from; row < to; row++) {
-      long entry = rows.keyEntry(row);
-      sum += entry == NumberCache.UNKNOWN ? numbers.keys().warm(rows.keyHashLow(row)) : 0;
-      sum += numbers.warmStamp(regions[row]);
+      if (row == 0 || regions[row] != regions[row - 1]) {
+        sum += numbers.warmSchema(regions[row], schemaHashes[2 * schemaIndexes[row]]);
+      }
     }
-    warmed = sum;
+    return sum;
+  }
+
+  private void lookUp(RoutedRows rows, long[] schemaHashes, int from, int to) {
+    int[] schemaIndexes = rows.schemaIndexes();
     for (int row = from; row < to; row++) {
-      int hash = 2 * schemaIndexes[row];
-      int schema = numbers.schemaNumber(regions[row], schemaHashes[hash], schemaHashes[hash + 1]);
+      int region = regions[row];
+      int index = schemaIndexes[row];
+      if (regionOfSchema[index] != region) {
+        regionOfSchema[index] = region;
+        numberOfSchema[index] =
+            numbers.schemaNumber(region, schemaHashes[2 * index], schemaHashes[2 * index + 1]);
+      }
       long entry = rows.keyEntry(row);
       int key =
           entry != NumberCache.UNKNOWN
-              ? numbers.numberIn(regions[row], entry)
+              ? numbers.numberIn(region, entry)
               : numbers.keyNumber(
-                  regions[row], rows.keyHashLow(row), rows.keyHashHigh(row), rows.partition(row));
-      rowNumbers[row] = PackedRun.numbers(schema, key);
+                  region, rows.keyHashLow(row), rows.keyHashHigh(row), rows.partition(row));
+      rowNumbers[row] = PackedRun.numbers(numberOfSchema[index], key);
     }
   }
 

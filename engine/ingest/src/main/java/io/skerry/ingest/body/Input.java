@@ -26,6 +26,10 @@ public final class Input {
     int nameLength() {
       return valueOffset - nameOffset;
     }
+
+    private Label movedBy(int bytes) {
+      return new Label(name, nameOffset + bytes, valueOffset + bytes, valueLength);
+    }
   }
 
   private static final int SLACK_BYTES = 32;
@@ -44,6 +48,10 @@ public final class Input {
   private RequestLabels requestLabels = RequestLabels.NONE;
   private Label[] labels = new Label[0];
   private String labelNames = "";
+
+  // The labels as they follow a body, which most requests share with the one before.
+  private final ByteWriter labelTexts = new ByteWriter();
+  private Label[] labelsFromZero = new Label[0];
 
   public Input(Runnable onLarge) {
     this.onLarge = onLarge;
@@ -77,15 +85,12 @@ public final class Input {
     end = bytes.size();
     Arrays.fill(bytes.reserve(SLACK_BYTES), end, end + SLACK_BYTES, (byte) '\n');
     bytes.setSize(end + SLACK_BYTES);
-    requestLabels = given;
-    labelNames = String.join("=", given.byName().keySet());
-    labels = new Label[given.byName().size()];
-    int index = 0;
-    for (Map.Entry<String, String> label : given.byName().entrySet()) {
-      int name = append(label.getKey());
-      int value = append(label.getValue());
-      labels[index++] = new Label(label.getKey(), name, value, bytes.size() - value);
+    if (!given.equals(requestLabels)) {
+      encode(given);
     }
+    int start = bytes.size();
+    bytes.write(labelTexts.slice());
+    Arrays.setAll(labels, index -> labelsFromZero[index].movedBy(start));
     bytes.reserve(SLACK_BYTES);
   }
 
@@ -125,10 +130,24 @@ public final class Input {
         array(), offset, offset + length, array(), otherOffset, otherOffset + otherLength);
   }
 
+  private void encode(RequestLabels given) {
+    requestLabels = given;
+    labelNames = String.join("=", given.byName().keySet());
+    labels = new Label[given.byName().size()];
+    labelsFromZero = new Label[labels.length];
+    labelTexts.reset();
+    int index = 0;
+    for (Map.Entry<String, String> label : given.byName().entrySet()) {
+      int name = append(label.getKey());
+      int value = append(label.getValue());
+      labelsFromZero[index++] = new Label(label.getKey(), name, value, labelTexts.size() - value);
+    }
+  }
+
   /** Returns where the text starts. */
   private int append(String text) {
-    int offset = bytes.size();
-    bytes.write(Slice.of(text.getBytes(UTF_8)));
+    int offset = labelTexts.size();
+    labelTexts.write(Slice.of(text.getBytes(UTF_8)));
     return offset;
   }
 

@@ -70,7 +70,7 @@ final class FieldParser {
     return readLonger(text, position, end, out, at, outLimit, negative);
   }
 
-  /** Takes up to eight digits before the point and seven after, or leaves it to the others. */
+  /** Takes up to eight digits before the point, and seven after or all of a float's. */
   private int readLonger(
       byte[] text, int position, int end, byte[] out, int at, int outLimit, int negative) {
     int next = position + negative;
@@ -88,6 +88,12 @@ final class FieldParser {
         if (scale > 0 && scale < Long.BYTES && text[next] <= ',' && mantissa >= negative) {
           written = Values.putDecimal(out, at, (mantissa ^ -negative) + negative, scale);
           return next;
+        } else if (scale == Long.BYTES) {
+          int more = Words.countDigits(Bytes.getLong(text, next));
+          more += more == Long.BYTES ? Words.countDigits(Bytes.getLong(text, next + more)) : 0;
+          if (digits + scale + more > EXACT_DIGITS && text[next + more] <= ',') {
+            return readFloat(text, position, next + more, out, at);
+          }
         }
       } else if (after == 'i') {
         written = Values.putInteger(out, at, (mantissa ^ -negative) + negative);
@@ -198,6 +204,11 @@ final class FieldParser {
     if (next - position > MAX_NUMBER_LENGTH) {
       return fail("the number is over " + MAX_NUMBER_LENGTH + " characters");
     }
+    return readFloat(text, position, next, out, at);
+  }
+
+  /** Takes a number whose form has been checked. */
+  private int readFloat(byte[] text, int position, int next, byte[] out, int at) {
     double value = JavaDoubleParser.parseDouble(text, position, next - position);
     if (Double.isInfinite(value)) {
       return fail(Output.NUMBER_TOO_LARGE);

@@ -73,10 +73,7 @@ final class SeriesWriter {
     }
     output.effort().spell(known.length());
     if (!hasLastKey) {
-      int length = run.sample(series) - sent;
-      System.arraycopy(text, sent, out, output.end(), length);
-      output.addSentKey(length, known);
-      openEnd += length;
+      output.addSentKey(sent, run.sample(series) - sent, known);
       key.forgetCopied();
     }
     addValue(name, run.valueBits(series));
