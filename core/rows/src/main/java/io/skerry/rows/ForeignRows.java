@@ -28,6 +28,11 @@ public final class ForeignRows {
   private static final int END = 3;
   private static final int ROW_INTS = 4;
 
+  private static final long VARINT_MARKS = 0x8080_8080_8080_8080L;
+
+  /** Then none of the three varints has over four bytes. */
+  private static final int HEAD_BYTES_IN_WORD = 6;
+
   private static final int KEPT_ROWS = 1 << 16;
 
   private final HashedRows texts;
@@ -67,8 +72,8 @@ public final class ForeignRows {
     }
   }
 
-  /** Reads rows, whose numbers must be below a limit. */
-  public void readRows(ByteReader in, int more, int limit) {
+  /** Reads rows, whose numbers must be below a limit, and returns the size of their values. */
+  public int readRows(ByteReader in, int more, int limit) {
     array = in.array();
     if ((count + more) * ROW_INTS > rows.length) {
       rows = Arrays.copyOf(rows, 2 * (count + more) * ROW_INTS);
@@ -76,23 +81,46 @@ public final class ForeignRows {
     }
     int[] out = rows;
     long time = 0;
+    int valuesBytes = 0;
     int end = (count + more) * ROW_INTS;
     for (int at = count * ROW_INTS; at < end; at += ROW_INTS) {
-      int schema = in.readVarInt();
-      int key = in.readVarInt();
-      if ((schema | key) < 0 || schema >= limit || key >= limit) {
+      int lengths = readHead(in, out, at);
+      if (Integer.compareUnsigned(out[at + SCHEMA], limit) >= 0
+          || Integer.compareUnsigned(out[at + KEY], limit) >= 0
+          || limit < 0) {
         throw new MalformedException("a row has a number that is not defined");
       }
-      out[at + SCHEMA] = schema;
-      out[at + KEY] = key;
-      int lengths = in.readVarInt();
       int stepBytes = NumberedRows.stepBytes(lengths);
-      time += NumberedRows.stepAt(array, in.skip(stepBytes), stepBytes);
+      int step = in.skip(stepBytes + (lengths >>> NumberedRows.STEP_BITS));
+      time += NumberedRows.stepAt(array, step, stepBytes);
       nanos[at / ROW_INTS] = time;
-      out[at + VALUES] = in.skip(lengths >>> NumberedRows.STEP_BITS);
+      out[at + VALUES] = step + stepBytes;
       out[at + END] = in.position();
+      valuesBytes += lengths >>> NumberedRows.STEP_BITS;
     }
     count += more;
+    return valuesBytes;
+  }
+
+  /** Reads a row's two numbers and returns its lengths, nearly always from one word. */
+  private int readHead(ByteReader in, int[] out, int at) {
+    long word = Values.wordAt(array, in.position());
+    long first = ~word & VARINT_MARKS;
+    long second = first & (first - 1);
+    long third = second & (second - 1);
+    int schemaBits = 7 * (Long.numberOfTrailingZeros(first) / Byte.SIZE + 1);
+    int keyBits = 7 * (Long.numberOfTrailingZeros(second) / Byte.SIZE + 1);
+    int bytes = Long.numberOfTrailingZeros(third) / Byte.SIZE + 1;
+    if (bytes > HEAD_BYTES_IN_WORD) {
+      out[at + SCHEMA] = in.readVarInt();
+      out[at + KEY] = in.readVarInt();
+      return in.readVarInt();
+    }
+    in.skip(bytes);
+    long bits = Long.compress(word, ~VARINT_MARKS);
+    out[at + SCHEMA] = (int) (bits & ~(-1L << schemaBits));
+    out[at + KEY] = (int) ((bits & ~(-1L << keyBits)) >>> schemaBits);
+    return (int) ((bits & ~(-1L << 7 * bytes)) >>> keyBits);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.skerry.gateway;
 import io.skerry.base.Invariant;
 import io.skerry.gateway.Saturation.Unwanted;
 import io.skerry.rows.RoutedRows;
+import io.skerry.rows.Rows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -259,12 +260,16 @@ final class Admission {
     return fits;
   }
 
+  /** A row whose texts have numbers adds only its values to the region's memory. */
   private void addShare(Write write, int run) {
     PackedRows packed = write.packed;
     RoutedRows rows = write.rows;
     var share = shares.computeIfAbsent(packed.region(run), _ -> new RegionLimit.Share(write));
     for (int place = packed.firstPlace(run); place < packed.endPlace(run); place++) {
-      share.add(rows.partition(packed.row(place)), rows.weight(packed.row(place)));
+      int row = packed.row(place);
+      share.add(
+          rows.partition(row),
+          packed.isLoose(run) ? rows.weight(row) : Rows.HEADER_BYTES + rows.valuesLength(row));
     }
   }
 

@@ -7,6 +7,7 @@ import io.skerry.base.bytes.Slice;
 import io.skerry.rows.Digests;
 import io.skerry.rows.ForeignRows;
 import io.skerry.rows.Numbering;
+import io.skerry.rows.Rows;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,8 @@ public final class NumberedFrameReader {
   /** Where its request is, plus one, or else 0. */
   private static final int REQUEST = 5;
 
-  private static final int PART_INTS = 6;
+  private static final int VALUES_BYTES = 6;
+  private static final int PART_INTS = 7;
 
   private final ForeignRows rows;
   private int[] heads = new int[16 * PART_INTS];
@@ -85,6 +87,12 @@ public final class NumberedFrameReader {
   /** The size of the part's rows with their keys spelled out. */
   public int bytes(int part) {
     return bytes[part];
+  }
+
+  /** The same with no keys. */
+  public int bytesWithoutKeys(int part) {
+    return Rows.HEADER_BYTES * (endRow(part) - firstRow(part))
+        + heads[part * PART_INTS + VALUES_BYTES];
   }
 
   public int firstRow(int part) {
@@ -167,7 +175,9 @@ public final class NumberedFrameReader {
     if (heads[at + KNOWN_TEXTS] < 0) {
       throw new MalformedException("a part knows more texts than a table holds");
     }
-    rows.readRows(in, count, heads[at + KNOWN_TEXTS] + rows.textCount() - heads[at + FIRST_TEXT]);
+    heads[at + VALUES_BYTES] =
+        rows.readRows(
+            in, count, heads[at + KNOWN_TEXTS] + rows.textCount() - heads[at + FIRST_TEXT]);
     endPart(spelledBytes, rows.count());
   }
 

@@ -80,6 +80,7 @@ public final class Intake {
   private long uncheckedThrough;
   private long lastDefining;
   private long writtenBytes;
+  private long addedBytes;
   private long inFlightBytes;
 
   private @Nullable HotKey hotKey;
@@ -152,6 +153,11 @@ public final class Intake {
   /** The size of the rows that it has logged, as gateways count it. */
   public long writtenBytes() {
     return writtenBytes;
+  }
+
+  /** The same, but a key counts only when it is new, since only then does it take memory. */
+  public long addedBytes() {
+    return addedBytes;
   }
 
   /** How much this epoch has added to the backlog since the region last had none. */
@@ -302,6 +308,7 @@ public final class Intake {
       numbers.stateNumbers(nextNumbering()).forEach(entry -> append(entry, null, 0));
       onDefining();
     }
+    long definedBefore = numbers.definedBytes();
     Slice entry = arrival.encode(part, numbers, numbers.begin() ? nextNumbering() : 0);
     if (arrival.frame().ranked()) {
       PartEntry.markRanked(entry);
@@ -312,6 +319,7 @@ public final class Intake {
       onDefining();
     }
     writtenBytes += arrival.parts().bytes(part);
+    addedBytes += arrival.parts().bytesWithoutKeys(part) + numbers.definedBytes() - definedBefore;
     takeSample(arrival.parts(), part);
     answerRequest(arrival, part);
   }

@@ -44,6 +44,7 @@ final class Numbers {
   private @Nullable OldGatewayNumbers oldGateways;
 
   private long heapBytes;
+  private long definedBytes;
 
   /** What entries call these numbers. */
   private int id;
@@ -91,6 +92,11 @@ final class Numbers {
   /** What a new table would free. */
   long tableBytes() {
     return ofTable ? heapBytes : 0;
+  }
+
+  /** The size of all texts to which parts have made it give a number. */
+  long definedBytes() {
+    return definedBytes;
   }
 
   boolean ofTable() {
@@ -322,6 +328,7 @@ final class Numbers {
       oldGateways = oldGateways == null ? new OldGatewayNumbers() : oldGateways;
       oldGateways.number(arrival, part, numbering, definitions);
     }
+    definedBytes += definitions.size();
     boolean defines = definitions.size() > 0;
     boolean repeats = unrepeated.length() > 0;
     if (provisionalTexts != null && defines) {

@@ -226,7 +226,7 @@ final class HotRegions {
 
   private static void startPeriod(Hot region, Intake intake, long bufferBytes, long now) {
     region.periodStartNanos = now;
-    region.periodStartBytes = intake.writtenBytes();
+    region.periodStartBytes = intake.addedBytes();
     region.periodStartBufferBytes = bufferBytes;
   }
 
@@ -236,7 +236,7 @@ final class HotRegions {
    */
   private void measure(Hot region, Intake intake, long bufferBytes, boolean full, long now) {
     long nanos = now - region.periodStartNanos;
-    long bytes = intake.writtenBytes() - region.periodStartBytes;
+    long bytes = intake.addedBytes() - region.periodStartBytes;
     boolean flood = nanos > 0 && bufferBytes - region.periodStartBufferBytes > memory.floodBytes();
     boolean brief = region.finding || bytes >= memory.lightBytesPerSecond();
     if (!flood && nanos < (brief ? MIN_PERIOD_NANOS : MAX_PERIOD_NANOS)) {
