@@ -25,7 +25,7 @@ The node halves the rate until the region's own has halved. So four times the ra
 An expiry lets in one more burst, a 512th of the buffer, and the request that passes it.
 
 At first an expired verdict was simply forgotten. A flood that was between two verdicts when its leader died then met the next leader unknown, and reads waited up to 18 s for the replay. `FloodTest`'s own eight cases passed. Of 128 cases with more seeds, 8 failed, against 2 with no expiry.
-A verdict that has expired now stands again at a new leader.
+A verdict that has expired now stands again at a new leader, and just the same 2 fail. In one of those a read waits 18 s after a failover, which is not yet explained.
 
 ## `status` was guessing
 

@@ -1,7 +1,6 @@
 package io.skerry.series;
 
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 
 /**

@@ -25,7 +25,7 @@ final class CacheSweeper {
   private final Snapshots snapshots;
   private long wipedThrough;
   private boolean wiping;
- private boolean renewing;
+  private boolean renewing;
 
   CacheSweeper(Services services, Regions regions, Snapshots snapshots) {
     this.services = services;
@@ -51,7 +51,8 @@ final class CacheSweeper {
       wiping = true;
       Set<String> wanted = listedFiles();
       List<Manifest> unproven = manifestsBefore(throughId);
-      List<List<String>> toOpen = regions.all().stream().map(region -> region.data().objectsToOpen()).toList();
+      List<List<String>> toOpen =
+          regions.all().stream().map(region -> region.data().objectsToOpen()).toList();
       services
           .loop()
           .offload(
@@ -63,9 +64,14 @@ final class CacheSweeper {
                       .forEach(file -> wanted.remove(file.name()));
                 }
                 for (List<String> objects : toOpen) {
- // The purge has removed every manifest that spells out, or leads to, an erased key.
- if (!objects.isEmpty() && services.context().store().get(objects.getFirst()).isPresent()) { wanted.addAll(objects); } }
- // A file goes once two sweeps have not wanted it.
+                  // The purge has removed every manifest that spells out, or leads to, an erased
+                  // key.
+                  if (!objects.isEmpty()
+                      && services.context().store().get(objects.getFirst()).isPresent()) {
+                    wanted.addAll(objects);
+                  }
+                }
+                // A file goes once two sweeps have not wanted it.
                 services.files().sweepCache(wanted);
                 services.files().sweepCache(wanted);
                 services.context().disk().syncDirectory();
@@ -129,7 +135,16 @@ final class CacheSweeper {
   private void renew(List<String> objects) {
     if (!renewing) {
       renewing = true;
-      services.loop().offload(Loop.Pool.FETCH, () -> { services.files().kept().renew(objects); return objects; }, _ -> renewing = false, _ -> renewing = false);
+      services
+          .loop()
+          .offload(
+              Loop.Pool.FETCH,
+              () -> {
+                services.files().kept().renew(objects);
+                return objects;
+              },
+              _ -> renewing = false,
+              _ -> renewing = false);
     }
   }
 
@@ -137,7 +152,8 @@ final class CacheSweeper {
     Set<String> wanted = listedFiles();
     regions.all().forEach(region -> wanted.addAll(region.data().manifest().objects()));
     wanted.addAll(snapshots.filesInUse());
-    List<String> toOpen = regions.all().stream().flatMap(region -> region.data().objectsToOpen().stream()).toList();
+    List<String> toOpen =
+        regions.all().stream().flatMap(region -> region.data().objectsToOpen().stream()).toList();
     wanted.addAll(toOpen);
     services
         .loop()
@@ -147,7 +163,11 @@ final class CacheSweeper {
               services.files().sweepCache(wanted);
               return wanted;
             },
-            _ -> { start(); renew(toOpen); }, failure -> {
+            _ -> {
+              start();
+              renew(toOpen);
+            },
+            failure -> {
               LOG.warn("cannot sweep the disk cache: {}", failure.toString());
               start();
             });

@@ -44,7 +44,9 @@ public final class KeptObjects {
       public Map<String, byte[]> getAll(Collection<String> keys) throws IOException {
         long sweeps = cache.sweeps();
         Map<String, byte[]> found = store.getAll(keys);
-        keys.stream().filter(found::containsKey).forEach(key -> keep(key, Slice.of(found.get(key)), sweeps));
+        keys.stream()
+            .filter(found::containsKey)
+            .forEach(key -> keep(key, Slice.of(found.get(key)), sweeps));
         return found;
       }
 
@@ -111,7 +113,9 @@ public final class KeptObjects {
 
   private boolean touch(String key) {
     int length = header(key).map(header -> Bytes.getInt(header, 0)).orElse(0);
-    for (int at = CachedObjects.SEGMENT_BYTES; at < HEADER_BYTES + length; at += CachedObjects.SEGMENT_BYTES) {
+    for (int at = CachedObjects.SEGMENT_BYTES;
+        at < HEADER_BYTES + length;
+        at += CachedObjects.SEGMENT_BYTES) {
       var _ = disk.read(key, at, 1);
     }
     return length > 0;

@@ -1,8 +1,7 @@
 package io.skerry.controller.placement;
 
-import org.jspecify.annotations.Nullable;
-import io.skerry.control.wire.RegionReport;
 import io.skerry.base.cluster.Role;
+import io.skerry.control.wire.RegionReport;
 import io.skerry.controller.cluster.Member;
 import io.skerry.controller.cluster.Region;
 import io.skerry.controller.cluster.RegionMap;
@@ -13,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Empties storage nodes that are drained or stopping, and refills those that come back. */
 public final class Drainer {
@@ -57,7 +57,9 @@ public final class Drainer {
 
   /** Whether a node that is stopping has nothing left, or no other is staying. */
   public boolean released(Member node) {
-    return node.holdsNoRegion() || others(node).isEmpty() || (roster.storeSeemsAway() && onlyFollows(node));
+    return node.holdsNoRegion()
+        || others(node).isEmpty()
+        || (roster.storeSeemsAway() && onlyFollows(node));
   }
 
   /** Why no node can be given a stopping node's regions; empty if one can. */
@@ -69,11 +71,15 @@ public final class Drainer {
   }
 
   private List<Member> others(Member node) {
-    return roster.withRole(Role.STORAGE).stream().filter(other -> other.up() && !other.evacuating() && !other.equals(node)).toList();
+    return roster.withRole(Role.STORAGE).stream()
+        .filter(other -> other.up() && !other.evacuating() && !other.equals(node))
+        .toList();
   }
 
   private static boolean onlyFollows(Member node) {
-    return node.leads.isEmpty() && node.movesOut == 0 && node.process != null
+    return node.leads.isEmpty()
+        && node.movesOut == 0
+        && node.process != null
         && node.process.reports.values().stream().noneMatch(RegionReport::holdsEpoch);
   }
 
@@ -100,7 +106,10 @@ public final class Drainer {
         ? best
         : region.placement.followers().stream()
             .map(roster::get)
-            .filter(node -> node.reports(region.id, RegionReport.Phase.FOLLOWING) && Moves.canLeadWithoutStore(node, region))
+            .filter(
+                node ->
+                    node.reports(region.id, RegionReport.Phase.FOLLOWING)
+                        && Moves.canLeadWithoutStore(node, region))
             .findFirst()
             .orElse(best);
   }

@@ -118,8 +118,9 @@ public final class Moves {
   }
 
   /**
-   * The old leader becomes a follower, until the {@link RegionKeeper} sees the region served. Should
-   * the store be away, it may be the only node that can read the region, once it wakes or restarts.
+   * The old leader becomes a follower, until the {@link RegionKeeper} sees the region served.
+   * Should the store be away, it may be the only node that can read the region, once it wakes or
+   * restarts.
    */
   private Placement takenOver(Region region, Member target) {
     Placement next = region.placement.ledBy(target.id());
@@ -130,7 +131,8 @@ public final class Moves {
   }
 
   private static Placement followedBy(Placement placement, Member node) {
-    return placement.withFollowers(Stream.concat(placement.followers().stream(), Stream.of(node.id())).toList());
+    return placement.withFollowers(
+        Stream.concat(placement.followers().stream(), Stream.of(node.id())).toList());
   }
 
   /** Calls off a failover, and leaves the region with the node that still leads it. */
@@ -152,7 +154,9 @@ public final class Moves {
     if (target.down()) {
       return target.id() + " went down as well";
     }
-    return report != null && report.awaitsStore() ? target.id() + " cannot load the manifest" : target.ailment();
+    return report != null && report.awaitsStore()
+        ? target.id() + " cannot load the manifest"
+        : target.ailment();
   }
 
   /** Ends the move of a region that has been retired. */
@@ -186,7 +190,9 @@ public final class Moves {
       }
     } else if (arrived) {
       Placement next = placement.ledBy(move.to.id());
-      if (next.followers().size() < placement.followers().size() && (move.from.usable() || roster.storeSeemsAway())) { next = followedBy(next, move.from);
+      if (next.followers().size() < placement.followers().size()
+          && (move.from.usable() || roster.storeSeemsAway())) {
+        next = followedBy(next, move.from);
       }
       conclude(region, move, next, pauseMicros, "");
     } else {
@@ -224,8 +230,9 @@ public final class Moves {
     String target = move.to.id();
     if (move.to.down()) {
       return target + " went down";
-    } else if (!move.to.ailment().isEmpty() && !move.to.equals(region.holder)
- && !(move.reason == Reason.DRAIN && canLeadWithoutStore(move.to, region))) {
+    } else if (!move.to.ailment().isEmpty()
+        && !move.to.equals(region.holder)
+        && !(move.reason == Reason.DRAIN && canLeadWithoutStore(move.to, region))) {
       return move.to.ailment();
     } else if (report != null
         && report.phase() == Phase.DECLINED

@@ -43,7 +43,7 @@ public final class RegionKeeper {
   private final Recovery recovery;
   private final IntSupplier followersWanted;
   private int followersKept;
- private boolean storeAway;
+  private boolean storeAway;
 
   /** Regions that lack a leader or follower for want of a node. */
   private final Set<Integer> wanting = new TreeSet<>();
@@ -156,7 +156,8 @@ public final class RegionKeeper {
     Member leader = roster.get(placement.leader());
     Member holder = region.holder;
     Member relief = reliefFor(region, leader, placer);
-    if (leader.down()) { failOver(region, gathering ? null : heir(region, placer), Reason.FAILOVER);
+    if (leader.down()) {
+      failOver(region, gathering ? null : heir(region, placer), Reason.FAILOVER);
     } else if (relief != null) {
       moves.failOver(region, relief, Reason.FAILOVER);
     } else if (leader.relieved() && !placer.nodes().isEmpty()) {
@@ -195,11 +196,15 @@ public final class RegionKeeper {
     for (String id : region.placement.followers()) {
       Member follower = roster.get(id);
       RegionReport report = follower.report(region.id);
-      if (report != null && report.followsWithManifest() && Moves.canLeadWithoutStore(follower, region)) {
+      if (report != null
+          && report.followsWithManifest()
+          && Moves.canLeadWithoutStore(follower, region)) {
         return follower;
       }
     }
-    return own.awaitsStore() && leader.process != null && leader.process.leaving ? heir(region, placer) : null;
+    return own.awaitsStore() && leader.process != null && leader.process.leaving
+        ? heir(region, placer)
+        : null;
   }
 
   private void failOver(Region region, @Nullable Member heir, Reason reason) {
@@ -265,7 +270,8 @@ public final class RegionKeeper {
     int working = 0;
     for (String id : placement.followers()) {
       Member follower = roster.get(id);
-      boolean gone = follower.evacuating() || follower.relieved() || (follower.down() && !gathering);
+      boolean gone =
+          follower.evacuating() || follower.relieved() || (follower.down() && !gathering);
       boolean counts = !gone && working < wanted;
       if (counts || (keepsAll && !follower.record.drained())) {
         followers.add(id);

@@ -30,8 +30,8 @@ import java.util.function.Consumer;
  *
  * <p>A long read has left its window, and its scans' low priority does not keep them from the cores
  * when many nodes share a machine. So while live writes are refused, a dashboard's read is refused
- * too, all but one in 16, if it proves long and most of its nodes are short of CPU. A gateway that is
- * alone in its overload gains nothing by that, and nor does one whose reads wait for the store.
+ * too, all but one in 16, if it proves long and most of its nodes are short of CPU. A gateway that
+ * is alone in its overload gains nothing by that, and nor does one whose reads wait for the store.
  */
 final class Admission {
   /** In all lanes together. Each holds one of the gateway's threads. */

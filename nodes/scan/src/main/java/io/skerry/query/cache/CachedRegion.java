@@ -4,7 +4,6 @@ import io.skerry.promql.model.QueryBudget;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.Pipeline;
 import io.skerry.promql.pipeline.StepRange;
-import io.skerry.query.protocol.ReadTask;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;

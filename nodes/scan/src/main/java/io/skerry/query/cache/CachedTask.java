@@ -1,10 +1,10 @@
 package io.skerry.query.cache;
 
-import io.skerry.series.ChangeLog;
-import io.skerry.promql.pipeline.StepRange;
 import io.skerry.promql.pipeline.Pipeline;
+import io.skerry.promql.pipeline.StepRange;
 import io.skerry.query.ReadSettings;
 import io.skerry.query.protocol.ReadTask;
+import io.skerry.series.ChangeLog;
 import io.skerry.series.Selection;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,8 @@ public final class CachedTask {
    * @param agreements whether each earlier question that it has met computes the same
    * @param askedLately whether the node has met its shape before, though it may have kept nothing
    */
-  record Output(Formula formula, Question question, boolean askedLately, Map<Question, Boolean> agreements) {}
+  record Output(
+      Formula formula, Question question, boolean askedLately, Map<Question, Boolean> agreements) {}
 
   /**
    * The smaller task that computes some missing steps.

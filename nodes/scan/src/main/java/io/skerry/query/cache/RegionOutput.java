@@ -5,10 +5,7 @@ import io.skerry.promql.model.QueryException;
 import io.skerry.promql.pipeline.Partial;
 import io.skerry.promql.pipeline.StepRange;
 import io.skerry.series.ChangeLog;
-import io.skerry.series.ChangedTimes;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.skerry.query.node;
 
-import org.jspecify.annotations.Nullable;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Metrics;
 import io.skerry.query.protocol.ReadClient;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a scan wait while an identical one fills the result cache. It then takes snapshots of its

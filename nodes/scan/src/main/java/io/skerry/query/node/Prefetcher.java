@@ -1,12 +1,9 @@
 package io.skerry.query.node;
 
-import java.util.function.Supplier;
 import io.skerry.base.env.Loop;
 import io.skerry.promql.model.QueryBudget;
 import io.skerry.query.protocol.FairQueue;
 import io.skerry.query.protocol.ReadClient;
-import io.skerry.series.Selection;
-import io.skerry.series.SeriesSnapshot;
 import io.skerry.series.SeriesSnapshot.Prefetch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -35,7 +35,9 @@ final class SliceScheduler {
   /** So that one slice whose thread is kept from its core does not stop all short scans. */
   private static final int SHORT_LANE_WIDTH_MIN = 2;
 
-  /** Rules of the fleet can fill the long lane for many seconds, so panels get one turn in three. */
+  /**
+   * Rules of the fleet can fill the long lane for many seconds, so panels get one turn in three.
+   */
   private static final int LONG_TURNS_PER_ROUND = 3;
 
   /** So that a storm of glances does not stop short scans. */

@@ -1,6 +1,5 @@
 package io.skerry.query.node;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.skerry.base.cluster.Role;
@@ -8,8 +7,6 @@ import io.skerry.promql.model.QueryMemory;
 import io.skerry.query.protocol.ReadClient;
 import io.skerry.query.protocol.ReadClient.Rank;
 import io.skerry.series.ScanGuard;
-import io.skerry.series.Selection;
-import io.skerry.series.SeriesCursor;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.testkit.SimHost;
 import io.skerry.testkit.SimWorld;
@@ -18,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 final class PrefetcherTest {

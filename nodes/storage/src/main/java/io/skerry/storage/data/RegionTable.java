@@ -1,14 +1,13 @@
 package io.skerry.storage.data;
 
-import io.skerry.storage.services.StoreLoad;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.SeriesTable;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.StoredTable;
 import io.skerry.storage.services.Services;
+import io.skerry.storage.services.StoreLoad;
 import io.skerry.write.PartEntry;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.skerry.storage.data;
 
-import java.util.function.IntPredicate;
 import io.skerry.lsm.Erasures;
 import io.skerry.series.SeriesSnapshot;
 import io.skerry.storage.manifest.Manifest;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * The snapshots that readers hold. Buffers that they keep alive after a flush do not count against
@@ -79,8 +79,8 @@ public final class Snapshots {
     Map<Integer, Set<String>> keys = new TreeMap<>();
     for (Reader reader : readers.values()) {
       if (wanted.test(reader.manifest.region())) {
-      keys.computeIfAbsent(reader.manifest.region(), _ -> new LinkedHashSet<>())
-          .addAll(reader.manifest.objects());
+        keys.computeIfAbsent(reader.manifest.region(), _ -> new LinkedHashSet<>())
+            .addAll(reader.manifest.objects());
       }
     }
     return keys;

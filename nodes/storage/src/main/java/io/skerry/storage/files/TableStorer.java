@@ -66,7 +66,8 @@ final class TableStorer {
     }
     SeriesTable table = Objects.requireNonNull(entries.end().table());
     return () -> {
-      kept.add(StoredTable.store(services.files().kept().keeping(), keys, table, endOf(kept), count));
+      kept.add(
+          StoredTable.store(services.files().kept().keeping(), keys, table, endOf(kept), count));
       return List.copyOf(kept);
     };
   }

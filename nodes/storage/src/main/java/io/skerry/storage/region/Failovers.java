@@ -1,12 +1,7 @@
 package io.skerry.storage.region;
 
 import io.skerry.base.Invariant;
-import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Loop;
-import io.skerry.control.wire.GatewayIdentity;
-import io.skerry.storage.intake.Gateways;
-import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * Counts the regions that are failing over to this node, and take no writes yet. A shuffled write

@@ -33,21 +33,21 @@ public final class Lifecycle implements Milestones {
   private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
 
   private static final long QUICK_FLUSH_NANOS = 1_000_000_000L;
- private static final long PARENT_PATIENCE_NANOS = 3 * QUICK_FLUSH_NANOS;
+  private static final long PARENT_PATIENCE_NANOS = 3 * QUICK_FLUSH_NANOS;
 
   private final Leader leader;
   private final Services services;
   private final WriteService writes;
   private Stage stage;
- private boolean vouchedFor;
+  private boolean vouchedFor;
 
   /** When the latest flush for a split began. */
   private long flushNanos;
 
   /** When it was last seen to have no entry, or else when the epoch began. */
- private long unwrittenNanos;
+  private long unwrittenNanos;
 
-private @Nullable Inheritance inheritance;
+  private @Nullable Inheritance inheritance;
   private Runnable onInherited = () -> {};
 
   Lifecycle(Leader leader, boolean sealed, Services services, WriteService writes) {
@@ -55,7 +55,7 @@ private @Nullable Inheritance inheritance;
     this.services = services;
     this.writes = writes;
     stage = new Stage.Opening(sealed);
- unwrittenNanos = services.loop().nowNanos();
+    unwrittenNanos = services.loop().nowNanos();
   }
 
   @Override
@@ -86,13 +86,14 @@ private @Nullable Inheritance inheritance;
   void openTo(Set<GatewayIdentity> vouched) {
     Invariant.check(stage.equals(new Stage.Opening(false)), "a sealed region takes no writes");
     leader.intake().vouchFor(vouched);
- vouchedFor = true;
+    vouchedFor = true;
     takeWrites();
   }
 
   /** The store has lost the manifest. Until it is back, writes would only pile up in the log. */
   void onManifestLost() {
-    vouchedFor = false; writes.route(leader.region(), null);
+    vouchedFor = false;
+    writes.route(leader.region(), null);
   }
 
   /** Whether a child has had writes for so long that the store must be failing its parent. */

@@ -74,7 +74,11 @@ public final class Regions {
   /** Names this node if it takes the region's writes, and is a {@link #redirection} otherwise. */
   WriteMessage.Notice whoLeads(int id, Gateways.Session gateway) {
     Region region = get(id);
-    return region != null && region.role() instanceof Leader leader && leader.lifecycle().takesWrites() ? leader.announcement() : redirection(id, gateway);
+    return region != null
+            && region.role() instanceof Leader leader
+            && leader.lifecycle().takesWrites()
+        ? leader.announcement()
+        : redirection(id, gateway);
   }
 
   /** What to tell a gateway whose parts this node does not take. */

@@ -1,9 +1,6 @@
 package io.skerry.storage.region;
 
-import io.skerry.storage.services.StoreLoad;
-import io.skerry.base.bytes.MalformedException;
 import io.skerry.base.bytes.Slice;
-import io.skerry.base.env.Loop;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
@@ -14,7 +11,7 @@ import io.skerry.storage.data.Stage;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.services.Backoff;
 import io.skerry.storage.services.Services;
-import java.nio.file.NoSuchFileException;
+import io.skerry.storage.services.StoreLoad;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -124,35 +121,50 @@ final class Replayer {
 
   private void load(Checkpoint checkpoint) {
     busy = true;
-    new StoreLoad<>(services, store -> Manifest.load(store,
-                    region.id(),
-                    checkpoint,
-                    services.removals().selectors()),
+    new StoreLoad<>(
+            services,
+            store -> Manifest.load(store, region.id(), checkpoint, services.removals().selectors()),
             manifest -> {
               stepEnded();
               backoff.reset();
               if (!closed) {
                 region.onManifest(checkpoint, manifest);
-                proceed(); } }, region::onStoreStalled, failure -> { stepEnded(); services.metrics().storeFailures.increment();
+                proceed();
+              }
+            },
+            region::onStoreStalled,
+            failure -> {
+              stepEnded();
+              services.metrics().storeFailures.increment();
               if (!backoff.failing()) {
                 LOG.warn(
                     "region {}: cannot load its manifest: {}", region.id(), failure.toString());
               }
               if (StoreLoad.isLoss(failure)) {
- region.onManifestLost(checkpoint.key(), failure); }
- pause(backoff.next(), this::describe); }).start(MANIFEST_PATIENCE); }
+                region.onManifestLost(checkpoint.key(), failure);
+              }
+              pause(backoff.next(), this::describe);
+            })
+        .start(MANIFEST_PATIENCE);
+  }
 
   /** The region takes writes meanwhile, and reads wait only if there are entries to apply. */
   private void loadTable() {
     busy = true;
     data.setAwaitsLog(true);
-    new StoreLoad<>(services, data.table().loading(),
+    new StoreLoad<>(
+            services,
+            data.table().loading(),
             table -> {
               stepEnded();
               data.setAwaitsLog(false);
               backoff.reset();
               if (!closed) {
-                region.onTable(table); proceed(); } }, region::onStoreStalled,
+                region.onTable(table);
+                proceed();
+              }
+            },
+            region::onStoreStalled,
             failure -> {
               data.setAwaitsLog(false);
               services.metrics().storeFailures.increment();
@@ -163,8 +175,12 @@ final class Replayer {
                     failure.toString());
               }
               stepEnded();
-              if (StoreLoad.isLoss(failure) && !closed && data.table().isLacking()) { onTableLost(String.valueOf(failure.getMessage())); }
- pause(backoff.next(), this::describe); }).start(TABLE_PATIENCE);
+              if (StoreLoad.isLoss(failure) && !closed && data.table().isLacking()) {
+                onTableLost(String.valueOf(failure.getMessage()));
+              }
+              pause(backoff.next(), this::describe);
+            })
+        .start(TABLE_PATIENCE);
   }
 
   /**

@@ -2,10 +2,8 @@ package io.skerry.storage.region;
 
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Loop;
-import io.skerry.control.wire.GatewayIdentity;
 import io.skerry.logclient.Log;
 import java.util.Optional;
-import java.util.Set;
 
 /** What a node is to one region. {@link Region} makes every change of role. */
 public sealed interface Role
@@ -29,7 +27,7 @@ public sealed interface Role
     return switch (this) {
       case Loading loading -> loading.step() != Loading.Step.LOADING;
       case Claiming claiming -> claiming.early();
- case Leader leader -> leader.claim().early();
+      case Leader leader -> leader.claim().early();
       case Following _, CatchingUp _, Closed _ -> false;
     };
   }
@@ -70,14 +68,15 @@ public sealed interface Role
   }
 
   /**
-   * Loads the manifest before it claims {@code epoch} in a failover, unless many regions fail over or the store is away.
+   * Loads the manifest before it claims {@code epoch} in a failover, unless many regions fail over
+   * or the store is away.
    */
   record Loading(long epoch, Step step) implements Role {
     enum Step {
       DESCRIBING,
       /** The epoch is taken, and an order with a later one is awaited. */
       OUTDATED,
-      
+
       LOADING
     }
   }

@@ -75,7 +75,9 @@ public final class StoreLoad<T> {
       triedCopies = true;
       ObjectStore copies = services.files().kept().copies();
       // Calls to a store that hangs may have every thread for short calls.
-      services.loop().offload(Loop.Pool.FLUSH, () -> job.run(copies), this::succeed, _ -> onNoCopy());
+      services
+          .loop()
+          .offload(Loop.Pool.FLUSH, () -> job.run(copies), this::succeed, _ -> onNoCopy());
     }
   }
 

@@ -7,8 +7,10 @@ import io.skerry.base.codec.Tag;
  *
  * @param epoch as each {@link Phase} says; otherwise 0
  * @param pauseMicros when leading after a move, the time from the claim until taking writes
- * @param cause why an order was declined, or what keeps the region from opening or a leader from replaying
- * @param replaying whether a leader has yet to apply the entries of earlier epochs, or a follower that is catching up has the manifest
+ * @param cause why an order was declined, or what keeps the region from opening or a leader from
+ *     replaying
+ * @param replaying whether a leader has yet to apply the entries of earlier epochs, or a follower
+ *     that is catching up has the manifest
  * @param held whether a leader has been told not to
  */
 @Tag(10)

@@ -51,7 +51,18 @@ public sealed interface ReadMessage {
       implements ReadMessage {
     /** A node reads only its id. */
     public Open repeat() {
-      return new Open(scan, new int[0], false, Slice.EMPTY, Optional.empty(), Optional.empty(), false, List.of(), false, List.of(), 0);
+      return new Open(
+          scan,
+          new int[0],
+          false,
+          Slice.EMPTY,
+          Optional.empty(),
+          Optional.empty(),
+          false,
+          List.of(),
+          false,
+          List.of(),
+          0);
     }
   }
 
