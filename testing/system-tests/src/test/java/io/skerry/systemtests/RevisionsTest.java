@@ -46,7 +46,8 @@ class RevisionsTest {
 
   @Test
   void everyWriteRouteTakesARevisionThatOutlastsAResend() throws Exception {
-    for (int value : new int[] {999, 12, 999}) {
+    // A gateway knows a series by the time that it comes again.
+    for (int value : new int[] {999, 999, 12, 12, 999}) {
       String revision = value == 12 ? "&revision=2" : "";
       for (String path : List.of("/write", "/api/v2/write", "/api/v3/write_lp")) {
         String line = "routes,by=%s kwh=%d %d".formatted(path, value, AT);
@@ -117,6 +118,9 @@ class RevisionsTest {
           .startsWith("400")
           .contains("from 1 to 255");
     }
+    assertThat(post("/write?precision=s&max_revision=1", good)).startsWith("400");
+    assertThatThrownBy(() -> values("refused_kwh", "&revision=1"))
+        .hasMessageContainingAll("400", "max_revision");
     String path = "/write?precision=s&revision=1";
     assertThat(post(path, good + "refused,replica=a kwh=1 " + AT))
         .startsWith("400")

@@ -59,6 +59,10 @@ final class Parameters {
 
   void refuseUnsupported() {
     UNSUPPORTED.forEach(this::refuseUnless);
+    // An agent's handshake may carry the parameters of its writes.
+    if (text("revision").isPresent() && !exchange.path().equals("/query")) {
+      throw invalid("revision", "it is for writes, and a read takes " + MAX_REVISION);
+    }
   }
 
   /** Refuses a parameter that Skerry lacks, unless its value asks for nothing. */

@@ -56,7 +56,9 @@ record WriteParameters(HttpExchange exchange) {
   /** An empty one is refused, since an unset shell variable must not make a correction plain. */
   int revision() {
     String text = exchange.parameter("revision");
-    if (text == null) {
+    if (exchange.parameter("max_revision") != null) {
+      throw new HttpException(400, "max_revision is for reads, and a write takes revision");
+    } else if (text == null) {
       return RevisionMarks.PLAIN;
     }
     int revision = RevisionMarks.parse(text);

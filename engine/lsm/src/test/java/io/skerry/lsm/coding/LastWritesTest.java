@@ -13,12 +13,24 @@ import org.junit.jupiter.api.Test;
 class LastWritesTest {
   @Test
   void ofOverlappingRunsEachTimeKeepsItsLastValue() {
+    checkRuns(8, 2);
+  }
+
+  @Test
+  void soItDoesWhereLongStretchesAreWrittenAgain() {
+    checkRuns(10, 200);
+  }
+
+  /**
+   * Runs have under two to the power of {@code lengthBits} points, and skip a time now and then.
+   */
+  private static void checkRuns(int lengthBits, int stepsPerGap) {
     Column column = new Column();
     for (int seed = 0; seed < 3000; seed++) {
       var random = new SplittableRandom(seed);
       Map<Long, Double> expected = new TreeMap<>();
       column.clear();
-      int longestRun = 1 << random.nextInt(8);
+      int longestRun = 1 << random.nextInt(lengthBits);
       for (int runs = 1 + random.nextInt(20); runs > 0; runs--) {
         long time = random.nextInt(-100, 100);
         for (int left = 1 + random.nextInt(longestRun); left > 0; left--) {
@@ -27,7 +39,7 @@ class LastWritesTest {
           column.numbers()[at] = at;
           column.tags()[at] = 1;
           expected.put(time, at / 10.0);
-          time += random.nextLong(1, 3);
+          time += 1 + (random.nextInt(stepsPerGap) == stepsPerGap - 1 ? 1 : 0);
         }
       }
       column.resolve();
