@@ -36,3 +36,60 @@ The price is that a row which cannot have a revision refuses its whole request, 
 
 A bucket holds what showed, and the raw points of all revisions go. Rolled-up times already refused every write, so neither a resend nor a revision can arrive there.
 A pair's correction and a revision are one copy to the join, which is why a revision cannot have the replica label, and goes with `replica=""` in deletes.
+
+## What it costs
+
+The target was 3% for writes and other series' reads with a tenth of the meters revised, and a factor of two for a revised meter's year. Each figure is CPU time with revisions over that without, as the median of turns taken alternately on a busy machine.
+
+### One scan
+
+One region has 5,000 meters in uneven sites and 500 substations, in two files and a buffer. Another has a year of 100 meters in twelve files. The first three columns are single runs, and the last is three, with the buffer in columns. Two equal regions gave 0.98 to 1.01.
+
+| Scan | At first | With changes 1 to 3 | With 4 | In the end |
+| --- | --: | --: | --: | --: |
+| Substations: a site's 5 minutes | 1.00 | 1.00 | 1.00 | 0.99 to 1.02 |
+| Substations: a zone's hour | 1.37 | 1.11 | 1.04 | 1.06 to 1.10 |
+| Substations: a listing | 1.17 | 1.16 | 1.05 | 1.04 to 1.05 |
+| An unrevised meter's year | 1.03 | 1.02 | 1.02 | 1.02 to 1.06 |
+| A meter's year, 2% of it revised | 1.66 | 1.67 | 1.74 | 1.39 to 1.53 |
+| A meter's year, all revised | 6.3 | 2.14 | 2.13 | 2.05 to 2.16 |
+| All meters' hour | 1.54 | 1.55 | 1.55 | 1.57 to 1.66 |
+| All meters: a listing | 3.2 | 2.0 | 1.9 | 1.8 to 1.9 |
+
+Each change bears on rows of its own:
+
+1. I had assumed that a read of substations selects no meter's key. But a zone's label selects them all in a file. Marked keys now count only if one of them has the metric.
+2. `LastWrites` was built for a correction among a year of points, and took a turn of its heap for each point that was written again. It now passes stretches with equal times at once. What is left is the floor of two copies to decode.
+3. Listings went through the join, and now go through the merge too.
+4. An open file keeps a bit for each marked key, in place of reading the postings for each scan. A region's table has had such bits from the start.
+
+A scan of all meters pays half as much again for a tenth more points. The profile shows each revised key spelled out and looked up in the table, for each source. Keeping the series' number with the revision's would save that, and is not built.
+
+### The whole cluster
+
+Revised and unrevised grids lay in different regions of one cluster, with 10,000 meters and 1,000 substations each. The CPU is that of all its processes, for uncached queries over HTTP, in three runs of 500 turns at 5b7f636b. Each answer at `max_revision=0` equalled the unrevised grid's. One query against itself gave 0.99 to 1.01.
+
+| Request | Without, ms | With revisions |
+| --- | --: | --: |
+| Substations: a site's rule; its hour | 1.7 to 2.6; 2.7 to 3.1 | 0.98 to 1.02; 0.99 to 1.01 |
+| Substations: a zone's hour; the fleet's | 4.3; 9.7 | 1.00 to 1.01; 1.00 to 1.01 |
+| An unrevised meter's year | 5.7 | 1.00 to 1.02 |
+| A meter's year by the hour: 2% revised; all | 5.6; 5.8 | 1.10 to 1.12; 1.14 to 1.16 |
+| The same by the day, all revised | 4.4 | 1.35 to 1.41 |
+| All meters' hour | 13 | 1.26 to 1.27 |
+| 10,000 meters' lines | 13 to 17 | 0.97 to 1.04 |
+| The same, and corrections of a tenth, revised against plain | 17 to 19 | 0.99 to 1.05 |
+
+The writes are too noisy to prove 3%. An earlier series with fewer turns gave 1.01 to 1.06 for them, and 0.90 to 1.09 for other series' reads. The whole day was not run with revisions.
+
+## Evidence
+
+`RevisionsModelTest` draws revisions, resends in any order, pairs, deletes, restores, moves, splits and crashes, and ends with rollups. After each step it holds PromQL answers, cached and not, and listings against a model, at drawn values of `max_revision`. Thirty seeds passed.
+
+| Planted bug | Seeds of 6 that failed |
+| --- | --: |
+| In the merge, the later source wins whatever its revision | 6 |
+| The same in the join | 6 |
+| Rollups are made without the revisions | 6 |
+
+`RevisedScansTest` does the like for one region's awkward values, read in parts and small batches. `RevisionsTest` goes through each route and command, with all 255 revisions.
