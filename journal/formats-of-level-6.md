@@ -132,3 +132,6 @@ A gateway puts `cluster/backups/ended` when a backup tells it to, at any level.
 
 **The rank.** Rule 6 needed one exception to rule 2: from level 6, a log entry has bit 4 of its first byte set, and a region's writes are ranked from its first such entry. The manifest's tombstones gain the field `rankedFrom`, which says the same of its files.
 If it is absent, every file reads as in 0.8.0. A gateway's frame says that its parts are ranked, which 0.8.0 skips. [The entry](rank-of-copies.md#the-upgrade) has the reasons.
+
+**Results.** [As built](results-that-outlive-a-move.md), the object is named after its checkpoint's manifest, which has no new field. It describes that checkpoint's files alone, and names retention's policies in place of the settings' version.
+A read's last page has its cost, and `Working` says whether a scan only waits for the store. 0.8.0 skips both.

@@ -11,6 +11,7 @@ import io.skerry.control.RouteTable;
 import io.skerry.logclient.Log;
 import io.skerry.promql.model.QueryException;
 import io.skerry.promql.model.QueryMemory;
+import io.skerry.query.cache.ResultCache;
 import io.skerry.query.fanout.ClusterReader;
 import io.skerry.query.fanout.Read;
 import io.skerry.query.fanout.ReadListener;
@@ -240,6 +241,10 @@ final class ReadWorld {
                                 () ->
                                     onDone.accept(
                                         pin(node, context.store(), asked.regions(), open))),
+                    new ResultCache(
+                        ReadSettings.tiny().resultCacheBytes(),
+                        context.loop()::nowNanos,
+                        context.metrics()),
                     ReadSettings.tiny()));
     services.put(node.id(), service);
   }

@@ -10,6 +10,7 @@ import io.skerry.control.StoreMonitor;
 import io.skerry.control.wire.RegionOrder;
 import io.skerry.logclient.LogClient;
 import io.skerry.lsm.FileStore;
+import io.skerry.query.cache.ResultCache;
 import io.skerry.query.node.ReadService;
 import io.skerry.query.node.RegionSource;
 import io.skerry.rows.Digests;
@@ -19,6 +20,7 @@ import io.skerry.storage.files.FileWorkers;
 import io.skerry.storage.files.FlushOutlook;
 import io.skerry.storage.files.Flusher;
 import io.skerry.storage.files.Janitor;
+import io.skerry.storage.files.ResultKeeper;
 import io.skerry.storage.files.Uploader;
 import io.skerry.storage.memory.Governor;
 import io.skerry.storage.region.CacheWarmer;
@@ -48,6 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** A storage node's whole logic: it puts the parts together and keeps their few timers. */
 public final class StorageNode implements Node {
@@ -124,6 +127,9 @@ public final class StorageNode implements Node {
     services.spiller().onLoss(() -> List.copyOf(regions.all()).forEach(Region::replayIfFileLost));
     var flusher = new Flusher(services);
     var uploader = new Uploader(services);
+    var results =
+        new ResultCache(settings.reads().resultCacheBytes(), loop::nowNanos, context.metrics());
+    var keeper = new ResultKeeper(services, results, janitor);
     workers =
         new Workers(
             writes,
@@ -134,9 +140,10 @@ public final class StorageNode implements Node {
                 uploader,
                 new FlushOutlook(flusher, services.spiller(), uploader),
                 new Compactor(services, uploader, link::adopt),
-                janitor),
+                janitor,
+                keeper),
             new Failovers(loop, new Vouching(context, link, writes.gateways())),
-            new CacheWarmer(services, store::troubled),
+            new CacheWarmer(services, keeper, store::troubled),
             new PageLoads(services));
     doubts = new DoubtfulUploads(context);
     deleter = new Deleter(services, workers, regions, doubts);
@@ -154,7 +161,7 @@ public final class StorageNode implements Node {
     link.reportDoubt(doubts::left);
     governor = new Governor(services, workers, regions);
     reads = new Reads(services, regions, snapshots, link);
-    scans = new ReadService(context, reads, settings.reads());
+    scans = new ReadService(context, reads, results, settings.reads());
     roundNanos = loop.nowNanos();
     roundLevel = context.formats().level();
     tick = loop.after(BUSY_TICK, this::tick);
@@ -231,6 +238,7 @@ public final class StorageNode implements Node {
       roundLevel = level;
       lookOverFiles();
     }
+    workers.files().results().takeDue().ifPresent(this::offerResults);
     if (!ready && link.hasOrders() && regions.all().stream().allMatch(Region::settled)) {
       ready = true;
       link.setReady(true);
@@ -244,6 +252,15 @@ public final class StorageNode implements Node {
     }
     boolean calm = ready && !workers.writes().gateways().restricted() && governor.calm();
     return calm ? CALM_TICK : BUSY_TICK;
+  }
+
+  private void offerResults(IntPredicate isDue) {
+    for (Region region : regions.all()) {
+      Leader leader = isDue.test(region.id()) ? region.openLeader() : null;
+      if (leader != null) {
+        workers.files().results().offer(leader.checkpointer());
+      }
+    }
   }
 
   private void lookOverFiles() {

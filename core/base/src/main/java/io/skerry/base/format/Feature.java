@@ -58,6 +58,9 @@ public enum Feature {
   /** Lookbacks for selectors, which a gateway of 0.8.0 would not obey. */
   LOOKBACKS(6),
 
+  /** Cached results are stored beside a checkpoint. 0.8.0 would neither delete nor purge them. */
+  STORED_RESULTS(6),
+
   /** The setting of how OTLP's names are stored, which a gateway of 0.8.0 would not obey. */
   OTLP_NAMES(6),
 

@@ -7,6 +7,7 @@ import io.skerry.base.env.Metrics;
 import io.skerry.base.env.Network;
 import io.skerry.promql.model.QueryException;
 import io.skerry.query.ReadSettings;
+import io.skerry.query.cache.ResultCache;
 import io.skerry.query.protocol.ReadMessage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -51,8 +52,9 @@ public final class ReadService {
   private @Nullable Runnable onStopped;
   private boolean stopped;
 
-  public ReadService(NodeContext context, RegionSource regions, ReadSettings settings) {
-    shared = ScanServices.of(context, regions, settings);
+  public ReadService(
+      NodeContext context, RegionSource regions, ResultCache results, ReadSettings settings) {
+    shared = ScanServices.of(context, regions, results, settings);
     started = context.metrics().counter("skerry_storage_scans_total", "Scans started");
     active = context.metrics().gauge("skerry_storage_scans_running", "Scans in progress");
     channel = context.network().open(ReadMessage.PROTOCOL, this::onMessage);

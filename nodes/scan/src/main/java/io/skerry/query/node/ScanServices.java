@@ -37,7 +37,8 @@ record ScanServices(
     ResultCache results,
     IdenticalScans identical,
     SlowScans slow) {
-  static ScanServices of(NodeContext context, RegionSource regions, ReadSettings settings) {
+  static ScanServices of(
+      NodeContext context, RegionSource regions, ResultCache results, ReadSettings settings) {
     var memory = new QueryMemory(settings.memoryBytes());
     int places = settings.parallelism() + settings.spareLongScans();
     return new ScanServices(
@@ -56,7 +57,7 @@ record ScanServices(
         new Allowance(2 * settings.parallelism() - 1),
         new Allowance(settings.parallelism() - 1),
         new IdleCores(context.loop()),
-        new ResultCache(settings.resultCacheBytes(), context.loop()::nowNanos, context.metrics()),
+        results,
         new IdenticalScans(context.metrics()),
         new SlowScans(context.loop(), context.metrics()));
   }

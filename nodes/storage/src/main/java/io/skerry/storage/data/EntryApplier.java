@@ -225,7 +225,7 @@ public final class EntryApplier {
     if (part.numbered()) {
       changes.onRows(rows);
     } else {
-      changes.onUnknownChange();
+      changes.onRowsBetween(Long.MIN_VALUE, Long.MAX_VALUE);
     }
   }
 
@@ -302,6 +302,7 @@ public final class EntryApplier {
       // While it is adrift no row is added, and a manifest could not say that the rest are
       // unreadable.
       buffers.freeze(marks.toList(), spellings);
+      changes.onFrozen(buffers.applied());
     }
   }
 

@@ -1,8 +1,10 @@
 package io.skerry.storage.data;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.logclient.Checkpoint;
 import io.skerry.lsm.FileInfo;
 import io.skerry.lsm.Tombstones;
+import io.skerry.query.cache.StoredResults;
 import io.skerry.rows.DeltaRows;
 import io.skerry.series.ChangeLog;
 import io.skerry.series.ChangedTimes;
@@ -11,11 +13,13 @@ import io.skerry.series.retention.Lapses;
 import io.skerry.series.retention.Rollup;
 import io.skerry.storage.manifest.Manifest;
 import io.skerry.storage.manifest.RollupProgress;
-import io.skerry.storage.services.LocalFile;
 import io.skerry.storage.services.Removals;
 import java.util.HashSet;
-import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * Turns everything that changes what a region shows into the times that it touches, for the result
@@ -27,6 +31,11 @@ public final class RegionChanges {
 
   private final ChangeLog log = new ChangeLog();
   private final Removals removals;
+
+  /** The times of the rows that no checkpoint has yet, by the last entry of each frozen run. */
+  private final NavigableMap<Long, ChangedTimes> frozenTimes = new TreeMap<>();
+
+  private ChangedTimes liveTimes = new ChangedTimes();
   private Cutoffs cutoffs;
   private Lapses lapses;
 
@@ -37,7 +46,11 @@ public final class RegionChanges {
   }
 
   ChangeLog.Version now() {
-    return log.now(removals.pairInterval().plusMillis(removals.coarsestMillis()).toNanos());
+    return log.now(reachNanos());
+  }
+
+  private long reachNanos() {
+    return removals.pairInterval().plusMillis(removals.coarsestMillis()).toNanos();
   }
 
   /** Takes in the node's new settings. */
@@ -61,39 +74,68 @@ public final class RegionChanges {
     }
   }
 
-  void onRows(Slice deltaRows) {
-    log.record(
-        times -> {
-          var rows = new DeltaRows();
-          rows.reset(deltaRows.array(), deltaRows.offset(), deltaRows.length());
-          // Nearly every part lies within a grain or two, and is then added as one range.
-          long min = Long.MAX_VALUE;
-          long max = Long.MIN_VALUE;
-          while (rows.next()) {
-            long nanos = rows.nanos();
-            if (nanos >> GRAIN_BITS < (min >> GRAIN_BITS) - 1
-                || nanos >> GRAIN_BITS > (max >> GRAIN_BITS) + 1) {
-              times.add(min, max);
-              min = nanos;
-              max = nanos;
-            }
-            min = Math.min(min, nanos);
-            max = Math.max(max, nanos);
-          }
-          times.add(min, max);
-        });
+  /**
+   * Lends the copy as it is now to some work on stored results. Empty while a lapse of retention
+   * hides points, since no checkpoint tells which.
+   */
+  public <T> Optional<T> withCopy(
+      int region, Checkpoint checkpoint, Function<StoredResults.Copy, T> work) {
+    if (!lapses.list().isEmpty()) {
+      return Optional.empty();
+    }
+    var unflushed = new ChangedTimes();
+    frozenTimes.values().forEach(times -> unflushed.addAll(times, 0));
+    unflushed.addAll(liveTimes, 0);
+    ChangeLog.Version version = now();
+    try {
+      return Optional.of(
+          work.apply(
+              new StoredResults.Copy(
+                  region, checkpoint.manifest(), version, unflushed, cutoffs, reachNanos())));
+    } finally {
+      version.release();
+    }
   }
 
-  /** These go, and no file is known to have just their rows. */
-  void onDropped(List<Buffer> buffers, List<LocalFile> files) {
-    if (!files.isEmpty()) {
-      log.record(
-          times ->
-              files.stream()
-                  .flatMap(file -> file.info().spans().stream())
-                  .forEach(span -> times.add(span.minNanos(), span.maxNanos())));
+  void onRows(Slice deltaRows) {
+    var rows = new DeltaRows();
+    rows.reset(deltaRows.array(), deltaRows.offset(), deltaRows.length());
+    // Nearly every part lies within a grain or two, and is then added as one range.
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    while (rows.next()) {
+      long nanos = rows.nanos();
+      if (nanos >> GRAIN_BITS < (min >> GRAIN_BITS) - 1
+          || nanos >> GRAIN_BITS > (max >> GRAIN_BITS) + 1) {
+        onRowsBetween(min, max);
+        min = nanos;
+        max = nanos;
+      }
+      min = Math.min(min, nanos);
+      max = Math.max(max, nanos);
     }
-    log.record(times -> buffers.forEach(buffer -> buffer.snapshot().addTimesTo(times)));
+    onRowsBetween(min, max);
+  }
+
+  void onRowsBetween(long minNanos, long maxNanos) {
+    if (minNanos <= maxNanos) {
+      liveTimes.add(minNanos, maxNanos);
+      log.record(times -> times.add(minNanos, maxNanos));
+    }
+  }
+
+  /** The rows so far end with this entry, so a checkpoint may. */
+  void onFrozen(long sequence) {
+    frozenTimes.put(sequence, liveTimes);
+    liveTimes = new ChangedTimes();
+  }
+
+  /** The rows after the checkpoint go. */
+  void onDropped() {
+    log.record(times -> frozenTimes.values().forEach(frozen -> times.addAll(frozen, 0)));
+    log.record(times -> times.addAll(liveTimes, 0));
+    frozenTimes.clear();
+    liveTimes = new ChangedTimes();
   }
 
   /**
@@ -102,6 +144,7 @@ public final class RegionChanges {
    * @param consecutive whether no manifest came between, in which a file or tombstone came and went
    */
   void onManifest(Manifest before, Manifest next, boolean skipsEntries, boolean consecutive) {
+    frozenTimes.headMap(next.sequence(), true).clear();
     long deletedThrough = before.tombstones().appliedThrough();
     boolean deletes = next.tombstones().appliedThrough() != deletedThrough;
     boolean rollsUp =

@@ -496,6 +496,7 @@ public final class Checkpointer {
       makeUpMissedDeletes();
     }
     workers.compactor().offer(this);
+    workers.results().offer(this);
     workers.uploader().fillSlots();
     publish();
   }

@@ -168,7 +168,7 @@ final class EpochObjects {
   private static Set<String> objectsOf(Checkpoint checkpoint, Manifest manifest) {
     Set<String> keys = new HashSet<>(manifest.objects());
     keys.add(checkpoint.key());
-
+    ObjectKeys.resultsOf(checkpoint).ifPresent(keys::add);
     return keys;
   }
 }

@@ -6,4 +6,5 @@ public record FileWorkers(
     Uploader uploader,
     FlushOutlook outlook,
     Compactor compactor,
-    Janitor janitor) {}
+    Janitor janitor,
+    ResultKeeper results) {}

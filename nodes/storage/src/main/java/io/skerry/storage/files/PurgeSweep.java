@@ -85,6 +85,8 @@ public final class PurgeSweep {
           ? "the deletion of replaced objects"
               + (janitor.seesFirmHold() ? ", after a backup has copied them" : "")
           : "the deletion of replaced objects, after --deletion-delay and any read or backup";
+    } else if (left == null && !listing && workers.results().isStoring(region)) {
+      return "an upload of cached results";
     } else if (!listing) {
       listing = true;
       janitor.sweepNow(region, this::onGarbage);

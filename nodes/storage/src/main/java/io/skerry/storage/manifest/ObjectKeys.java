@@ -8,6 +8,7 @@ import io.skerry.lsm.FileInfo;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 public final class ObjectKeys {
   private static final Pattern KEY =
       Pattern.compile(
-          "regions/[0-9]+/([0-9]{1,18})-[0-9]+(?:\\.after[0-9]+)?\\.(?:data|manifest|first|volume|list|table)");
+          "regions/[0-9]+/([0-9]{1,18})-[0-9]+(?:\\.after[0-9]+)?\\.(?:data|manifest|first|volume|list|table|results)");
 
   private static final String DATA = ".data";
   private static final String FIRST = ".first";
@@ -94,6 +95,16 @@ public final class ObjectKeys {
    */
   public static String firstFlagOf(String file) {
     return file.substring(0, file.length() - DATA.length()) + FIRST;
+  }
+
+  /**
+   * Where a checkpoint's {@link io.skerry.query.cache.StoredResults} are, if it has any. The name
+   * has its manifest's epoch and counter, so no manifest need list it. Empty for no checkpoint, or
+   * one of 0.3.0 or earlier.
+   */
+  public static Optional<String> resultsOf(Checkpoint checkpoint) {
+    return ManifestKey.parse(checkpoint.key())
+        .map(key -> prefix(key.region()) + key.epoch() + "-" + key.counter() + ".results");
   }
 
   public static boolean isFlag(String key) {

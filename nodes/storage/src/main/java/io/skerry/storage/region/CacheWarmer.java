@@ -1,16 +1,16 @@
 package io.skerry.storage.region;
 
-import io.skerry.storage.data.RegionData;
-import java.util.ArrayList;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import io.skerry.base.env.Loop;
-import io.skerry.lsm.FileInfo;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.SeriesSnapshot.Prefetch;
+import io.skerry.storage.data.RegionData;
+import io.skerry.storage.files.ResultKeeper;
 import io.skerry.storage.services.Services;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,8 +19,10 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the files that rules will read, while a region that comes to this node is being replayed, and for each region that it follows.
- * A move waits for that only briefly, and not at all for a store that is known to be in trouble.
+ * Fetches the files that rules will read, while a region that comes to this node is being replayed,
+ * and for each region that it follows. A move waits for that only briefly, and not at all for a
+ * store that is known to be in trouble. A region that is to be led here gets its stored results
+ * too, which nothing waits for.
  */
 public final class CacheWarmer {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -63,22 +65,25 @@ public final class CacheWarmer {
   }
 
   private final Services services;
+  private final ResultKeeper results;
   private final Loop loop;
   private final BooleanSupplier storeTroubled;
   private final SequencedSet<Warming> queue = new LinkedHashSet<>();
   private int running;
   private long progressNanos;
 
-  public CacheWarmer(Services services, BooleanSupplier storeTroubled) {
+  public CacheWarmer(Services services, ResultKeeper results, BooleanSupplier storeTroubled) {
+    this.results = results;
     this.services = services;
     this.storeTroubled = storeTroubled;
     loop = services.loop();
   }
 
   /** Calls {@code onOver} later, unless the result is over already or is cancelled. */
-  Warming beforeMove(List<FileInfo> files, Runnable onOver) {
+  Warming beforeMove(RegionData data, Runnable onOver) {
     boolean hangs = running > 0 && loop.nowNanos() - progressNanos >= PATIENCE.toNanos();
-    Warming warming = start(hangs || storeTroubled.getAsBoolean() ? List.of() : files, onOver);
+    Warming warming =
+        hangs || storeTroubled.getAsBoolean() ? run(List.of(), onOver) : start(data, onOver);
     if (!warming.over) {
       warming.patience = loop.after(PATIENCE, warming::end);
     }
@@ -86,13 +91,14 @@ public final class CacheWarmer {
   }
 
   /** Nothing waits for this. */
-  Warming afterFailover(List<FileInfo> files) {
-    return start(files, () -> {});
+  Warming afterFailover(RegionData data) {
+    return start(data, () -> {});
   }
 
   /** Nothing waits for this either. It also gets the table, which a follower never has to load. */
   Warming forFollower(RegionData data) {
-    List<Prefetch> jobs = new ArrayList<>(services.files().prefetchesForRules(data.manifest().files()));
+    List<Prefetch> jobs =
+        new ArrayList<>(services.files().prefetchesForRules(data.manifest().files()));
     List<String> objects = data.objectsToOpen();
     if (!objects.isEmpty()) {
       jobs.add(_ -> renew(objects));
@@ -109,8 +115,9 @@ public final class CacheWarmer {
     }
   }
 
-  private Warming start(List<FileInfo> files, Runnable onOver) {
-    return run(services.files().prefetchesForRules(files), onOver);
+  private Warming start(RegionData data, Runnable onOver) {
+    results.load(data);
+    return run(services.files().prefetchesForRules(data.manifest().files()), onOver);
   }
 
   private Warming run(List<Prefetch> jobs, Runnable onOver) {

@@ -1,6 +1,5 @@
 package io.skerry.storage.region;
 
-import io.skerry.lsm.SeriesTable;
 import io.skerry.base.Invariant;
 import io.skerry.base.bytes.Slice;
 import io.skerry.base.env.Address;
@@ -9,6 +8,7 @@ import io.skerry.control.wire.RegionReport.Phase;
 import io.skerry.logclient.Checkpoint;
 import io.skerry.logclient.Log;
 import io.skerry.logclient.RegionState;
+import io.skerry.lsm.SeriesTable;
 import io.skerry.storage.data.RegionData;
 import io.skerry.storage.intake.Intake;
 import io.skerry.storage.manifest.Manifest;
@@ -136,7 +136,8 @@ public final class Region {
   public boolean settled() {
     return switch (role) {
       case Leader leader -> awaitsStore() || (leader.open() && (held() || !leader.replaying()));
-      case Role.Following(boolean ordered) -> !ordered || hasBeenLevel() || !hasRoom() || awaitsStore();
+      case Role.Following(boolean ordered) ->
+          !ordered || hasBeenLevel() || !hasRoom() || awaitsStore();
       case Role.CatchingUp _, Role.Loading _, Role.Claiming _, Role.Closed _ -> false;
     };
   }
@@ -165,7 +166,7 @@ public final class Region {
       case RegionOrder.Follow _ -> {
         become(new Role.Following(true));
         reporter.following(hasBeenLevel(), loaded());
- warmCacheOfFollower();
+        warmCacheOfFollower();
       }
       case RegionOrder.Drop _ -> {
         replayer.close();
@@ -322,7 +323,8 @@ public final class Region {
       if (role instanceof Role.CatchingUp catchingUp) {
         role = catchingUp.afterManifest();
       } else if (role.equals(new Role.Following(true))) {
- warmCacheOfFollower(); }
+        warmCacheOfFollower();
+      }
       onReplayed();
     }
   }
@@ -338,7 +340,8 @@ public final class Region {
       takeOver(loading);
     } else if (role instanceof Role.CatchingUp catchingUp && mayClaimForMove(catchingUp, level)) {
       claim(catchingUp.epoch(), Optional.of(catchingUp.from()));
-    } else if (!hasBeenLevel() && loaded() && role.equals(new Role.Following(true))) { reporter.following(level, true);
+    } else if (!hasBeenLevel() && loaded() && role.equals(new Role.Following(true))) {
+      reporter.following(level, true);
     }
     standing = standing.reached(data.applied(), level);
     data.wakeWaiters();
@@ -358,18 +361,15 @@ public final class Region {
   /** Starts to fetch the recent files once it knows them. Says whether a claim need not wait. */
   private boolean warmCache() {
     if (warming == null && data.checkpoint().version() > 0) {
-      warming = workers.warmer().beforeMove(data.manifest().files(), this::onReplayed);
+      warming = workers.warmer().beforeMove(data, this::onReplayed);
     }
     return warming == null || warming.isOver();
   }
 
-  /** The manifest and the table go first, since the replay waits for them. */
+  /** As soon as the manifest names the files, and so beside the table's load and the replay. */
   private void warmCacheOfHeir(Leader leader) {
-    if (warming == null
-        && leader.claim().from().isEmpty()
-        && leader.open()
-        && !data.table().isLacking()) {
-      warming = workers.warmer().afterFailover(data.manifest().files());
+    if (warming == null && leader.claim().from().isEmpty() && leader.open()) {
+      warming = workers.warmer().afterFailover(data);
     }
   }
 
@@ -521,7 +521,8 @@ public final class Region {
     if (role instanceof Leader leader && leader.epoch() >= epoch) {
       leader.checkpointer().allowRewrites(!held());
       reporter.leading(leader, held());
- reportIfAwaitingStore(leader); } else if (role instanceof Role.Claiming claiming && claiming.epoch() >= epoch) {
+      reportIfAwaitingStore(leader);
+    } else if (role instanceof Role.Claiming claiming && claiming.epoch() >= epoch) {
       reporter.report(Phase.CATCHING_UP, 0);
     } else if (role instanceof Leader) {
       reporter.report(Phase.CATCHING_UP, 0);
@@ -629,7 +630,7 @@ public final class Region {
     Role last = role;
     Invariant.check(last.mayBecome(next), "a node leads only by a claim, and never after a drop");
     role = next;
-    
+
     last.end();
     if (warming != null) {
       warming.cancel();

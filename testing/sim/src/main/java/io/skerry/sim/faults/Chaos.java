@@ -122,9 +122,12 @@ public final class Chaos {
     after(Duration.ofMillis(25), this::supervise);
   }
 
+  /** Or stored results, which also only save time. */
   private void damageVolume() {
     List<String> volumes =
-        world.store().list("regions/").stream().filter(key -> key.endsWith(".volume")).toList();
+        world.store().list("regions/").stream()
+            .filter(key -> key.endsWith(".volume") || key.endsWith(".results"))
+            .toList();
     if (volumes.isEmpty()) {
       return;
     }

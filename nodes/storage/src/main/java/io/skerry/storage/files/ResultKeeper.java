@@ -1,0 +1,195 @@
+package io.skerry.storage.files;
+
+import io.skerry.base.bytes.Slice;
+import io.skerry.base.env.Loop;
+import io.skerry.base.env.Metrics;
+import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Feature;
+import io.skerry.logclient.Checkpoint;
+import io.skerry.query.cache.ResultCache;
+import io.skerry.query.cache.StoredResults;
+import io.skerry.storage.data.RegionData;
+import io.skerry.storage.manifest.ObjectKeys;
+import io.skerry.storage.services.Services;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a region from being cold on its next leader: it stores at most one object of {@link
+ * StoredResults} for each checkpoint, and loads that of a region which comes to this node.
+ *
+ * <p>Nothing waits for a put, and none is repeated, since a missing object only costs time. The
+ * object goes with its checkpoint, so a purge, which brings a new one, reaches it.
+ */
+public final class ResultKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(ResultKeeper.class);
+
+  /** A panel counts as watched for this fraction of the flush age. */
+  private static final int WATCHED_DIVISOR = 2;
+
+  private static final int ROUNDS_PER_FLUSH_AGE = 6;
+  private static final int TURNS_PER_ROUND = 61;
+
+  private final Services services;
+  private final ResultCache cache;
+  private final Janitor janitor;
+  private final Metrics.Counter stored;
+  private final Metrics.Counter inherited;
+  private final SequencedSet<Checkpointer> waiting = new LinkedHashSet<>();
+
+  /** For each region, the checkpoint whose results are in the store or may be. */
+  private final Map<Integer, Checkpoint> storedFor = new HashMap<>();
+
+  private @Nullable Checkpointer storing;
+  private long lastTurn;
+
+  public ResultKeeper(Services services, ResultCache cache, Janitor janitor) {
+    this.services = services;
+    this.cache = cache;
+    this.janitor = janitor;
+    stored = counter("stored");
+    inherited = counter("inherited");
+    lastTurn = turnNow();
+  }
+
+  private Metrics.Counter counter(String action) {
+    return services
+        .context()
+        .metrics()
+        .counter(
+            "skerry_storage_kept_results_total",
+            "Times that a region's cached results were stored for its next leader, or inherited",
+            "action",
+            action);
+  }
+
+  /** Has the results of the region's checkpoint stored, unless they are or there are none. */
+  public void offer(Checkpointer region) {
+    Checkpoint last = storedFor.get(region.region());
+    if (last != null && !last.equals(region.data().checkpoint())) {
+      storedFor.remove(region.region());
+      ObjectKeys.resultsOf(last).ifPresent(janitor::deleteLater);
+    }
+    if (isOn() && !storedFor.containsKey(region.region())) {
+      waiting.add(region);
+      storeNext();
+    }
+  }
+
+  /**
+   * Which regions are to be offered now, since panels may have been opened after their checkpoints.
+   * They take turns, or a new panel of the fleet would have every region store at once.
+   */
+  public Optional<IntPredicate> takeDue() {
+    long from = lastTurn;
+    lastTurn = turnNow();
+    long turns = lastTurn - from;
+    return turns == 0
+        ? Optional.empty()
+        : Optional.of(region -> Math.floorMod(region - from, TURNS_PER_ROUND) < turns);
+  }
+
+  private long turnNow() {
+    long roundNanos = services.settings().flushAge().toNanos() / ROUNDS_PER_FLUSH_AGE;
+    return Math.floorDiv(services.loop().nowNanos(), Math.max(1, roundNanos / TURNS_PER_ROUND));
+  }
+
+  /** Whether a put is under way, which a listing may not show yet. */
+  boolean isStoring(Checkpointer region) {
+    return region.equals(storing);
+  }
+
+  private boolean isOn() {
+    return services.settings().reads().resultCacheBytes() > 0
+        && services.context().formats().has(Feature.STORED_RESULTS);
+  }
+
+  /** For a region that comes to this node, and has its manifest. */
+  public void load(RegionData data) {
+    Checkpoint checkpoint = data.checkpoint();
+    int region = data.manifest().region();
+    ObjectStore store = services.context().store();
+    String key = ObjectKeys.resultsOf(checkpoint).orElse(null);
+    if (key == null || !isOn()) {
+      return;
+    }
+    services
+        .loop()
+        .offload(
+            Loop.Pool.FETCH,
+            () -> store.get(key).map(StoredResults::decode),
+            found -> found.ifPresent(results -> inherit(data, checkpoint, results)),
+            failure -> LOG.debug("region {}: cannot load {}: {}", region, key, failure.toString()));
+  }
+
+  private void inherit(RegionData data, Checkpoint loadedFor, StoredResults results) {
+    int region = data.manifest().region();
+    storedFor.put(region, loadedFor);
+    if (data.changes()
+        .withCopy(region, data.checkpoint(), copy -> results.addTo(cache, copy))
+        .orElse(false)) {
+      inherited.increment();
+    }
+  }
+
+  private void storeNext() {
+    while (storing == null && !waiting.isEmpty()) {
+      Checkpointer region = waiting.removeFirst();
+      Checkpoint checkpoint = region.data().checkpoint();
+      if (!region.closed() && !checkpoint.sealed() && !storedFor.containsKey(region.region())) {
+        ObjectKeys.resultsOf(checkpoint)
+            .ifPresent(key -> codingOf(region).ifPresent(job -> store(region, key, job)));
+      }
+    }
+  }
+
+  private Optional<Supplier<Optional<Slice>>> codingOf(Checkpointer region) {
+    long sinceNanos =
+        services.loop().nowNanos() - services.settings().flushAge().toNanos() / WATCHED_DIVISOR;
+    RegionData data = region.data();
+    return data.changes()
+        .withCopy(
+            region.region(), data.checkpoint(), it -> StoredResults.coding(cache, it, sinceNanos))
+        .flatMap(job -> job);
+  }
+
+  private void store(Checkpointer region, String key, Supplier<Optional<Slice>> coding) {
+    storing = region;
+    Checkpoint checkpoint = region.data().checkpoint();
+    ObjectStore store = services.context().store();
+    region.upload(
+        Loop.Pool.UPLOAD,
+        () -> {
+          Optional<Slice> content = coding.get();
+          if (content.isPresent()) {
+            store.put(key, content.get());
+            stored.increment();
+          }
+          return content.isPresent();
+        },
+        mayExist -> onEnded(region, checkpoint, mayExist),
+        failure -> {
+          LOG.debug("region {}: cannot store {}: {}", region.region(), key, failure.toString());
+          onEnded(region, checkpoint, true);
+        });
+  }
+
+  private void onEnded(Checkpointer region, Checkpoint checkpoint, boolean mayExist) {
+    storing = null;
+    if (mayExist) {
+      storedFor.put(region.region(), checkpoint);
+    }
+    if (!region.closed() && !checkpoint.equals(region.data().checkpoint())) {
+      offer(region);
+    }
+    storeNext();
+  }
+}
