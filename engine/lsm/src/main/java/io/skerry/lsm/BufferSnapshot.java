@@ -8,7 +8,6 @@ import io.skerry.lsm.scan.SeriesCursors;
 import io.skerry.lsm.scan.SpellingSearch;
 import io.skerry.rows.Digests;
 import io.skerry.rows.Spellings;
-import io.skerry.series.ChangedTimes;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
 import io.skerry.series.SeriesCursor;
@@ -63,11 +62,6 @@ public final class BufferSnapshot {
   public BufferSnapshot load() {
     contents();
     return this;
-  }
-
-  /** Adds a range that covers the times of its rows. */
-  public void addTimesTo(ChangedTimes times) {
-    contents().addTimesTo(times);
   }
 
   /** How many of its table's keys and schemas it has. */

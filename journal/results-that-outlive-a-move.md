@@ -1,0 +1,36 @@
+# Results that outlive a move describe only files
+
+## The problem
+
+The [result cache](result-cache.md) is on the storage node, so a region that moved was cold. A panel of the fleet waits for its slowest region, and at ten moves a second every refresh met some.
+Each computed its whole hour again, and first fetched every file of that hour. So did each warm region of the same scan, since reading ahead went by the task's whole range.
+After a kill on a fiftieth of the national day, half to three quarters of slow scans' time was that fetching, and panels took 6 to 7 s.
+
+## What is stored
+
+A leader stores one object beside a checkpoint, with the panels that were refreshed lately. **It says what that checkpoint's files show, and nothing else.** Steps that read a later row are taken out, with any series that only they had.
+An heir doubts those times again, and those of every row that it has applied since the checkpoint.
+
+| Other ways | Why not |
+| --- | --- |
+| Valid at the leader's latest entry, which keeps a few more steps | A forced recovery or a restored log can give that entry up, and a follower can lag behind it. Either would show rows that the region does not have |
+| A field in the manifest, as [planned](formats-of-level-6.md#results-that-outlive-a-move) | The manifest would name an object that may never come, and results could not follow a checkpoint later. A name made from the manifest's needs no field, and backups leave it out by themselves |
+| Valid at one version of the settings, as planned | Retention's clock is a setting, so the version seldom holds until the next move. The object has the policies' fingerprint and the clock, and the heir doubts what has expired between |
+| The times of later rows from the buffers' bounds | One late point stretches a buffer over hours. The region keeps up to 64 ranges for each frozen run. That pass over each entry's times now runs with no reader too. It was 0.10 of 13.8 cores on the full day, where readers had it running anyway |
+| From node to node during a move | It does nothing for a failover |
+
+None of these was built.
+
+**A purge** always brings a new checkpoint, which makes the object garbage. It also waits for a put that is under way. A selector can name a customer in a region that the delete never reaches, so a panel is stored by the SHA-256 of its shape.
+
+That made the shape and the times the whole identity of a panel, where the cache had compared the two tasks. We took that to hold for any panel without a varying scalar. A test of 3,000 random queries said no: a subquery whose window has no inner step is cut to an arbitrary one.
+So panels with a subquery are compared as before, and are not stored.
+
+A region that has no object yet is looked at every five minutes, since a board may be opened long after a flush, and old regions never flush. Regions take turns, or a new panel of the fleet would cause 12,000 puts at once.
+
+## Checks
+
+`StoredResultsTest` compares six panels with and without the cache through moves, crashes, splits, deletes, revisions, pairs, retention, rollups and damaged objects. Its random part missed three of six planted bugs: a pair's neighbours, points that expire meanwhile, and a purge that does not wait.
+Each has a scripted case now. The simulator's chaos catches `stored-result-is-stale` in its seventh run.
+
+We had expected a restart to test the heir's own rows. It did not: the object came before the replay, whose rows the cache then heard of as usual. The tests now delay it.
