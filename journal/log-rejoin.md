@@ -82,7 +82,9 @@ Now the note of progress has the committed position, and a leader whose position
 
 - It costs an idle topic one entry and one put every 10 s, as a busy one pays.
 - A rollback that passes no note and no write is no longer seen through a busy neighbour. It loses nothing, but the topic goes on, and putting the other disks back is then a rollback too.
-  `BRIEF_ROLLBACK` met that in 5 of 177 runs, each with a topic 0 whose regions had all been split away. It now forces such a topic, as it did new ones, and still allows no loss.
+  `BRIEF_ROLLBACK` met that in 5 of 177 runs, each with a topic 0 whose regions had all been split away. It now forces a topic that splits have emptied, as it did new ones, and still allows no loss.
+- **One such run in 177 still fails** (seed 102800, while the scenarios keep their order). The rollback passed only a split's seal, and the storage nodes restarted, so nobody had seen it. The region's next leader removed the sealed manifest as uncommitted.
+  Once the other disks were put back and forced, the log named that manifest, and the region could not open. That takes two swaps of all three disks, and is not mended.
 - One test then waited 30 s for a forced recovery to be noticed. A leader that the store holds up had read the members only once a minute, and now does so every 10 s.
 
 ## Zones
@@ -94,6 +96,15 @@ Requiring an acknowledgement from each zone would stop writes whenever the link 
 
 The scenario `REJOIN` ends two of three nodes with writes that the third lacks, and starts one on its own disk, an old or empty one, a clone, beside read errors, or on an operator's word.
 Its first version failed 2 of 441 runs by its own fault: the cut-off node had been the leader, so nothing was written, and the "old" image was the latest.
+
+441 runs then passed, and 4,000 seeds of the log's `ChaosTest` with crashes beside old disks, lost disks and read errors.
+The fault suite ends topic 0's leader and a follower together. In one run under load on a busy machine, every promise was kept:
+
+| The follower | Longest pause of writes, with its start |
+| --- | --: |
+| Had only crashed | 2.0 s |
+| Had lost its marker, and an operator at once gave up the leader's disk | 4.7 s |
+| Came back old, empty or without its marker | Until the leader was back |
 
 | Planted bug | Caught in run |
 | --- | --: |

@@ -110,7 +110,7 @@ class AlertsFireTest {
   @Test
   void forWhatWouldMakeALossWorse() throws Exception {
     start("--storage 1 --regions 2 --topics 1");
-    long fifthOfFreeMib = dir.toFile().getUsableSpace() / 5 >> 20;
+    long fifthOfFreeMib = (dir.toFile().getUsableSpace() / 5) >> 20;
     for (NodeProcess log : cluster.nodes("log")) {
       log.kill();
       log.start(
@@ -127,7 +127,7 @@ class AlertsFireTest {
         Programs.skerry(), "backup", "--url=" + cluster.url(), "--to=" + dir.resolve("backups"));
     NodeProcess gateway = cluster.node("g1");
     assertThat(gateway.metric("skerry_backup_last_success_timestamp_seconds"))
-        .isGreaterThan(Instant.now().getEpochSecond() - 3600);
+        .isGreaterThan((double) (Instant.now().getEpochSecond() - 3600));
     gateway.kill();
     Files.writeString(cluster.dataDir().resolve("store/cluster/backups/ended"), "1000");
     gateway.start();

@@ -18,8 +18,8 @@ import java.util.Set;
 
 /**
  * Watches, from a rollback on, the topics that may have taken no write: those that a split has
- * added and that have flushed nothing, and topic 0 once splits have taken all its regions. No proof
- * of a brief rollback need exist for them, so they alone may go on from the old disks.
+ * added and that have flushed nothing, and those whose regions are all split. No proof of a brief
+ * rollback need exist for them, so they alone may go on from the old disks.
  */
 final class IdleTopics implements SimNetwork.Filter {
   private final SimWorld world;
@@ -63,17 +63,15 @@ final class IdleTopics implements SimNetwork.Filter {
               }
             });
     Map<Integer, List<String>> all = ForcedRecovery.members(world.store(), world.cluster());
-    boolean firstIsEmpty =
-        RegionLayout.load(world.cluster(), world.store())
-            .leaves()
-            .noneMatch(region -> world.cluster().topicOf(region) == 0);
+    RegionLayout layout = RegionLayout.load(world.cluster(), world.store());
     all.keySet().retainAll(wentOn);
     all.keySet()
         .removeIf(
             topic ->
-                topic == 0
-                    ? !firstIsEmpty
-                    : topic < world.cluster().topics() || flushed.contains(topic));
+                (topic < world.cluster().topics() || flushed.contains(topic))
+                    && layout
+                        .leaves()
+                        .anyMatch(region -> world.cluster().topicOf(region) == topic));
     return all;
   }
 }
