@@ -120,7 +120,7 @@ public final class ForeignRows {
     long bits = Long.compress(word, ~VARINT_MARKS);
     out[at + SCHEMA] = (int) (bits & ~(-1L << schemaBits));
     out[at + KEY] = (int) ((bits & ~(-1L << keyBits)) >>> schemaBits);
-    return (int) ((bits & ~(-1L << 7 * bytes)) >>> keyBits);
+    return (int) ((bits & ~(-1L << (7 * bytes))) >>> keyBits);
   }
 
   /**

@@ -64,7 +64,7 @@ public final class NumberCache {
     }
 
     int first(long low) {
-      return SLOT_WORDS * (int) ((low >>> Integer.SIZE) * slots >>> Integer.SIZE);
+      return SLOT_WORDS * (int) (((low >>> Integer.SIZE) * slots) >>> Integer.SIZE);
     }
 
     int next(int at) {

@@ -50,7 +50,7 @@ public final class NumberedRows {
     bits += bits & (-1L << 15);
     bits += bits & (-1L << 23);
     bits += bits & (-1L << 31);
-    Bytes.putLong(out, at, bits | 0x80_80_80_80L >>> (5 - bytes) * Byte.SIZE);
+    Bytes.putLong(out, at, bits | (0x80_80_80_80L >>> ((5 - bytes) * Byte.SIZE)));
     return at + bytes;
   }
 

@@ -11,7 +11,6 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,7 @@ final class DirectSockets implements IoHandler {
   }
 
   private final IoHandler netty;
-  private final Map<Object, Watch> watches = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Watch> watches = new IdentityHashMap<>();
 
   DirectSockets(IoHandler netty) {
     this.netty = netty;

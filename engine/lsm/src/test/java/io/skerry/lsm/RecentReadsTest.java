@@ -126,7 +126,7 @@ final class RecentReadsTest {
       int kind = awkward && random.nextInt(1500) == 0 ? random.nextInt(2) : device % 2;
       List<String> metrics = kind == 0 ? METRICS : List.of(pick(random, METRICS));
       int lag = pick(random, List.of(100, 100, 100, 100, 1000, 100_000));
-      long nanos = MILLI * (millis - random.nextInt(lag) / 5 * 5 + (device == 4 ? 300 : 0));
+      long nanos = MILLI * (millis - random.nextInt(lag) / 5 * 5L + (device == 4 ? 300 : 0));
       nanos += device == 5 ? random.nextInt(2) : 0;
       Object[] values = metrics.stream().map(_ -> value(random, awkward)).toArray();
       batch.row(Schema.of("", metrics), Keys.encode(labels(device)), nanos, values);

@@ -84,7 +84,8 @@ final class PackedRun {
   static void putShort(
       long[] heads, int head, long numbers, long nanos, byte[] values, int offset, int length) {
     heads[head + NANOS] = nanos;
-    heads[head + NUMBERS] = numbers << NUMBERS_SHIFT | length << SIZE_SHIFT | values[offset] & 0xFF;
+    heads[head + NUMBERS] =
+        numbers << NUMBERS_SHIFT | length << SIZE_SHIFT | (values[offset] & 0xFF);
     heads[head + REST] = Bytes.getLong(values, offset + 1);
   }
 

@@ -67,10 +67,10 @@ class QueryExportTest {
         """
         SELECT count(*), count(DISTINCT meter), count(site), round(sum(value) / 2 / sum(meter::INT), 9)
         FROM '%s' GROUP BY timestamp ORDER BY timestamp
-        """;
+        """
+            .formatted(file);
     String counts = "%d|%<d|%d|".formatted(METERS, METERS - METERS / 1000);
-    assertThat(sql(months.formatted(file)))
-        .containsExactly(counts + "1.0", counts + "2.0", counts + "3.0");
+    assertThat(sql(months)).containsExactly(counts + "1.0", counts + "2.0", counts + "3.0");
   }
 
   @Test

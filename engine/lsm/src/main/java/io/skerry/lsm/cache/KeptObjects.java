@@ -44,9 +44,12 @@ public final class KeptObjects {
       public Map<String, byte[]> getAll(Collection<String> keys) throws IOException {
         long sweeps = cache.sweeps();
         Map<String, byte[]> found = store.getAll(keys);
-        keys.stream()
-            .filter(found::containsKey)
-            .forEach(key -> keep(key, Slice.of(found.get(key)), sweeps));
+        for (String key : keys) {
+          byte[] content = found.get(key);
+          if (content != null) {
+            keep(key, Slice.of(content), sweeps);
+          }
+        }
         return found;
       }
 

@@ -122,11 +122,10 @@ public final class BucketWindows {
       out[step] = points == 0 && !smoothed ? Row.ABSENT : apply(call, step);
       for (int at = from; mindsFalls && at < to; at++) {
         Bucket bucket = buckets.get(at);
-        if (bucket.lastNanos() <= lastExcluded) {
-          continue;
-        } else if (window.doubtsFalls) {
+        boolean inWindow = bucket.lastNanos() > lastExcluded;
+        if (inWindow && window.doubtsFalls) {
           DoubtfulFall.check(bucket);
-        } else if (bucket.falls() != 0 && points > 0) {
+        } else if (inWindow && bucket.falls() != 0 && points > 0) {
           out[step] = Double.NaN;
         }
       }

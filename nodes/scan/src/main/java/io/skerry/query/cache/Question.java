@@ -73,7 +73,7 @@ final class Question {
    * Whether two of one shape compute the very same at the times that they share, which are some.
    */
   boolean agreesWith(Question other) {
-    return isPlain || other.isPlain ? isPlain == other.isPlain : hasSameFormulaAs(other);
+    return (isPlain || other.isPlain) ? isPlain == other.isPlain : hasSameFormulaAs(other);
   }
 
   boolean hasSameFormulaAs(Question other) {
