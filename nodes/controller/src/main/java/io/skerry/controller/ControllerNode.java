@@ -1,6 +1,7 @@
 package io.skerry.controller;
 
 import io.skerry.base.bytes.Slice;
+import io.skerry.base.cluster.DeferredStart;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.env.Address;
@@ -68,6 +69,7 @@ public final class ControllerNode implements Node {
         context.metrics().gauge("skerry_controller_active", "1 on the active controller, else 0");
     duty = new Standby(around, state, false, new StreamEvents(), this::activate);
     context.loop().every(Ticks.PERIOD, this::tick);
+    DeferredStart.answerFor(context);
   }
 
   /** Whether this process is the active controller, as far as it knows. */

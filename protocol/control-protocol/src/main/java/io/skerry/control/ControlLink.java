@@ -99,6 +99,7 @@ public abstract class ControlLink {
                 });
     context.loop().every(BEAT, this::beat);
     context.loop().post(this::search);
+    context.loop().post(this::greetKnownControllers);
   }
 
   /** Says whether the node has caught up. Until then the controller shows it as recovering. */
@@ -381,6 +382,13 @@ public abstract class ControlLink {
         connected() && !controllerWantsRelief,
         starvation.starved(),
         gatewayQuestion);
+  }
+
+  /** Those that a node which starts without the store has from its last start. */
+  private void greetKnownControllers() {
+    if (context.peers().isUnstored()) {
+      context.peers().hubs(Role.CONTROLLER).forEach(known -> addController(known.node().address()));
+    }
   }
 
   /** Controllers need no search: the log tells them which one is active. */

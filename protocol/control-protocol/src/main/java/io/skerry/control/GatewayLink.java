@@ -134,7 +134,7 @@ public final class GatewayLink extends ControlLink {
 
   @Override
   protected NodeStatus status() {
-    return new NodeStatus.Gateway(identity == null);
+    return new NodeStatus.Gateway(identity == null, context.peers().isUnstored());
   }
 
   @Override

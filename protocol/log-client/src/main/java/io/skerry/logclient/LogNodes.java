@@ -20,7 +20,7 @@ final class LogNodes {
   private final NodeContext context;
   private final Network.Channel<LogMessage> channel;
   private final AppendPacker appends;
-  private List<Incarnation> known = List.of();
+  private List<Incarnation> known;
   private long nextRefreshNanos;
   private boolean refreshing;
   private long nextRequestId;
@@ -28,6 +28,7 @@ final class LogNodes {
   LogNodes(NodeContext context, Network.Channel<LogMessage> channel) {
     this.context = context;
     this.channel = channel;
+    known = context.peers().hubs(Role.LOG);
     appends = new AppendPacker(context.loop(), channel);
     // An earlier process at this address may still get replies, which must match nothing here.
     nextRequestId = context.loop().random().nextLong(1L << 62);
@@ -92,6 +93,7 @@ final class LogNodes {
 
   private void refreshed(List<Incarnation> nodes) {
     known = nodes;
+    nodes.forEach(context.peers()::learn);
     refreshing = false;
     nextRefreshNanos = context.loop().nowNanos() + (nodes.isEmpty() ? 0 : REFRESH_NANOS);
   }

@@ -23,6 +23,7 @@ import io.skerry.sim.faults.Disasters;
 import io.skerry.sim.faults.Doubles;
 import io.skerry.sim.faults.LatentDamage;
 import io.skerry.sim.faults.LogLosses;
+import io.skerry.sim.faults.OutageFaults;
 import io.skerry.sim.faults.Rejoins;
 import io.skerry.sim.faults.SealTrigger;
 import io.skerry.sim.faults.Slowdowns;
@@ -170,6 +171,7 @@ public final class Run {
         case LENGTHENED_RETENTION -> lengthenedRetention();
         case CROSSED_CHORES -> crossChores();
         case STORE_OUTAGE -> storeOutage();
+        case FAULTS_IN_OUTAGE -> faultsInOutage();
         case CUT_FROM_GATEWAYS -> cutFromGateways();
         case TWIN_LOG_NODE -> twinLogNode();
         case LATE_FRAMES -> lateFrames();
@@ -433,6 +435,16 @@ public final class Run {
     world.store().failPuts(_ -> true);
     world.runFor(Duration.ofSeconds(45));
     world.store().failPuts(_ -> false);
+  }
+
+  private void faultsInOutage() {
+    promises.add(
+        new EveryRegionKeepsTakingWrites(
+            Duration.ofSeconds(6), write -> write.outcome() == Write.Outcome.UNANSWERED));
+    warmUp();
+    operator.startMoving();
+    remover.orElseThrow().start();
+    new OutageFaults(cluster).run();
   }
 
   /** Writes may be refused until the failover, and none after it. */

@@ -83,13 +83,23 @@ public enum Scenario {
   REJOIN,
 
   /** Beside another scenario, flushed files wait on the nodes' disks, and are harmed there. */
-  SPILLS;
+  SPILLS,
+  /** Storage nodes and gateways die, stall and restart while the store is away: 6 s at most. */
+  FAULTS_IN_OUTAGE;
 
   /** Whether regions are split too, as in a third of the seeds of each scenario with many moves. */
   boolean splits(long seed) {
     return switch (this) {
       case DEATH_MID_SPLIT, DELETE_MID_SPLIT, CROSSED_CHORES -> true;
-      case CHAOS, MOVES, REMOVALS, ROLLED_BACK_LOG, BRIEF_ROLLBACK, RESTORE, VOTER_CHURN, ROLLUPS ->
+      case CHAOS,
+          MOVES,
+          REMOVALS,
+          ROLLED_BACK_LOG,
+          BRIEF_ROLLBACK,
+          RESTORE,
+          VOTER_CHURN,
+          ROLLUPS,
+          FAULTS_IN_OUTAGE ->
           Math.floorMod(seed / (2L * values().length), 3) == 2;
       default -> false;
     };
@@ -154,7 +164,10 @@ public enum Scenario {
   }
 
   boolean removesPoints() {
-    return this == REMOVALS || this == DELETE_MID_SPLIT || this == CROSSED_CHORES;
+    return this == REMOVALS
+        || this == FAULTS_IN_OUTAGE
+        || this == DELETE_MID_SPLIT
+        || this == CROSSED_CHORES;
   }
 
   /**

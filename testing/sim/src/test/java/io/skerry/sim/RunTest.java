@@ -118,6 +118,11 @@ final class RunTest {
   }
 
   @Test
+  void writesGoOnWhileNodesDieAndRestartInAStoreOutage() {
+    assertThat(run(Scenario.FAULTS_IN_OUTAGE, 16).acknowledged()).isGreaterThan(5_000);
+  }
+
+  @Test
   void writesResumeWhenALeaderIsCutOffFromTheGateways() {
     Tally tally = run(Scenario.CUT_FROM_GATEWAYS, 20);
     assertThat(tally.acknowledged()).isPositive();

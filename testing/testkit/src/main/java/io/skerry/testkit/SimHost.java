@@ -1,9 +1,11 @@
 package io.skerry.testkit;
 
 import io.skerry.base.Invariant;
+import io.skerry.base.cluster.DeferredStart;
 import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.IdentityCheck;
 import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.cluster.LastStart;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /** A machine with a disk, which runs one node's process at a time. */
 public final class SimHost {
+  /** The {@code --store} of every simulated node. */
+  public static final String STORE_NAME = "simulated";
+
   private static final Logger LOG = LoggerFactory.getLogger(SimHost.class);
 
   private final SimWorld world;
@@ -32,6 +38,7 @@ public final class SimHost {
   private @Nullable SimProcess process;
   private boolean powered = true;
   private int callsUntilPowerLoss;
+  private long token;
   private int formatLevel = Levels.OF_THIS_RELEASE.newest();
   private FormatLevel formats = new FormatLevel(formatLevel);
 
@@ -96,6 +103,11 @@ public final class SimHost {
     return process != null;
   }
 
+  /** Whether this very start is the one that runs here. */
+  public boolean runs(Incarnation start) {
+    return process != null && start.token() == token;
+  }
+
   public boolean paused() {
     return process != null && process.paused();
   }
@@ -124,17 +136,41 @@ public final class SimHost {
 
   /** Starts a process with a new incarnation, and returns what it built. */
   public <N> N start(Function<NodeContext, N> main) {
+    return start(Optional.empty(), store, main);
+  }
+
+  /** What its directory has for a start without the store. */
+  public Optional<LastStart> lastStart() {
+    return LastStart.load(disk.openFor(new SimProcess(world, this)), info, STORE_NAME);
+  }
+
+  /**
+   * Starts a process that does not wait for the store to record it.
+   *
+   * @param own what its {@code --store} turns out to be
+   */
+  public <N> N startDeferred(LastStart last, SimStore own, Function<NodeContext, N> main) {
+    return start(Optional.of(last), own, main);
+  }
+
+  private <N> N start(Optional<LastStart> last, SimStore own, Function<NodeContext, N> main) {
     Invariant.check(process == null, "a host runs one process");
-    LOG.info("START {}", id());
+    LOG.info("START {}{}", id(), last.isPresent() ? " without the store" : "");
     powered = true;
     SimProcess started = new SimProcess(world, this);
     process = started;
     formats = new FormatLevel(formatLevel);
-    Incarnation incarnation = register();
-    ObjectStore objects = store.openFor(started);
+    ObjectStore client = own.openFor(started);
+    token = world.random().nextLong(1, Long.MAX_VALUE);
+    Optional<DeferredStart> deferred =
+        last.map(
+            from -> new DeferredStart(from, token, client.latePuts(), new Steps(started, client)));
+    Incarnation incarnation =
+        deferred.map(DeferredStart::incarnation).orElseGet(() -> register(token));
+    ObjectStore objects = deferred.map(DeferredStart::store).orElse(client);
     IdentityCheck check =
         new IdentityCheck(incarnation, started, objects, _ -> started.host().kill());
-    return main.apply(
+    var context =
         new NodeContext(
             info,
             incarnation.token(),
@@ -146,13 +182,22 @@ public final class SimHost {
             objects,
             formats,
             metrics,
-            () -> 0));
+            () -> 0);
+    deferred.ifPresent(start -> start.begin(context));
+    return main.apply(context);
   }
 
-  private Incarnation register() {
+  private record Steps(SimProcess process, ObjectStore openStore) implements DeferredStart.Steps {
+    @Override
+    public void endProcess(String why) {
+      LOG.info("ENDS, since {}", why);
+      process.host().kill();
+    }
+  }
+
+  private Incarnation register(long token) {
     try {
-      return NodeDirectory.register(store, info, world.random().nextLong(1, Long.MAX_VALUE))
-          .orElseThrow();
+      return NodeDirectory.register(store, info, token).orElseThrow();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

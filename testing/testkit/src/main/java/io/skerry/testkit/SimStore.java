@@ -50,6 +50,11 @@ public final class SimStore implements ObjectStore {
     errorChance = probability;
   }
 
+  /** Whether every call from a host fails. */
+  public boolean isAwayFrom(String host) {
+    return errorChance == 1 || linkOf(host).cut;
+  }
+
   /** Makes every call from one host fail, or work again. */
   public void cutOff(String host, boolean cut) {
     linkOf(host).cut = cut;

@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Decides which processes this one talks to. The network asks before a connection carries its first
@@ -29,6 +31,9 @@ import java.util.function.Consumer;
  *
  * <p><b>Twins.</b> Once a node's newer incarnation has been met or read of, nothing more is taken
  * from an older one. The older one ends when it finds the newer in the store.
+ *
+ * <p><b>Unstored starts.</b> A {@link DeferredStart} is accepted on its vouchers, but is not noted
+ * as its node's newest. So it replaces nobody, and the next start through the store replaces it.
  */
 public final class IdentityCheck {
   private static final int VOUCHERS_PER_ROLE = 8;
@@ -44,8 +49,9 @@ public final class IdentityCheck {
    * What a process says of itself.
    *
    * @param vouchers its own token, and those of some processes that it has been connected to
+   * @param unstored whether the store may not hold its incarnation yet
    */
-  public record Credentials(Incarnation incarnation, List<Long> vouchers) {}
+  public record Credentials(Incarnation incarnation, List<Long> vouchers, boolean unstored) {}
 
   /** What one end of a connection makes of the other. */
   public enum Verdict {
@@ -70,12 +76,13 @@ public final class IdentityCheck {
   private final ObjectStore store;
   private final Consumer<Incarnation> onSuperseded;
   private final Map<Role, Map<String, Incarnation>> newest = new EnumMap<>(Role.class);
-  private final Map<Role, SequencedSet<Long>> vouchers = new EnumMap<>(Role.class);
+  private final Map<Role, SequencedSet<Incarnation>> vouchers = new EnumMap<>(Role.class);
 
   /** Those who wait for a reading of the store, by the peer that it is about. */
   private final Map<Incarnation, List<Consumer<Verdict>>> lookUps = new HashMap<>();
 
   private final Set<Incarnation> refused = new HashSet<>();
+  private boolean unstored;
   private boolean checkingSelf;
   private long version;
 
@@ -105,14 +112,46 @@ public final class IdentityCheck {
 
   public Credentials credentials() {
     List<Long> tokens = new ArrayList<>(List.of(self.token()));
-    vouchers.values().forEach(tokens::addAll);
-    return new Credentials(self, tokens);
+    vouchers().forEach(hub -> tokens.add(hub.token()));
+    return new Credentials(self, tokens, unstored);
+  }
+
+  /** The newest incarnations that it knows of the controllers, or of the log nodes, by id. */
+  public List<Incarnation> hubs(Role role) {
+    return List.copyOf(newest.getOrDefault(role, Map.of()).values());
+  }
+
+  List<Incarnation> hubs() {
+    return Stream.of(Role.CONTROLLER, Role.LOG).flatMap(role -> hubs(role).stream()).toList();
+  }
+
+  List<Incarnation> vouchers() {
+    return vouchers.values().stream().flatMap(Set::stream).toList();
+  }
+
+  /** Goes on from what an earlier process knew, as one that the store has yet to record. */
+  void resume(LastStart last) {
+    unstored = true;
+    last.hubs().forEach(this::learn);
+    last.vouchers().forEach(this::onConnected);
+  }
+
+  /** Whether this process began without the store, and is still without it. */
+  public boolean isUnstored() {
+    return unstored;
+  }
+
+  void onStored() {
+    unstored = false;
   }
 
   /** Judges a peer, at once unless the store must be read. */
   public void judge(Credentials peer, Consumer<Verdict> onVerdict) {
     Incarnation process = peer.incarnation();
-    if (!Collections.disjoint(peer.vouchers(), credentials().vouchers())) {
+    boolean vouched = !Collections.disjoint(peer.vouchers(), credentials().vouchers());
+    if (vouched && peer.unstored()) {
+      onVerdict.accept(superseded(process) ? Verdict.SUPERSEDED : Verdict.ACCEPTED);
+    } else if (vouched) {
       learn(process);
       onVerdict.accept(verdictOnWhatIsKnown(process));
     } else if (process.equals(newestOf(process).orElse(null)) || refused.contains(process)) {
@@ -125,11 +164,11 @@ public final class IdentityCheck {
   /** Both ends have accepted. */
   public void onConnected(Incarnation peer) {
     if (isHub(peer)) {
-      SequencedSet<Long> tokens =
+      SequencedSet<Incarnation> met =
           vouchers.computeIfAbsent(peer.node().role(), _ -> new LinkedHashSet<>());
-      tokens.addLast(peer.token());
-      if (tokens.size() > VOUCHERS_PER_ROLE) {
-        tokens.removeFirst();
+      met.addLast(peer);
+      if (met.size() > VOUCHERS_PER_ROLE) {
+        met.removeFirst();
       }
     }
   }
@@ -149,7 +188,7 @@ public final class IdentityCheck {
   public boolean learn(Incarnation process) {
     version++;
     newest
-        .computeIfAbsent(process.node().role(), _ -> new HashMap<>())
+        .computeIfAbsent(process.node().role(), _ -> new TreeMap<>())
         .merge(
             process.node().id(),
             process,

@@ -68,7 +68,10 @@ public enum Feature {
   REVISIONS(6),
 
   /** The setting of a token's oldest time, which a gateway of 0.8.0 would not obey. */
-  MAX_AGE(6);
+  MAX_AGE(6),
+
+  /** A gateway or storage node restarts while the store is away, and generations come in blocks. */
+  START_WITHOUT_STORE(6);
 
   private final int level;
 

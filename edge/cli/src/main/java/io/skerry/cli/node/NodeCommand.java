@@ -1,15 +1,18 @@
 package io.skerry.cli.node;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.DeferredStart;
 import io.skerry.base.cluster.FormatLevel;
 import io.skerry.base.cluster.IdentityCheck;
 import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.cluster.LastStart;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
 import io.skerry.base.env.Address;
 import io.skerry.base.env.Disk;
 import io.skerry.base.env.ObjectStore;
+import io.skerry.base.format.Levels;
 import io.skerry.cli.options.HostPort;
 import io.skerry.cli.options.S3Options;
 import io.skerry.cli.options.Settings;
@@ -154,17 +157,19 @@ public abstract class NodeCommand implements Callable<Integer> {
             HttpLimits.withBodyBudget(
                 roleOptions().bodyBudgetBytes(Runtime.getRuntime().maxMemory())),
             credentials);
-    ObjectStore found = folder.claimed() ? awaitStore() : common.s3.open(store.location);
+    Optional<StoreOutage> outage =
+        StoreOutage.find(folder, self, store.location, common.s3, peers.resolve());
+    Optional<DeferredStart> deferred = outage.map(StoreOutage::start);
+    ObjectStore found =
+        deferred.isPresent()
+            ? deferred.get().store()
+            : folder.claimed() ? awaitStore() : common.s3.open(store.location);
     ObjectStore objects = new MeteredStore(found, common.uploadBytesPerSecond(), metrics);
-    ClusterSpec cluster =
-        ClusterSpec.load(objects)
-            .orElseThrow(
-                () ->
-                    StartupException.passing(
-                        store.location + " holds no cluster; run skerry init"));
-    checkOptionsAgainst(objects);
+    ClusterSpec cluster = outage.isPresent() ? outage.get().last().cluster() : clusterIn(objects);
     Disk disk = folder.claim(cluster.id(), self.role(), id);
-    folder.checkUsedWith(objects, self);
+    if (outage.isEmpty()) {
+      folder.checkUsedWith(objects, self);
+    }
 
     // A gateway that starts under load catches up only once its code is compiled.
     if (self.role() != Role.GATEWAY) {
@@ -181,12 +186,19 @@ public abstract class NodeCommand implements Callable<Integer> {
             metrics);
     // Both ports are taken before the node makes itself known, so a failed start disturbs no one.
     NodeProcess process = new NodeProcess(loop, metrics, serving, roleOptions());
-    Incarnation incarnation = Registration.take(self, peers.resolve(), objects, loop);
-    FormatLevel formats = Registration.joinFormatLevel(incarnation, objects, loop);
-    folder.recordStart(incarnation);
+    Incarnation incarnation;
+    FormatLevel formats;
+    if (outage.isPresent()) {
+      incarnation = outage.get().start().incarnation();
+      formats = new FormatLevel(outage.get().last().level());
+      loop.post(() -> formats.follow(loop, objects, Levels.OF_THIS_RELEASE));
+    } else {
+      incarnation = Registration.take(self, peers.resolve(), objects, loop);
+      formats = Registration.joinFormatLevel(incarnation, objects, loop);
+      folder.recordStart(incarnation);
+    }
     IdentityCheck check = new IdentityCheck(incarnation, loop, objects, Registration::yieldTo);
-    network.start(check);
-    process.start(
+    var context =
         new NodeContext(
             self,
             incarnation.token(),
@@ -198,9 +210,26 @@ public abstract class NodeCommand implements Callable<Integer> {
             objects,
             formats,
             metrics,
-            () -> credentials.get().certificateExpiryMillis()),
-        credentials);
+            () -> credentials.get().certificateExpiryMillis());
+    loop.post(
+        () -> {
+          deferred.ifPresent(start -> start.begin(context));
+          LastStart.keep(context, S3Options.absolute(store.location));
+        });
+    network.start(check);
+    process.start(context, credentials);
     return process;
+  }
+
+  private ClusterSpec clusterIn(ObjectStore objects) throws IOException {
+    ClusterSpec cluster =
+        ClusterSpec.load(objects)
+            .orElseThrow(
+                () ->
+                    StartupException.passing(
+                        store.location + " holds no cluster; run skerry init"));
+    checkOptionsAgainst(objects);
+    return cluster;
   }
 
   /** For a node that has run before, a store without a cluster is an absent one, not a new one. */

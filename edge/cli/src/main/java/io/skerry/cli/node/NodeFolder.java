@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.skerry.base.cluster.Incarnation;
+import io.skerry.base.cluster.LastStart;
 import io.skerry.base.cluster.NodeDirectory;
 import io.skerry.base.cluster.NodeInfo;
 import io.skerry.base.cluster.Role;
@@ -78,7 +79,7 @@ public final class NodeFolder implements Closeable {
       String other = found.substring(clusterId.length() + 1).replaceFirst("\\.", " node ");
       throw new StartupException(path + " belongs to " + other);
     }
-    return new LocalDisk(path.resolve("data"));
+    return data();
   }
 
   /**
@@ -140,6 +141,15 @@ public final class NodeFolder implements Closeable {
   private static String creationNote(Path path) throws IOException {
     var lock = Files.readAttributes(path.resolve(LOCK), BasicFileAttributes.class);
     return CREATED + lock.creationTime().toMillis();
+  }
+
+  /** Empty for a copy, since the original may still run. */
+  Optional<LastStart> lastStart(NodeInfo self, String store) throws IOException {
+    return claimed() && !isCopy(path) ? LastStart.load(data(), self, store) : Optional.empty();
+  }
+
+  private Disk data() throws IOException {
+    return new LocalDisk(path.resolve("data"));
   }
 
   /** Whether a node has ever run here. */

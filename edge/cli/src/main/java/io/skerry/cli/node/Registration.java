@@ -39,12 +39,7 @@ final class Registration {
             .anyMatch(founders -> founders.contains(self.id()));
     refuseIdOfAnotherRole(self, namesakes.stream().map(Incarnation::node).toList(), founder);
     for (Incarnation last : namesakes) {
-      if (!leadsTo(bound, last.node().address()) && Greeting.answers(last, loop)) {
-        throw StartupException.passing(
-            ("%s is already running at %s. Stop it first, or choose another --id. To run a copy of"
-                    + " a running cluster, make it with skerry restore")
-                .formatted(name(last.node()), last.node().address()));
-      }
+      refuseIfRunning(last, bound, loop);
     }
     Incarnation taken =
         NodeDirectory.register(store, self, new SecureRandom().nextLong(1, Long.MAX_VALUE))
@@ -57,6 +52,16 @@ final class Registration {
       }
     }
     return taken;
+  }
+
+  static void refuseIfRunning(Incarnation last, InetSocketAddress bound, NettyLoop loop)
+      throws IOException {
+    if (!leadsTo(bound, last.node().address()) && Greeting.answers(last, loop)) {
+      throw StartupException.passing(
+          ("%s is already running at %s. Stop it first, or choose another --id. To run a copy of"
+                  + " a running cluster, make it with skerry restore")
+              .formatted(name(last.node()), last.node().address()));
+    }
   }
 
   /**

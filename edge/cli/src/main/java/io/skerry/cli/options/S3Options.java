@@ -47,14 +47,18 @@ public final class S3Options {
     return Path.of(store).toAbsolutePath().normalize().toString();
   }
 
+  public static boolean isBucket(String store) {
+    return absolute(store).startsWith(SCHEME);
+  }
+
   /** False for a directory that is missing, as one on an unmounted volume is. */
   public static boolean mayExist(String store) {
-    return absolute(store).startsWith(SCHEME) || Files.exists(Path.of(store));
+    return isBucket(store) || Files.exists(Path.of(store));
   }
 
   /** Opens a store, first making its directory if it is one. */
   public ObjectStore create(String store) throws IOException {
-    if (!absolute(store).startsWith(SCHEME)) {
+    if (!isBucket(store)) {
       LocalDisk.createDurably(Path.of(store));
     }
     return open(store);
@@ -62,7 +66,7 @@ public final class S3Options {
 
   /** Opens a store that exists. */
   public ObjectStore open(String store) throws IOException {
-    if (!absolute(store).startsWith(SCHEME)) {
+    if (!isBucket(store)) {
       return new DirectoryStore(Path.of(store));
     }
     String url = firstSet(endpoint, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");

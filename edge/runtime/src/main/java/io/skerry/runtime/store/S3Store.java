@@ -375,6 +375,12 @@ public final class S3Store implements ObjectStore {
     return call(key, calls.noteOfProxy(), request);
   }
 
+  /** Whether the service has answered that the credentials or the bucket are wrong. */
+  public static boolean isRefusal(IOException failure) {
+    return failure.getCause() instanceof S3Exception refusal
+        && Set.of(401, 403, 404).contains(refusal.statusCode());
+  }
+
   /** Names the object in any failure, and adds a note. */
   private <T> T call(String key, String note, Call<T> request) throws IOException {
     try {

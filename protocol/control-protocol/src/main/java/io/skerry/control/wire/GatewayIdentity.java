@@ -7,11 +7,11 @@ package io.skerry.control.wire;
  * @param generation at least 1, and higher for each new process in the slot
  */
 public record GatewayIdentity(int slot, long generation) {
-  public GatewayIdentity successor() {
-    return new GatewayIdentity(slot, generation + 1);
-  }
 
-  /** The object that is stored before any process gets this identity, and is never deleted. */
+  /**
+   * The object that is stored before any process gets an identity of the block that begins here,
+   * and is never deleted.
+   */
   public String reservationKey() {
     return "generations/" + slot + "/" + generation;
   }

@@ -75,7 +75,9 @@ public sealed interface NodeStatus {
       long secondsLeft)
       implements NodeStatus {}
 
-  /** Whether a gateway still lacks its {@link GatewayIdentity}. */
+  /**
+   * Whether a gateway still lacks its {@link GatewayIdentity}, and has started without the store.
+   */
   @Tag(4)
-  record Gateway(boolean needsIdentity) implements NodeStatus {}
+  record Gateway(boolean needsIdentity, boolean unstored) implements NodeStatus {}
 }

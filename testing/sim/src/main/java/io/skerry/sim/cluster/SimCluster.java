@@ -3,6 +3,7 @@ package io.skerry.sim.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.LastStart;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
@@ -21,6 +22,7 @@ import io.skerry.sim.history.History;
 import io.skerry.storage.StorageNode;
 import io.skerry.storage.services.StorageSettings;
 import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +33,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** The four roles' production code on simulated hosts, with limits so small that all are hit. */
 public final class SimCluster {
@@ -45,6 +48,7 @@ public final class SimCluster {
   private ControllerSettings controllerSettings;
   private final GatewaySettings gatewaySettings;
   private StorageSettings storageSettings;
+  private int deferredStarts;
 
   /** In whose name the panels and the selective reads ask. */
   ReadClient querier = ReadRequest.GATEWAY;
@@ -150,18 +154,38 @@ public final class SimCluster {
     return history;
   }
 
-  /** Starts the host's node, unless it runs. */
+  /** Starts the host's node, unless it runs. If it must, and can, it starts without the store. */
   public void start(SimHost host) {
-    if (!host.running()) {
-      nodes.put(
-          host.id(),
-          host.start(
-              context -> {
-                Node node = build(host, context);
-                onStart.accept(context, node);
-                return node;
-              }));
+    start(host, world.store());
+  }
+
+  /** The same, with a {@code --store} that may turn out to be a copy once the outage is over. */
+  public void start(SimHost host, SimStore own) {
+    if (host.running()) {
+      return;
     }
+    Function<NodeContext, Node> main =
+        context -> {
+          Node node = build(host, context);
+          LastStart.keep(context, SimHost.STORE_NAME);
+          onStart.accept(context, node);
+          return node;
+        };
+    Optional<LastStart> last =
+        world.store().isAwayFrom(host.id())
+            ? host.lastStart().filter(this::hasRunningController)
+            : Optional.empty();
+    deferredStarts += last.isPresent() ? 1 : 0;
+    nodes.put(
+        host.id(), last.isPresent() ? host.startDeferred(last.get(), own, main) : host.start(main));
+  }
+
+  private boolean hasRunningController(LastStart last) {
+    return last.controllers().stream().anyMatch(known -> world.host(known.node().id()).runs(known));
+  }
+
+  public int deferredStarts() {
+    return deferredStarts;
   }
 
   /** Starts a node of a copy of the cluster, which no client uses. */

@@ -3,9 +3,14 @@ package io.skerry.sim.faults;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.Role;
 import io.skerry.sim.cluster.SimCluster;
+import io.skerry.testkit.SimDisk;
 import io.skerry.testkit.SimHost;
+import io.skerry.testkit.SimStore;
 import io.skerry.testkit.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +20,7 @@ public final class OutageFaults {
 
   private final SimCluster cluster;
   private final SimWorld world;
+  private final List<SimStore> copies = new ArrayList<>();
 
   public OutageFaults(SimCluster cluster) {
     this.cluster = cluster;
@@ -23,12 +29,18 @@ public final class OutageFaults {
 
   /** One outage. Every node runs again at its end. */
   public void run() {
-    runFor(500, 3_000);
+    runFor(1_500, 3_000);
+    SimHost dead = world.pick(world.hosts(Role.STORAGE));
+    SimDisk.Image old = dead.disk().image();
+    if (world.chance(0.3)) {
+      dead.kill();
+      cluster.start(dead);
+      runFor(6_000, 7_000);
+    }
     boolean hangs = world.chance(0.3);
     LOG.info("OUTAGE in which calls {}", hangs ? "hang" : "fail");
     setOutage(true, hangs);
     runFor(0, 4_000);
-    SimHost dead = world.pick(world.hosts(Role.STORAGE));
     if (world.chance(0.7)) {
       end(dead);
       runFor(6_000, 7_000);
@@ -38,10 +50,17 @@ public final class OutageFaults {
       interrupt(world.pick(world.hosts(role).stream().filter(SimHost::running).toList()));
       runFor(6_000, 7_000);
     }
-    cluster.start(dead);
+    revive(dead, old);
     runFor(0, 2_000);
     LOG.info("THE STORE IS BACK");
     setOutage(false, hangs);
+    copies.forEach(copy -> copy.setErrorChance(0));
+    // A start that the store shows to be wrong ends itself, at the latest once a call has timed
+    // out.
+    for (int second = 0; second < (hangs ? 40 : 8); second++) {
+      world.runFor(Duration.ofSeconds(1));
+      world.hosts().forEach(cluster::start);
+    }
   }
 
   private void setOutage(boolean away, boolean hangs) {
@@ -70,7 +89,27 @@ public final class OutageFaults {
       default -> end(host);
     }
     runFor(0, 2_000);
-    cluster.start(host);
+    if (host.running()) {
+      return;
+    } else if (host.info().role() == Role.STORAGE && world.chance(0.3)) {
+      LOG.info("THE STORE OF {} WILL COME BACK AS A COPY", host.id());
+      copies.add(world.store().copy());
+      copies.getLast().setErrorChance(1);
+      cluster.start(host, copies.getLast());
+    } else {
+      cluster.start(host);
+    }
+  }
+
+  /** The dead node comes back on its own disk, an older one or none. Only the first is let in. */
+  private void revive(SimHost dead, SimDisk.Image old) {
+    if (!dead.running() && world.chance(0.4)) {
+      LOG.info("AN OLD OR EMPTY DISK for {}", dead.id());
+      dead.disk().restore(world.chance(0.7) ? old : new SimDisk.Image(Map.of()));
+    }
+    if (dead.lastStart().isPresent()) {
+      cluster.start(dead);
+    }
   }
 
   private void end(SimHost host) {
