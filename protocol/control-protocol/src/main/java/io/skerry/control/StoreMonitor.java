@@ -106,8 +106,8 @@ public final class StoreMonitor {
     loop.offload(
         Loop.Pool.IO,
         () -> {
-          store.put("probes/" + node, Slice.of(new byte[PROBE_BYTES]));
-          return store.getRange("probes/" + node, 0, 1);
+          store.put(ObjectStore.PROBES + node, Slice.of(new byte[PROBE_BYTES]));
+          return store.getRange(ObjectStore.PROBES + node, 0, 1);
         },
         _ -> finish.accept(""),
         failure -> finish.accept(failure.toString()));

@@ -35,7 +35,7 @@ public final class DeferredStart {
 
   /** What differs between a real process and a simulated one. */
   public interface Steps {
-    /** Blocks. */
+    /** Blocks. Fails while it holds no cluster, as an unmounted directory does. */
     ObjectStore openStore() throws IOException;
 
     /** Blocks, and may be repeated. The rest of an ordinary start's records. */
@@ -70,7 +70,7 @@ public final class DeferredStart {
     this.last = last;
     this.steps = steps;
     self = new Incarnation(last.incarnation().node(), last.incarnation().number() + 1, token);
-    store = new WithheldStore(latePuts);
+    store = new WithheldStore(latePuts, steps);
   }
 
   public Incarnation incarnation() {
@@ -123,9 +123,7 @@ public final class DeferredStart {
     }
 
     private boolean takeNumber(ObjectStore found) throws IOException {
-      if (ClusterSpec.load(found).isEmpty()) {
-        throw new IOException("the store holds no cluster");
-      }
+
       Optional<Incarnation> newest = NodeDirectory.newest(found, self.node());
       if (newest.equals(Optional.of(last.incarnation()))) {
         newest = NodeDirectory.register(found, self.node(), self.token());

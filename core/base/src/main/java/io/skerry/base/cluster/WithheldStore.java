@@ -10,17 +10,27 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The store of a {@link DeferredStart}: every call fails until the real one is released. */
+/**
+ * The store of a {@link DeferredStart}: every call but a probe fails until the real one is
+ * released.
+ */
 final class WithheldStore implements ObjectStore {
   private final LatePuts latePuts;
+  private final DeferredStart.Steps steps;
   private volatile @Nullable ObjectStore released;
 
-  WithheldStore(LatePuts latePuts) {
+  WithheldStore(LatePuts latePuts, DeferredStart.Steps steps) {
+    this.steps = steps;
     this.latePuts = latePuts;
   }
 
   void release(ObjectStore store) {
     released = store;
+  }
+
+  /** A node whose probes failed after the others' had passed would be relieved of its regions. */
+  private ObjectStore storeFor(String key) throws IOException {
+    return released == null && key.startsWith(ObjectStore.PROBES) ? steps.openStore() : store();
   }
 
   private ObjectStore store() throws IOException {
@@ -38,7 +48,7 @@ final class WithheldStore implements ObjectStore {
 
   @Override
   public void put(String key, Slice content) throws IOException {
-    store().put(key, content);
+    storeFor(key).put(key, content);
   }
 
   @Override
@@ -58,7 +68,7 @@ final class WithheldStore implements ObjectStore {
 
   @Override
   public byte[] getRange(String key, long offset, int length) throws IOException {
-    return store().getRange(key, offset, length);
+    return storeFor(key).getRange(key, offset, length);
   }
 
   @Override

@@ -18,6 +18,9 @@ import java.util.Optional;
  * outcome: it may have happened, or may still happen later.
  */
 public interface ObjectStore {
+  /** The folder in which each node tries its link to the store. Nothing there is ever needed. */
+  String PROBES = "probes/";
+
   /** What a listing shows of an object. */
   record Listed(String key, long bytes) {}
 

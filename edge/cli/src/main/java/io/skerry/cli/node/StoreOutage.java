@@ -50,7 +50,7 @@ record StoreOutage(LastStart last, DeferredStart start) {
     Optional<ObjectStore> bucket =
         S3Options.isBucket(location) ? Optional.of(s3.open(location)) : Optional.empty();
     var steps = new Steps(folder, location, s3, bucket);
-    String fault = faultOf(() -> probe(steps.openStore(), last));
+    String fault = faultOf(() -> probe(steps, last));
     if (fault.isEmpty() || !hasRunningCluster(last, bound)) {
       return Optional.empty();
     }
@@ -61,22 +61,22 @@ record StoreOutage(LastStart last, DeferredStart start) {
   }
 
   /** A full store still answers reads, and could not record the start. */
-  private static String probe(ObjectStore store, LastStart last) throws IOException {
-    Optional<ClusterSpec> found = ClusterSpec.load(store);
-    if (found.equals(Optional.of(last.cluster()))) {
-      store.put("probes/" + last.incarnation().node().id(), Slice.of(new byte[1]));
+  private static LastStart probe(Steps steps, LastStart last) throws IOException {
+    // A bucket that answers, and holds no cluster or another, is a mistake in the options.
+    ObjectStore store = steps.bucket.isPresent() ? steps.bucket.get() : steps.openStore();
+    if (ClusterSpec.load(store).equals(Optional.of(last.cluster()))) {
+      store.put(ObjectStore.PROBES + last.incarnation().node().id(), Slice.of(new byte[1]));
     }
-    return found.isEmpty() && !S3Options.isBucket(last.store())
-        ? "its directory holds no cluster"
-        : "";
+    return last;
   }
 
   /** Empty if the store works, or if it says that the options are wrong. */
-  private static String faultOf(Callable<String> probe) throws InterruptedException {
+  private static String faultOf(Callable<LastStart> probe) throws InterruptedException {
     var task = new FutureTask<>(probe);
     Thread.ofPlatform().daemon().name("store-probe").start(task);
     try {
-      return task.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+      var _ = task.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+      return "";
     } catch (TimeoutException _) {
       return "it has not answered in " + PATIENCE_SECONDS + " s";
     } catch (ExecutionException failure) {
@@ -104,7 +104,11 @@ record StoreOutage(LastStart last, DeferredStart start) {
       implements DeferredStart.Steps {
     @Override
     public ObjectStore openStore() throws IOException {
-      return bucket.isPresent() ? bucket.get() : s3.open(location);
+      ObjectStore store = bucket.isPresent() ? bucket.get() : s3.open(location);
+      if (ClusterSpec.load(store).isEmpty()) {
+        throw new IOException(location + " holds no cluster");
+      }
+      return store;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.skerry.sim.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.skerry.base.cluster.ClusterSpec;
+import io.skerry.base.cluster.IdentityCheck;
 import io.skerry.base.cluster.LastStart;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
@@ -48,7 +49,7 @@ public final class SimCluster {
   private ControllerSettings controllerSettings;
   private final GatewaySettings gatewaySettings;
   private StorageSettings storageSettings;
-  private int deferredStarts;
+  private final Map<String, IdentityCheck> checks = new HashMap<>();
 
   /** In whose name the panels and the selective reads ask. */
   ReadClient querier = ReadRequest.GATEWAY;
@@ -168,6 +169,7 @@ public final class SimCluster {
         context -> {
           Node node = build(host, context);
           LastStart.keep(context, SimHost.STORE_NAME);
+          checks.put(host.id(), context.peers());
           onStart.accept(context, node);
           return node;
         };
@@ -175,7 +177,7 @@ public final class SimCluster {
         world.store().isAwayFrom(host.id())
             ? host.lastStart().filter(this::hasRunningController)
             : Optional.empty();
-    deferredStarts += last.isPresent() ? 1 : 0;
+
     nodes.put(
         host.id(), last.isPresent() ? host.startDeferred(last.get(), own, main) : host.start(main));
   }
@@ -184,8 +186,11 @@ public final class SimCluster {
     return last.controllers().stream().anyMatch(known -> world.host(known.node().id()).runs(known));
   }
 
-  public int deferredStarts() {
-    return deferredStarts;
+  /** Whether a running node started without the store, and has yet to get it. */
+  public boolean awaitsStoreSinceItsStart() {
+    return world.hosts().stream()
+        .anyMatch(
+            host -> host.running() && Objects.requireNonNull(checks.get(host.id())).isUnstored());
   }
 
   /** Starts a node of a copy of the cluster, which no client uses. */

@@ -61,6 +61,9 @@ public final class OutageFaults {
       world.runFor(Duration.ofSeconds(1));
       world.hosts().forEach(cluster::start);
     }
+    if (cluster.awaitsStoreSinceItsStart()) {
+      throw world.failure("DeferredStartsEnd: a node is still without the store");
+    }
   }
 
   private void setOutage(boolean away, boolean hangs) {
