@@ -12,10 +12,14 @@ import urllib.request
 
 
 class SlowStore:
-    """Relays connections to a port. It holds back each request for `delay` seconds, and counts GETs and bytes received."""
+    """Relays connections to a port. It holds back each request for `delay` seconds, and counts GETs and bytes received.
+
+    While `outage` is "fail" it closes each connection that brings a request, and while it is "hang" it first keeps it waiting.
+    """
 
     def __init__(self, target):
         self.target, self.port, self.delay, self.gets, self.bytes = target, free_port(), 0, 0, 0
+        self.outage = None
         loop = asyncio.new_event_loop()
         loop.run_until_complete(asyncio.start_server(self.relay, "127.0.0.1", self.port, backlog=1024))
         threading.Thread(target=loop.run_forever, daemon=True).start()
@@ -30,6 +34,10 @@ class SlowStore:
             while data := await source.read(1 << 18):
                 if not requests:
                     self.bytes += len(data)
+                elif self.outage:
+                    while self.outage == "hang":
+                        await asyncio.sleep(0.5)
+                    return
                 elif re.match(rb"[A-Z]+ /\S* HTTP/1.1\r\n", data):
                     self.gets += bool(re.match(rb"GET /\S*/regions/", data))
                     await asyncio.sleep(self.delay)

@@ -434,7 +434,7 @@ class FailoverTest {
     assertThat(cluster.counts()).containsOnly(6);
     assertThat(cluster.ledBy("s2")).isEqualTo(second);
     assertThat(cluster.identities)
-        .containsExactly(new GatewayIdentity(0, 1), new GatewayIdentity(0, 2));
+        .containsExactly(new GatewayIdentity(0, 16), new GatewayIdentity(0, 32));
   }
 
   @ParameterizedTest

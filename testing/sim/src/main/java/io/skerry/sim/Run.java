@@ -114,6 +114,9 @@ public final class Run {
     cluster = new SimCluster(seed, shape, scenario.log());
     if (scenario == Scenario.DEEP_LOG) {
       cluster.setFlushAge(DeepLog.FLUSH_AGE);
+    } else if (scenario == Scenario.FAULTS_IN_OUTAGE) {
+      // The usual cache is too small to keep most manifests.
+      cluster.setCacheBytes(4 << 20);
     } else if (scenario == Scenario.STORE_OUTAGE) {
       // With the usual room on their disks, nodes would outlast the outage and refuse nothing.
       cluster.setSpillBytes(Long.bitCount(seed) % 2 == 0 ? 0 : shape.writeBufferBytes() / 4);

@@ -111,9 +111,13 @@ public final class Quarantine {
         .ifPresent(Quarantine::accuse);
   }
 
-  /** A dead follower is made the leader before its death is known, and never hears of that. */
+  /**
+   * A dead follower is made the leader before its death is known, and never hears of that. A leader
+   * that waits for the store has none of the region's data.
+   */
   private static boolean hadBegun(RegionReport report) {
-    return report.holdsEpoch() || report.phase() == RegionReport.Phase.CATCHING_UP;
+    return (report.holdsEpoch() && !report.awaitsStore())
+        || report.phase() == RegionReport.Phase.CATCHING_UP;
   }
 
   /** Its trials must last longer than it takes to kill. */

@@ -112,6 +112,11 @@ public final class SimCluster {
     storageSettings = storageSettings.withSpillBytes(bytes);
   }
 
+  /** Takes effect on the storage nodes that start from now on, unless the day is set later. */
+  public void setCacheBytes(long bytes) {
+    storageSettings = storageSettings.withLsm(storageSettings.lsm().withDiskCacheBytes(bytes));
+  }
+
   /** For the storage nodes that start from now on, the first day never ends. */
   void settleNothing() {
     setDay(Duration.ofDays(70 * 365));
