@@ -115,6 +115,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Followers' memory while the store is down](followers-in-an-outage.md)
 - [Who waits for a hot region](hot-regions.md)
 - [Flushed files wait on the node's disk](spilled-files.md)
+- [Leading without the store](leading-without-the-store.md)
+- [Starting without the store](starting-without-the-store.md)
 - [Whom a hot region holds back, and how long an outage may last](whom-to-hold-back.md)
 - [What flushes cost with 12,000 regions](cost-of-flushes.md)
 - [A flood that light writers do not notice](floods.md)

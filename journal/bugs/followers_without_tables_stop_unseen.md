@@ -14,4 +14,4 @@
 
 **Not built.** A second allowance for followers would cost every node another three quarters of its write buffer, also where there are none.
 
-**What is left** (`followers_without_tables_stop`). Such a follower still stops, so a failover to it needs the store. It cannot apply an entry without the table, and a node has no more memory to give.
+**What is left** (`followers_without_tables_stop`). Such a follower still stops, since a node has no more memory to give. From 0.9.0 it [keeps the table on its disk](../leading-without-the-store.md), so a failover to it needs no store.

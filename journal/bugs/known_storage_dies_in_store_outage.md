@@ -1,6 +1,6 @@
 # A failover in a store outage waits for the store
 
-**Open.** Admitted in the manual, and shown on real processes by an independent test: [its script](../../testing/known-bugs/scripts/known_storage_dies_in_store_outage.py). With the store down and a storage node dead,
+[Fixed](../leading-without-the-store.md) in 0.9.0. Admitted in the manual, and shown on real processes by an independent test: [its script](../../testing/known-bugs/scripts/fixed/known_storage_dies_in_store_outage.py). With the store down and a storage node dead,
 every shuffled write gets 503 until the store is back. Nothing is lost, the wait ends by itself, and a region with a follower is spared. No fix was built.
 
 **Cause.** A manifest keeps only the newest resend mark of each gateway. So a leader that logs a part of a replaced gateway process could apply it twice, over a later correction. It learns which are replaced from the manifest,

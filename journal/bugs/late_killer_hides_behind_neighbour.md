@@ -8,6 +8,6 @@
 
 **Test.** `QuarantineTest.aLateKillerCannotHideBehindARegionThatFailsOverWithIt`. Three of its eight seeds failed without the fix. The limit is the one that the older case has.
 
-**Cost.** Such a region may fail over to a node that is not its follower, and then replays its log. In a store outage it [waits for the store](tied_region_passes_over_follower.md).
+**Cost.** Such a region may fail over to a node that is not its follower, and then replays its log. In a store outage it [once waited for the store](tied_region_passes_over_follower.md).
 
 **Not chosen.** Parting every tie. Where many nodes die, every region has a long streak, and more harmless ones would be held.

@@ -1,6 +1,6 @@
 # In a store outage a tied region fails over past its follower
 
-Open. **Found by** an independent test of [37edf742](late_killer_hides_behind_neighbour.md), which caused it.
+[Fixed](../leading-without-the-store.md) in 0.9.0. **Found by** an independent test of [37edf742](late_killer_hides_behind_neighbour.md), which caused it.
 
 **How it shows.** Two regions were on each of six leaders that died, and have the same follower. The last death comes as the store goes down. One goes to a node that cannot open it, and its writes get 503 until the store is back.
 
