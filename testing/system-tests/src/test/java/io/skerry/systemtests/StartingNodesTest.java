@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that starts does nothing until it has its cluster's store and settings. */
 class StartingNodesTest {
@@ -71,19 +73,26 @@ class StartingNodesTest {
     }
   }
 
-  @Test
-  void aNodeWaitsForAnUnmountedStoreAndPutsNothingInItsMountPoint() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeBesideAnUnmountedStorePutsNothingInItsMountPoint(boolean knowsPeers) throws Exception {
+    Path lastStart = gateway.dir().resolve("data/last-start");
+    Await.until("the gateway has noted its peers", () -> Files.exists(lastStart));
     gateway.kill();
+    if (!knowsPeers) {
+      Files.delete(lastStart);
+    }
+    String expected = knowsPeers ? "starting without the object store" : "so this node waits";
     Path volume = Files.move(store, store.resolveSibling("volume"));
     Files.createDirectory(store);
     try {
       gateway.start();
       Await.until(
           "the gateway has looked for its store",
-          () -> !gateway.isAlive() || gateway.output().contains("so this node waits"));
+          () -> !gateway.isAlive() || gateway.output().contains(expected));
       assertThat(store).isEmptyDirectory();
     } finally {
-      Files.move(store, store.resolveSibling("mount-point"));
+      Files.move(store, store.resolveSibling("mount-point-" + knowsPeers));
       Files.move(volume, store);
     }
     gateway.awaitReady();
