@@ -83,7 +83,6 @@ groups:
         annotations:
           summary: "{{ $value }} topics would stop if one more log node restarted"
 
-      # Damage that a node finds as it starts is counted before its first scrape.
       - alert: SkerryZoneLossWouldStopTopics
         expr: max by (zone) (skerry_controller_zone_topics_at_risk) > 0
         for: 15m
@@ -98,14 +97,15 @@ groups:
         annotations:
           summary: "The log's disk on {{ $labels.instance }} has {{ $value | humanize1024 }}B free"
 
-      # For daily backups. A cluster that has never been backed up has no such metric.
+      # For daily backups. A cluster that has never been backed up shows 0.
       - alert: SkerryBackupStale
-        expr: time() - max(skerry_backup_last_success_timestamp_seconds) > 26 * 3600
+        expr: time() - max(skerry_backup_last_success_timestamp_seconds > 0) > 26 * 3600
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The latest backup ended {{ $value | humanizeDuration }} ago"
 
+      # Damage that a node finds as it starts is counted before its first scrape.
       - alert: SkerryLogDamaged
         expr: >
           increase(skerry_log_damaged_total[1h]) > 0

@@ -24,6 +24,7 @@ public final class LastBackup {
   /** Built on the loop. */
   public LastBackup(NodeContext context) {
     this.context = context;
+    show(0);
     read();
   }
 
@@ -70,7 +71,7 @@ public final class LastBackup {
   private void show(long millis) {
     context
         .metrics()
-        .gauge("skerry_backup_last_success_timestamp_seconds", "When the latest backup ended")
+        .gauge("skerry_backup_last_success_timestamp_seconds", "When the latest backup ended, or 0")
         .set((double) millis / 1000);
   }
 }

@@ -45,6 +45,7 @@ final class ZoneRisks {
   void publish(Metrics metrics, Topics topics, boolean active) {
     Map<String, List<Integer>> risks = active ? topicsByZone(topics) : Map.of();
     shown.addAll(risks.keySet());
+    roster.listed().forEach(node -> shown.add(node.zone()));
     for (String zone : shown) {
       metrics
           .gauge(
