@@ -74,6 +74,7 @@ public final class GatewayNode implements Node {
   private volatile Packer.Routing routing;
   private @Nullable Sender sender;
   private boolean superseded;
+  private boolean warmingUp;
   private boolean sweeping;
   private boolean gathering;
 
@@ -241,6 +242,16 @@ public final class GatewayNode implements Node {
     return sender != null && !missingRoutes.areAwaited() && !superseded && stopMark < 0;
   }
 
+  /** While its port stays closed, the controller must not count on it in place of another. */
+  public void setWarmingUp(boolean warming) {
+    warmingUp = warming;
+    reportReadiness();
+  }
+
+  private void reportReadiness() {
+    link.setReady(serves() && !warmingUp);
+  }
+
   /**
    * Waits for the writes in hand. Later ones are still served, for as long as the process lives.
    */
@@ -357,7 +368,7 @@ public final class GatewayNode implements Node {
                 link.waits(),
                 this::endAdmitted));
     destinations.peers().forEach(frames::probeSoon);
-    link.setReady(serves());
+    reportReadiness();
     retryWaiting();
   }
 
@@ -381,7 +392,7 @@ public final class GatewayNode implements Node {
     }
     destinations.retire(parent);
     admission.onSplit(parent);
-    link.setReady(serves());
+    reportReadiness();
     retryWaiting();
   }
 
@@ -394,7 +405,7 @@ public final class GatewayNode implements Node {
   private void onRound() {
     readNextClock();
     missingRoutes.onRound(CLOCK_ROUND);
-    link.setReady(serves());
+    reportReadiness();
   }
 
   private void readNextClock() {
@@ -424,7 +435,7 @@ public final class GatewayNode implements Node {
       sender.retransmitter.resendSoon(region);
       sender.frames.probeSoon(leader);
     }
-    link.setReady(serves());
+    reportReadiness();
     retryWaiting();
   }
 

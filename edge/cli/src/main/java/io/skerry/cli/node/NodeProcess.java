@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.skerry.base.cluster.Node;
 import io.skerry.base.cluster.NodeContext;
 import io.skerry.base.cluster.Role;
+import io.skerry.gateway.GatewayNode;
 import io.skerry.runtime.NettyLoop;
 import io.skerry.runtime.PrometheusMetrics;
 import io.skerry.runtime.Sockets;
@@ -75,7 +76,8 @@ public final class NodeProcess {
   }
 
   /** Builds the node on its loop and starts to serve. */
-  void start(NodeContext context, CredentialFiles credentials) throws IOException {
+  void start(NodeContext context, CredentialFiles credentials)
+      throws IOException, InterruptedException {
     RoleOptions.Built built;
     try {
       built =
@@ -101,9 +103,11 @@ public final class NodeProcess {
             "/metrics",
             Access.MONITOR,
             call -> call.respond(200, PrometheusMetrics.CONTENT_TYPE, metrics.scrape())));
-    if (role.role() == Role.GATEWAY) {
+    if (node instanceof GatewayNode gateway) {
+      GatewayWarmUp warmUp = new GatewayWarmUp(context, gateway);
       // A client that is refused a connection tries another gateway. One that is let in must wait.
       await(node::ready, LISTEN_PATIENCE);
+      warmUp.await();
     }
     reservedPort.close();
     HttpServer http = new HttpServer(serving, routes);

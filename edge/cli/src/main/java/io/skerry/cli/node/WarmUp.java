@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * What a node of a large local cluster does before it joins: it touches its heap, and compiles what
  * its training compiled. Under load, all those nodes would do both at once, on the cores that
- * writes need. The figures are in journal/crowded-machine.md.
+ * writes need. The figures are in journal/crowded-machine.md. A gateway that is started by itself
+ * compiles in the same way, and {@link GatewayWarmUp} decides whether it waits for that.
  */
 public final class WarmUp {
   private static final String PROPERTY = "skerry.warmUp";
@@ -65,16 +67,18 @@ public final class WarmUp {
 
   /** Comes before the node's threads start, since two that initialize classes can deadlock. */
   static void runIfAsked() throws IOException, InterruptedException {
-    if (!Boolean.getBoolean(PROPERTY)) {
-      return;
+    boolean crowded = Boolean.getBoolean(PROPERTY);
+    if (crowded) {
+      touchHeap();
     }
-    touchHeap();
     String classes = System.getProperty(CLASSES_PROPERTY);
     if (classes != null) {
       Files.readAllLines(Path.of(classes)).forEach(WarmUp::initialize);
-      awaitCompilers();
     }
-    LOG.info(DONE);
+    if (crowded) {
+      awaitCompilers(POLLS_MAX, () -> true);
+      LOG.info(DONE);
+    }
   }
 
   /** Fills the first heap with garbage. A page's first use would otherwise stall a collection. */
@@ -97,9 +101,15 @@ public final class WarmUp {
     }
   }
 
-  private static void awaitCompilers() throws InterruptedException {
-    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
-    for (int poll = 0; compilers != null && poll < POLLS_MAX; poll++) {
+  /** Whether this process compiles what its training did, without waiting for the code to run. */
+  static boolean compiles() {
+    return System.getProperty(CLASSES_PROPERTY) != null;
+  }
+
+  /** Returns once they have caught up with the training, or that is no longer worth waiting for. */
+  static void awaitCompilers(int secondsMax, BooleanSupplier worthIt) throws InterruptedException {
+    CompilationMXBean compilers = compiles() ? ManagementFactory.getCompilationMXBean() : null;
+    for (int poll = 0; compilers != null && poll < secondsMax && worthIt.getAsBoolean(); poll++) {
       long beforeMillis = compilers.getTotalCompilationTime();
       Thread.sleep(POLL_INTERVAL);
       if (compilers.getTotalCompilationTime() - beforeMillis < IDLE_MILLIS) {
