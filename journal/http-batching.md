@@ -1,6 +1,6 @@
 # Reading writes just before the tick
 
-An answer no longer ends a nap: see [where a write waits](where-a-write-waits.md).
+An answer no longer ends a nap: see [where a write waits](where-a-write-waits.md). Naps are now shorter, and [connections that also read are batched](cost-of-a-request.md).
 
 ## The problem
 
