@@ -1,6 +1,10 @@
 package io.skerry.cli.node;
 
+import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.S3Options;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -8,6 +12,17 @@ import picocli.CommandLine.Mixin;
 @Command(name = "gateway", description = "Run a gateway, which serves clients.")
 public final class GatewayCommand extends NodeCommand {
   @Mixin GatewayOptions options = new GatewayOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (printJvmOptions && GatewayWarmUp.suits(directory)) {
+      AotCache cache = new AotCache(AotCache.ownJar());
+      List<String> warming = new ArrayList<>(cache.warmingOptions(Role.GATEWAY));
+      warming.removeAll(cache.options(Role.GATEWAY));
+      warming.forEach(option -> System.out.println("jvm-option " + option));
+    }
+    return super.call();
+  }
 
   @Override
   RoleOptions roleOptions() {

@@ -24,11 +24,14 @@ class KnownTargetsTest {
 
   private final AtomicInteger readings = new AtomicInteger();
   private final AtomicReference<Tokens> tokens = new AtomicReference<>(Tokens.NONE);
+
+  @SuppressWarnings("UnnecessaryLambda") // Results are kept for one reader object.
   private final Function<HttpExchange, String> reader =
       exchange -> {
         readings.incrementAndGet();
         return exchange.caller().db() + exchange.parameters("q");
       };
+
   private final HttpServer.Options local = HttpServer.Options.local();
   private final HttpServer server =
       new HttpServer(
