@@ -3,8 +3,6 @@ package io.skerry.cli.node;
 import io.skerry.base.cluster.Role;
 import io.skerry.cli.options.S3Options;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -16,10 +14,9 @@ public final class GatewayCommand extends NodeCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (printJvmOptions && GatewayWarmUp.suits(directory)) {
-      AotCache cache = new AotCache(AotCache.ownJar());
-      List<String> warming = new ArrayList<>(cache.warmingOptions(Role.GATEWAY));
-      warming.removeAll(cache.options(Role.GATEWAY));
-      warming.forEach(option -> System.out.println("jvm-option " + option));
+      new AotCache(AotCache.ownJar())
+          .warmingOptions(Role.GATEWAY)
+          .forEach(option -> System.out.println("jvm-option " + option));
     }
     return super.call();
   }
