@@ -47,7 +47,9 @@ Whole builds took turns on 0.15 of the day, with all answers checked. The machin
 | A site's rule, median, ms | 9, 6, 5 | 10, 9, 8 |
 
 Each side had one run with a stall of a quarter of a second, which was not traced.
-LONE
+
+Flat out, 32 senders of lines reached 8.0, 7.2 and 7.5M points a second before, and 7.0, 6.9 and 8.4M after. A lone client's writes took 2.7 to 7.8 ms before and 3.8 to 5.7 after, and its reads 8 to 15 and 7 to 11.
+Those runs followed the load on busy cores, and show no difference. A lone sender's ticks are not spaced, so its loop never naps.
 
 What is left beside parsing is about 70 µs at that rate: 25 to receive and send, 25 to sleep and wake, 10 in Netty's decoder and 10 in our handlers.
 
