@@ -107,6 +107,11 @@ public final class NumberedTexts {
     return sum;
   }
 
+  /** The value of one of a key's labels, without a copy. Empty if it lacks the label. */
+  public Slice valueOf(int number, byte[] name) {
+    return packed.valueOf((int) entries[number], name);
+  }
+
   public int length(int number) {
     return packed.length((int) entries[number]);
   }

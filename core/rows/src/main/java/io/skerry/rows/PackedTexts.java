@@ -127,6 +127,30 @@ public final class PackedTexts {
     return count;
   }
 
+  /**
+   * The value of a label of the text at an offset, where it lies. Empty if it has no such label.
+   */
+  Slice valueOf(int offset, byte[] name) {
+    byte[] array = bytes;
+    int head = varIntAt(array, offset);
+    int at = offset + Bytes.varLongSize(head);
+    for (int left = hasLabels(offset) ? head >>> 1 : 0; left > 0; ) {
+      int reference = varIntAt(array, at);
+      int label = reference == 0 ? at + 1 : reference;
+      int nameStart = Keys.textStart(array, label);
+      int nameEnd = Keys.textEnd(array, label);
+      int labelEnd = Keys.textEnd(array, nameEnd);
+      if (nameEnd - nameStart == name.length
+          && Arrays.equals(array, nameStart, nameEnd, name, 0, name.length)) {
+        int start = Keys.textStart(array, nameEnd);
+        return new Slice(array, start, labelEnd - start);
+      }
+      left -= labelEnd - label;
+      at = reference == 0 ? labelEnd : at + Bytes.varLongSize(reference);
+    }
+    return Slice.EMPTY;
+  }
+
   boolean hasLabels(int offset) {
     return (bytes[offset] & 1) != 0;
   }

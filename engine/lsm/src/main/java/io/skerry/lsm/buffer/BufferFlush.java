@@ -208,7 +208,7 @@ final class BufferFlush {
       int count = metrics.mayBeIn(pass, schemaOfPlace[place]) ? metricOfField.length : 0;
       for (int field = 0; field < count; field++) {
         if (pass.has(metricOfField[field])) {
-          long metric = metricOfField[field] - pass.firstMetric();
+          long metric = (long) metricOfField[field] - pass.firstMetric();
           fields.add(metric << METRIC_SHIFT | (long) (place - from) << PLACE_SHIFT | field);
         }
       }

@@ -16,7 +16,12 @@ final class GroupPart implements MetricPart {
   private static final int OBJECT_BYTES = 512;
 
   private static final int HEAP_PER_TAIL_ROW = 18;
+  private static final int USUAL_VALUE_BYTES = 6;
 
+  /** For up to this fraction of the slots, rows are not made ready for all. */
+  private static final int FEW_DIVISOR = 4;
+
+  private final StreamGroup group;
   private final int field;
   private final int lastOrder;
   private final long minNanos;
@@ -64,6 +69,7 @@ final class GroupPart implements MetricPart {
 
   private GroupPart(
       BufferContents contents, StreamGroup group, int field, Selection range, ScanGuard guard) {
+    this.group = group;
     this.field = field;
     this.guard = guard;
     lastOrder = contents.rowCount;
@@ -103,7 +109,7 @@ final class GroupPart implements MetricPart {
     int first = into.extend(listed);
     long[] times = into.times();
     byte[] values = tail.values;
-    touch(values, offsets);
+    touch(values, offsets, slots, listed);
     for (int at = 0; at < listed; at++) {
       int slot = slots[at];
       boolean inTail = offsets[slot] >= 0;
@@ -124,13 +130,25 @@ final class GroupPart implements MetricPart {
   }
 
   /** Lets the cache misses of the rows' values overlap. */
-  private void touch(byte[] values, int[] offsets) {
+  private void touch(byte[] values, int[] offsets, int[] slots, int listed) {
     int sum = 0;
-    int reach = 6 * field;
-    for (int offset : offsets) {
+    int reach = USUAL_VALUE_BYTES * field;
+    for (int at = 0; at < listed; at++) {
+      int offset = offsets[slots[at]];
       sum += values[Math.max(0, offset)] + values[Math.min(values.length - 1, offset + reach + 1)];
     }
     touched = sum;
+  }
+
+  @Override
+  public void willRead(int[] slots, int listed) {
+    if (listed > 0 && listed < count / FEW_DIVISOR) {
+      boolean[] wanted = new boolean[count];
+      for (int at = 0; at < listed; at++) {
+        wanted[slots[at]] = true;
+      }
+      withTail = GroupScan.of(group, lastOrder, wanted, minNanos, maxNanos, guard);
+    }
   }
 
   @Override

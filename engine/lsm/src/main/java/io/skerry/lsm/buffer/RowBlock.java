@@ -253,6 +253,6 @@ final class RowBlock implements SortedRows {
 
   /** In two shifts, since one of 64 bits is none. */
   private static long mask(int width) {
-    return ~(-1L << 4 * width << 4 * width);
+    return ~(-1L << (4 * width) << (4 * width));
   }
 }

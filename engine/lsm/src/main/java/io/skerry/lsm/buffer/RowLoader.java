@@ -25,6 +25,9 @@ final class RowLoader {
   private final int[] valueOffsets = new int[GROUP_ROWS];
   private final int[] valueLengths = new int[GROUP_ROWS];
 
+  /** Those of the rows that begin a stream, whose text is then read. */
+  private final int[] freshKeys = new int[GROUP_ROWS];
+
   /** The last is a sum that keeps the warming reads from being dropped. */
   private final int[] guesses = new int[GROUP_ROWS + 1];
 
@@ -91,10 +94,15 @@ final class RowLoader {
     for (int row = 0; row < size; row++) {
       guesses[row] = index.guess(keys[row], ownSchemas[row]);
     }
+    int fresh = 0;
     for (int row = 0; row < size; row++) {
-      sum += guesses[row] == StreamIndex.NONE ? 0 : table.touch(guesses[row]);
+      if (guesses[row] == StreamIndex.NONE) {
+        freshKeys[fresh++] = keys[row];
+      } else {
+        sum += table.touch(guesses[row]);
+      }
     }
-    guesses[GROUP_ROWS] = sum;
+    guesses[GROUP_ROWS] = sum + table.touchKeys(freshKeys, fresh);
     for (int row = 0; row < size; row++) {
       int stream = index.find(keys[row], ownSchemas[row], guesses[row]);
       if (stream == StreamIndex.NONE) {

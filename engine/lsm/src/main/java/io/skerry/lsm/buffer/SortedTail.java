@@ -36,7 +36,7 @@ final class SortedTail implements SortedRows {
     int size = 0;
     for (int row = 0; row < count; row++) {
       found[size] = (char) row;
-      size += wanted[tail.slot(row)] & tail.nanos(row) >= fromNanos ? 1 : 0;
+      size += wanted[tail.slot(row)] && tail.nanos(row) >= fromNanos ? 1 : 0;
     }
     long latest = Long.MIN_VALUE;
     for (int index = 0; index < size; index++) {

@@ -2,7 +2,7 @@ package io.skerry.lsm.file;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.coding.Column;
-import io.skerry.lsm.scan.KeyTable;
+import io.skerry.lsm.scan.KeyChoice;
 import io.skerry.lsm.scan.MetricPart;
 import io.skerry.series.ScanGuard;
 import io.skerry.series.Selection;
@@ -27,10 +27,10 @@ public final class FilePart implements MetricPart {
       MetricSeries series,
       Slice metric,
       Selection range,
-      KeyTable table,
+      KeyChoice keys,
       Supplier<FileScan.Opened> opener,
       ScanGuard guard) {
-    if (!series.isListedIn(table)) {
+    if (!series.isListedIn(keys.table())) {
       return null;
     }
     return series.count == 0

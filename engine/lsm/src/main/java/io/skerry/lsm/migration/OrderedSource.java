@@ -1,7 +1,7 @@
 package io.skerry.lsm.migration;
 
 import io.skerry.base.bytes.Slice;
-import io.skerry.lsm.scan.KeyTable;
+import io.skerry.lsm.scan.KeyChoice;
 import io.skerry.lsm.scan.MetricPart;
 import io.skerry.lsm.scan.Source;
 import io.skerry.lsm.scan.SourceScan;
@@ -32,8 +32,8 @@ public record OrderedSource(Source source) implements Source {
 
   @Override
   public @Nullable List<MetricPart> partsOf(
-      Slice metric, Selection range, KeyTable table, ScanGuard guard) {
-    return source.partsOf(metric, range, table, guard);
+      Slice metric, Selection range, KeyChoice keys, ScanGuard guard) {
+    return source.partsOf(metric, range, keys, guard);
   }
 
   @Override

@@ -1,10 +1,9 @@
 package io.skerry.lsm.scan;
 
-import io.skerry.base.bytes.ByteWriter;
 import io.skerry.base.bytes.Slice;
+import io.skerry.lsm.coding.IntList;
 import io.skerry.rows.NumberedTexts;
 import io.skerry.series.ByteKeyTable;
-import io.skerry.series.LabelKeys;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,15 +16,29 @@ import org.jspecify.annotations.Nullable;
 public final class LabelColumns {
   private static final int NAMES_MAX = 16;
   private static final int NAME_BYTES_MAX = 128;
-  private static final int HEAP_PER_NAME = 160 + NAME_BYTES_MAX;
+  private static final int HEAP_PER_NAME = 320 + NAME_BYTES_MAX;
 
   /** A label has no column if its distinct values take more than these two allow. */
   private static final int VALUE_BYTES = 1 << 10;
 
   private static final int VALUE_BYTES_PER_KEY = 4;
 
-  /** By the table's number, a number below {@code valueCount}. It may have room for more keys. */
-  record Values(char[] ofKey, int valueCount) {}
+  /** So many keys without the label are listed. */
+  private static final int LACKING_MAX = 32;
+
+  /**
+   * A column. Its arrays may have room for more.
+   *
+   * @param ofKey by the table's number, a number below {@code valueCount}
+   * @param texts the values, each up to its place in {@code ends}
+   * @param lacking the keys whose value is empty, or null if they are many
+   */
+  record Values(char[] ofKey, int valueCount, byte[] texts, int[] ends, int @Nullable [] lacking) {
+    Slice text(int value) {
+      int start = value == 0 ? 0 : ends[value - 1];
+      return new Slice(texts, start, ends[value] - start);
+    }
+  }
 
   private final Map<Slice, Builder> byName = new HashMap<>();
   private volatile long heapBytes;
@@ -53,13 +66,18 @@ public final class LabelColumns {
   private static final class Builder {
     private ByteKeyTable values = new ByteKeyTable();
     private char[] ofKey = {};
+    private IntList ends = new IntList();
+    private int @Nullable [] lacking = {};
     private int size;
 
     /** A young table has few keys for each value, so it is tried again once it has doubled. */
     private int givenUpAt;
 
     long heapBytes() {
-      return HEAP_PER_NAME + values.heapBytes() + (long) Character.BYTES * ofKey.length;
+      return HEAP_PER_NAME
+          + values.heapBytes()
+          + ends.heapBytes()
+          + (long) Character.BYTES * ofKey.length;
     }
 
     @Nullable Values extendTo(int count, byte[] name, NumberedTexts texts) {
@@ -68,11 +86,13 @@ public final class LabelColumns {
       } else if (count > size && !addKeys(count, name, texts)) {
         values = new ByteKeyTable();
         ofKey = new char[0];
+        ends = new IntList();
+        lacking = new int[0];
         size = 0;
         givenUpAt = count;
         return null;
       }
-      return new Values(ofKey, values.size());
+      return new Values(ofKey, values.size(), values.arena(), ends.array(), lacking);
     }
 
     private boolean addKeys(int count, byte[] name, NumberedTexts texts) {
@@ -80,18 +100,29 @@ public final class LabelColumns {
         ofKey = Arrays.copyOf(ofKey, count + count / 8);
       }
       long bytesMax = VALUE_BYTES + (long) VALUE_BYTES_PER_KEY * count;
-      for (ByteWriter key = new ByteWriter(); size < count; size++) {
+      for (; size < count; size++) {
         if (texts.mayBeKey(size)) {
-          byte[] bytes = texts.text(size, key).array();
-          long span = LabelKeys.find(bytes, 0, key.size(), name);
-          int value = values.intern(bytes, LabelKeys.start(span), LabelKeys.end(span));
+          Slice text = texts.valueOf(size, name);
+          int value = values.intern(text.array(), text.offset(), text.end());
           if (value > Character.MAX_VALUE || values.heapBytes() > bytesMax) {
             return false;
           }
           ofKey[size] = (char) value;
+          if (value == ends.size()) {
+            ends.add(values.end(value));
+          }
+          if (text.length() == 0 && lacking != null) {
+            lacking = lacking.length == LACKING_MAX ? null : with(lacking, size);
+          }
         }
       }
       return true;
+    }
+
+    private static int[] with(int[] keys, int key) {
+      int[] more = Arrays.copyOf(keys, keys.length + 1);
+      more[keys.length] = key;
+      return more;
     }
   }
 }

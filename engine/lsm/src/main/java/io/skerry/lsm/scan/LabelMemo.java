@@ -1,12 +1,19 @@
 package io.skerry.lsm.scan;
 
+import io.skerry.base.bytes.ByteWriter;
+import io.skerry.base.bytes.Slice;
+import io.skerry.rows.NumberedTexts;
+import io.skerry.series.Matcher;
 import io.skerry.series.ScanGuard;
+import io.skerry.series.Selection;
+import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers, for one scan, a result that depends only on some of a key's labels. So of a table's
- * keys that agree in those labels, mostly just the first is spelled out.
+ * keys that agree in those labels, mostly just the first is looked at, and none is spelled out.
  */
 public final class LabelMemo {
   public static final int UNKNOWN = -1;
@@ -20,6 +27,11 @@ public final class LabelMemo {
 
   private static final int SLOTS_PER_KEY = 4;
 
+  /** With no more values, each is tried in order to spare a look at every key. */
+  private static final int TRIED_VALUES_MAX = 16;
+
+  private final NumberedTexts texts;
+  private final List<byte[]> names;
   private final LabelColumns.Values[] columns;
   private final int slotBits;
 
@@ -42,12 +54,13 @@ public final class LabelMemo {
 
   /** For a scan of so many of a table's keys. Null if it would not pay. */
   public static @Nullable LabelMemo of(
-      KeyTable table, List<byte[]> names, int keyCount, ScanGuard guard) {
+      KeyTable table, List<byte[]> labels, int keyCount, ScanGuard guard) {
     if (keyCount < KEYS_MIN
         || table.count() > (long) TEXTS_PER_KEY_MAX * keyCount
         || !guard.indexesLabels()) {
       return null;
     }
+    List<byte[]> names = inOrderOfKeys(labels);
     var columns = new LabelColumns.Values[names.size()];
     long combinations = 1;
     for (int index = 0; index < columns.length; index++) {
@@ -63,10 +76,26 @@ public final class LabelMemo {
     int slots = Math.clamp(allFit ? combinations : keyCount, 1, SLOTS_MAX);
     int slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(slots - 1);
     guard.reserve((long) HEAP_PER_SLOT << slotBits);
-    return new LabelMemo(columns, slotBits, allFit);
+    return new LabelMemo(table.texts(), names, columns, slotBits, allFit);
   }
 
-  private LabelMemo(LabelColumns.Values[] columns, int slotBits, boolean allFit) {
+  private static List<byte[]> inOrderOfKeys(List<byte[]> names) {
+    if (names.size() < 2) {
+      return names;
+    }
+    var distinct = new TreeSet<byte[]>(Arrays::compareUnsigned);
+    distinct.addAll(names);
+    return List.copyOf(distinct);
+  }
+
+  private LabelMemo(
+      NumberedTexts texts,
+      List<byte[]> names,
+      LabelColumns.Values[] columns,
+      int slotBits,
+      boolean allFit) {
+    this.texts = texts;
+    this.names = names;
     this.columns = columns;
     this.slotBits = slotBits;
     codes = allFit ? null : new long[1 << slotBits];
@@ -92,6 +121,45 @@ public final class LabelMemo {
   private int getByCode(long code) {
     int slot = slotOf(code);
     return codes == null || codes[slot] == code + 1 ? results[slot] - 1 : UNKNOWN;
+  }
+
+  /** A key that agrees with one of the table in the labels, and mostly has no others. */
+  public Slice standIn(int key, ByteWriter scratch) {
+    // A mark has no name, and no place among the labels.
+    if (!names.isEmpty() && names.getFirst().length == 0) {
+      return texts.text(key, scratch);
+    }
+    scratch.reset();
+    for (int label = 0; label < columns.length; label++) {
+      Slice value = columns[label].text(columns[label].ofKey()[key]);
+      if (value.length() > 0) {
+        scratch.writeSized(Slice.of(names.get(label)));
+        scratch.writeSized(value);
+      }
+    }
+    return scratch.slice();
+  }
+
+  /**
+   * The few keys that a selection's matchers on the labels may reject, if it accepts all others.
+   * Otherwise null. So a matcher that every key of a fleet passes costs no look at any.
+   */
+  public int @Nullable [] doubtfulKeys(Selection selection) {
+    if (columns.length != 1 || names.getFirst().length == 0) {
+      return null;
+    }
+    LabelColumns.Values column = columns[0];
+    boolean acceptsAll = column.valueCount() <= TRIED_VALUES_MAX;
+    for (int value = 0; acceptsAll && value < column.valueCount(); value++) {
+      Slice text = column.text(value);
+      for (Matcher matcher : selection.matchers()) {
+        acceptsAll &=
+            matcher.onMetricName()
+                || text.length() == 0
+                || matcher.matches(text.array(), text.offset(), text.length());
+      }
+    }
+    return acceptsAll ? column.lacking() : null;
   }
 
   /** The result is not negative. */

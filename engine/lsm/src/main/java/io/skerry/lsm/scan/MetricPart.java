@@ -21,6 +21,9 @@ public interface MetricPart {
   /** Appends to a column each listed entry's latest point, or {@link #NO_POINT}. */
   void readLatest(int[] entries, int count, Column into);
 
+  /** Hears the only entries that the next two will be asked about. */
+  default void willRead(int[] entries, int count) {}
+
   /**
    * A time at which an entry has a point, and that is not after an instant: the latest, if that
    * costs little. It may also give {@link #NO_POINT}, or a time before the range.

@@ -21,7 +21,7 @@ public interface Source {
    * cannot give them so, as when the table lacks a key. Blocks.
    */
   default @Nullable List<MetricPart> partsOf(
-      Slice metric, Selection range, KeyTable table, ScanGuard guard) {
+      Slice metric, Selection range, KeyChoice keys, ScanGuard guard) {
     return null;
   }
 

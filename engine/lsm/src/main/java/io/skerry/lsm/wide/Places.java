@@ -11,31 +11,31 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Chooses a wide scan's series as its cursor is opened, and gives each a <em>place</em> in the
- * order in which they are met. It must not be used after that, since it borrows an array of the
- * thread.
- */
+/** Chooses a wide scan's series, and gives each a <em>place</em> in the order they are met. */
 final class Places {
   static final int NONE = -1;
 
-  /** Each thread keeps four bytes for so many keys at most. */
-  static final int KEYS_MAX = 1 << 20;
-
   /** With the cursor's own arrays, and the old ones while they grow. */
-  private static final int HEAP_PER_SERIES = 80;
+  private static final int HEAP_PER_SERIES = 96;
 
   private static final int KEYS_BETWEEN_CHECKS = 256;
 
-  /** By key. It is never cleared: an element counts only if that place has the key. */
-  private static final ThreadLocal<int[]> PLACE_OF_KEY = ThreadLocal.withInitial(() -> new int[0]);
-
   private final WideScan scan;
   private final Reservation memory;
-  private final int[] placeOfKey;
 
-  /** A bit for each key that no further source need be asked about. */
+  /** A bit for each key that no further source need be asked about, and each that has a place. */
   private final long[] closed;
+
+  private final long[] placed;
+
+  /**
+   * Open addressing by key: one more than its place, or zero. It has the open keys of so many
+   * places, and catches up only when a key comes again.
+   */
+  private int[] index = {};
+
+  private int indexed;
+  private int indexSize;
 
   private final boolean testsKeys;
   private final @Nullable LabelMemo verdicts;
@@ -51,13 +51,10 @@ final class Places {
   Places(WideScan scan) {
     this.scan = scan;
     int keyCount = scan.table.count();
-    if (PLACE_OF_KEY.get().length < keyCount) {
-      PLACE_OF_KEY.set(new int[Math.min(KEYS_MAX, keyCount + keyCount / 4)]);
-    }
-    placeOfKey = PLACE_OF_KEY.get();
-    scan.guard.reserve(keyCount / Byte.SIZE);
+    scan.guard.reserve(2L * keyCount / Byte.SIZE);
     closed = Arrays.copyOf(scan.others.toLongArray(), Math.ceilDiv(keyCount, Long.SIZE));
-    int capacity = scan.usualCount + scan.usualCount / 16 + 4;
+    placed = new long[closed.length];
+    int capacity = scan.selectedCount + scan.selectedCount / 16 + 4;
     memory = new Reservation(scan.guard);
     memory.growTo((long) HEAP_PER_SERIES * capacity);
     keys = new int[capacity];
@@ -67,8 +64,17 @@ final class Places {
         names.add(matcher.nameBytes());
       }
     }
-    testsKeys = !names.isEmpty();
-    verdicts = testsKeys ? LabelMemo.of(scan.table, names, scan.usualCount, scan.guard) : null;
+    verdicts =
+        names.isEmpty() || scan.isNarrow
+            ? null
+            : LabelMemo.of(scan.table, names, scan.usualCount, scan.guard);
+    int[] doubtful = verdicts == null ? null : verdicts.doubtfulKeys(scan.selection);
+    testsKeys = !names.isEmpty() && doubtful == null;
+    for (int at = 0; doubtful != null && at < doubtful.length; at++) {
+      if (doubtful[at] < keyCount && !test(doubtful[at])) {
+        close(doubtful[at]);
+      }
+    }
   }
 
   int count() {
@@ -87,7 +93,6 @@ final class Places {
   /** Lists in {@link #entries} those of a part's that are selected and open, and counts them. */
   int list(MetricPart part) {
     int size = part.count();
-    scan.guard.admitKeys(size);
     entries = entries.length < size ? new int[size] : entries;
     int[] keyOfEntry = part.keys();
     int[] open = entries;
@@ -97,6 +102,7 @@ final class Places {
       open[listed] = entry;
       listed += (int) (~closed[key >>> 6] >>> key) & 1;
     }
+    scan.guard.admitKeys(scan.isNarrow ? listed : size);
     return testsKeys ? keepMatching(keyOfEntry, listed) : listed;
   }
 
@@ -105,7 +111,7 @@ final class Places {
     for (int at = 0; at < listed; at++) {
       int key = keyOfEntry[entries[at]];
       int known = verdicts == null ? LabelMemo.UNKNOWN : verdicts.get(key);
-      if (known == 1 || find(key) != NONE || (known != 0 && test(key))) {
+      if (known == 1 || has(placed, key) || (known != 0 && test(key))) {
         entries[kept++] = entries[at];
       } else {
         close(key);
@@ -118,7 +124,8 @@ final class Places {
     if (++tested % KEYS_BETWEEN_CHECKS == 0) {
       scan.guard.check();
     }
-    Slice text = scan.table.texts().text(key, spelled);
+    Slice text =
+        verdicts == null ? scan.table.texts().text(key, spelled) : verdicts.standIn(key, spelled);
     boolean matches = scan.selection.matchesKey(text.array(), text.offset(), text.length());
     if (verdicts != null) {
       verdicts.put(key, matches ? 1 : 0);
@@ -130,10 +137,48 @@ final class Places {
     closed[key >>> 6] |= 1L << key;
   }
 
-  /** A key's place, or {@link #NONE}. */
+  private static boolean has(long[] bits, int key) {
+    return (bits[key >>> 6] & 1L << key) != 0;
+  }
+
+  /** An open key's place, or {@link #NONE}. */
   int find(int key) {
-    int place = placeOfKey[key];
-    return place < count && keys[place] == key ? place : NONE;
+    return has(placed, key) ? findPlaced(key) : NONE;
+  }
+
+  private int findPlaced(int key) {
+    for (; indexed < count; indexed++) {
+      if (!has(closed, keys[indexed])) {
+        if (2 * ++indexSize > index.length) {
+          growIndex();
+        }
+        index[slotOf(keys[indexed])] = indexed + 1;
+      }
+    }
+    return index[slotOf(key)] - 1;
+  }
+
+  private void growIndex() {
+    int open = 0;
+    for (int place = 0; place < count; place++) {
+      open += has(closed, keys[place]) ? 0 : 1;
+    }
+    int[] old = index;
+    index = new int[4 * Integer.highestOneBit(Math.max(open, indexSize))];
+    for (int slot : old) {
+      if (slot != 0) {
+        index[slotOf(keys[slot - 1])] = slot;
+      }
+    }
+  }
+
+  /** The key's, or else a free one. */
+  private int slotOf(int key) {
+    int slot = (key * 0x9E37_79B1) >>> Integer.numberOfLeadingZeros(index.length - 1);
+    while (index[slot] != 0 && keys[index[slot] - 1] != key) {
+      slot = (slot + 1) & (index.length - 1);
+    }
+    return slot;
   }
 
   /** Gives a key that has none the next place. */
@@ -143,7 +188,7 @@ final class Places {
       keys = Arrays.copyOf(keys, 2 * count);
     }
     keys[count] = key;
-    placeOfKey[key] = count;
+    placed[key >>> 6] |= 1L << key;
     return count++;
   }
 }

@@ -52,6 +52,7 @@ final class RangeCursor extends WideCursor {
       int listed = places.list(ofSource.get(part));
       int[] keyOfEntry = ofSource.get(part).keys();
       int[] open = places.entries();
+      ofSource.get(part).willRead(open, listed);
       for (int at = 0; at < listed; at++) {
         int place = places.find(keyOfEntry[open[at]]);
         place = place == Places.NONE ? places.add(keyOfEntry[open[at]]) : place;

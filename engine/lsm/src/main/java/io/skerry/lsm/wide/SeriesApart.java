@@ -46,9 +46,11 @@ final class SeriesApart {
   }
 
   /** Adds their keys, and all other marked ones, to a set. Returns false if they are too many. */
-  boolean addKeysTo(BitSet found) {
+  boolean addKeysTo(BitSet others) {
+    BitSet found = new BitSet();
     IntPredicate isMarked = scan.table.texts().markedKeys();
     addKeys(isMarked, found);
+    found.andNot(others);
     ByteWriter spelled = new ByteWriter();
     SeriesKey key = new SeriesKey();
     for (int number = found.nextSetBit(0); number >= 0; number = found.nextSetBit(number + 1)) {
@@ -58,7 +60,7 @@ final class SeriesApart {
         Slice series = ReplicaMarks.seriesOf(text);
         add(series);
         labels.add(key.set(scan.metric, series.array(), series.offset(), series.length()));
-        if (FEW_DIVISOR * keys.size() > scan.usualCount + FEW_DIVISOR
+        if (FEW_DIVISOR * keys.size() > scan.selectedCount + FEW_DIVISOR
             || keys.heapBytes() > scan.guard.batchBytes()) {
           return false;
         }
@@ -67,6 +69,7 @@ final class SeriesApart {
     if (!isEmpty()) {
       addKeys(new KeysInSet(scan.table.texts(), keys, scan.guard), found);
     }
+    others.or(found);
     return true;
   }
 

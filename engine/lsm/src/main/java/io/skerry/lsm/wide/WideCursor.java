@@ -23,6 +23,8 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
   private final PointDecoder decoder;
   private final ByteWriter spelled = new ByteWriter();
   private final SeriesKey key = new SeriesKey();
+  private final ByteWriter standIn = new ByteWriter();
+  private final SeriesKey standInKey = new SeriesKey();
   private int spelledPlace = -1;
   private @Nullable Points points;
   private @Nullable Floats floats;
@@ -110,10 +112,13 @@ abstract sealed class WideCursor implements SeriesCursor permits LatestCursor, R
   }
 
   private int findGroup(int place, Grouper by) {
-    int group = by.groupOf(keyAt(place));
-    if (groups != null) {
-      groups.put(keys[place], group);
+    if (groups == null) {
+      return by.groupOf(keyAt(place));
     }
+    Slice labels = groups.standIn(keys[place], standIn);
+    int group =
+        by.groupOf(standInKey.set(scan.metric, labels.array(), labels.offset(), labels.length()));
+    groups.put(keys[place], group);
     return group;
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.skerry.base.bytes.Slice;
 import io.skerry.lsm.scan.CursorSequence;
+import io.skerry.lsm.scan.KeyChoice;
 import io.skerry.lsm.scan.KeyTable;
 import io.skerry.lsm.scan.MetricPart;
 import io.skerry.lsm.scan.Source;
@@ -36,6 +37,9 @@ public final class WideScan {
   /** Longer ranges cost what their points do, and should go through files in their order. */
   private static final long RANGE_NANOS_MAX = TimeUnit.MINUTES.toNanos(30);
 
+  /** A scan of few keys passes over no more of a metric's series. It does better with an index. */
+  private static final int NARROW_COUNT_MAX = 8192;
+
   private static final int BYTES_PER_SERIES = 64;
 
   final String metric;
@@ -55,15 +59,20 @@ public final class WideScan {
   /** The most series that one source has. */
   final int usualCount;
 
+  /** Whether the table's index has left few keys, and about how many series it may then have. */
+  final boolean isNarrow;
+
+  final int selectedCount;
+
   private WideScan(
       String metric,
       Selection selection,
-      KeyTable table,
+      KeyChoice choice,
       List<List<MetricPart>> sources,
       ScanGuard guard) {
     this.metric = metric;
     this.selection = selection;
-    this.table = table;
+    table = choice.table();
     this.sources = sources;
     this.guard = guard;
     olderNanos = new long[sources.size()];
@@ -79,6 +88,13 @@ public final class WideScan {
       most = Math.max(most, count);
     }
     usualCount = most;
+    BitSet candidates = choice.candidates();
+    isNarrow = candidates != null;
+    selectedCount = candidates == null ? most : Math.min(most, candidates.cardinality());
+    if (candidates != null) {
+      others.set(0, table.count());
+      others.andNot(candidates);
+    }
   }
 
   /** Whether it can serve such a read at all. */
@@ -115,13 +131,13 @@ public final class WideScan {
   public static @Nullable SeriesCursor open(
       Function<Selection, List<Source>> sources,
       Selection selection,
-      KeyTable table,
+      KeyChoice choice,
       Function<Function<Selection, List<Source>>, SeriesCursor> ordinary,
       ScanGuard guard) {
     ScanScope scope = new ScanScope(guard);
-    WideScan scan = of(sources.apply(selection), selection, table, scope);
+    WideScan scan = of(sources.apply(selection), selection, choice, scope);
     SeriesApart apart =
-        scan != null && table.texts().mayHaveCopies() ? new SeriesApart(scan) : null;
+        scan != null && choice.table().texts().mayHaveCopies() ? new SeriesApart(scan) : null;
     SeriesCursor cursor =
         scan == null || (apart != null && !apart.addKeysTo(scan.others))
             ? null
@@ -138,24 +154,28 @@ public final class WideScan {
   }
 
   private static @Nullable WideScan of(
-      List<Source> oldestFirst, Selection selection, KeyTable table, ScanGuard guard) {
+      List<Source> oldestFirst, Selection selection, KeyChoice choice, ScanGuard guard) {
     String metric = onlyMetric(selection);
-    if (metric == null || oldestFirst.size() > SOURCES_MAX || table.count() > Places.KEYS_MAX) {
+    if (metric == null || oldestFirst.size() > SOURCES_MAX) {
       return null;
     }
     Slice name = Slice.of(metric.getBytes(UTF_8));
     // A marked key's points outside the range may bear on those within it.
-    long neededNanos = table.texts().mayHaveCopies() ? Long.MIN_VALUE : selection.minNanos();
+    long neededNanos =
+        choice.table().texts().mayHaveCopies() ? Long.MIN_VALUE : selection.minNanos();
     List<List<MetricPart>> sources = new ArrayList<>(oldestFirst.size());
     for (Source source : oldestFirst.reversed()) {
-      List<MetricPart> parts = source.partsOf(name, selection, table, guard);
+      List<MetricPart> parts = source.partsOf(name, selection, choice, guard);
       if (parts == null) {
         return null;
       } else if (!parts.isEmpty() && parts.getFirst().maxNanos() >= neededNanos) {
         sources.add(parts);
       }
     }
-    var scan = new WideScan(metric, selection, table, sources, guard);
-    return (long) BYTES_PER_SERIES * scan.usualCount > guard.batchBytes() ? null : scan;
+    var scan = new WideScan(metric, selection, choice, sources, guard);
+    int countMax = choice.isNarrow() ? NARROW_COUNT_MAX : Integer.MAX_VALUE;
+    return scan.usualCount > Math.min(countMax, guard.batchBytes() / BYTES_PER_SERIES)
+        ? null
+        : scan;
   }
 }
