@@ -153,6 +153,8 @@ workload that Skerry is sized for: a made-up grid operator's 30M series at 5M po
 - [Where a query's time goes](query-latency.md)
 - [The result cache: on the storage node, by region and step](result-cache.md)
 - [Overload by reads](overload.md) (superseded in part)
+- [Results that outlive a move describe only files](results-that-outlive-a-move.md)
+- [The tail of long reads, and the fixed cost of a scan](tail-of-reads.md)
 - [A small read's cost follows its matches](small-reads.md)
 - [Long queries queue, and short ones pass](query-admission.md) (superseded in part)
 - [What a query's text can cost](query-input-limits.md)

@@ -28,6 +28,20 @@ So panels with a subquery are compared as before, and are not stored.
 
 A region that has no object yet is looked at every five minutes, since a board may be opened long after a flush, and old regions never flush. Regions take turns, or a new panel of the fleet would cause 12,000 puts at once.
 
+## Measured
+
+One node of three was killed, with 24 regions, an hour in files and a store that takes 25 ms a call. Then a watched panel of the fleet was asked again. These are three alternating runs on a busy machine.
+
+| | Its time, ms | GETs of files |
+| --- | --- | --- |
+| Before | 160, 200, 180 | 32, 32, 32 |
+| With stored results, and reading ahead only for missing steps | 70, 80, 70 | 8, 14, 8 |
+
+The two changes were not timed apart. What is left is the newest file of each region, which the steps since the flush look back into. A store that is slow in bulk, as after a lost zone, was not run.
+
+**The puts** were counted in one calm run of `tools/bench/day bin/skerry 0.06`. Its 720 regions had 335 objects after two minutes, with a median of 21 kB and 10.6 MB in all. Coding, storing and loading them took 4 of the cluster's 1,500 millicores.
+That is during the first round, in which every region stores once. The run had 132 flushes, and afterwards there is one put for each checkpoint.
+
 ## Checks
 
 `StoredResultsTest` compares six panels with and without the cache through moves, crashes, splits, deletes, revisions, pairs, retention, rollups and damaged objects. Its random part missed three of six planted bugs: a pair's neighbours, points that expire meanwhile, and a purge that does not wait.

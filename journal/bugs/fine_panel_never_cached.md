@@ -1,4 +1,4 @@
-# Open: a panel with few points in each step is never cached
+# A panel with few points in each step was never cached
 
 Found by an independent check of a record against the promises. 0.7.0 has it too.
 
@@ -6,6 +6,7 @@ Found by an independent check of a record against the promises. 0.7.0 has it too
 
 **Cause.** A result is kept only if it takes at most 4 bytes for each point that was read, since a larger one costs more to keep than to compute again.
 
-**Not tried.** Removing that rule is one line. Such results would then push out those that are costly to compute, so the change needs measuring, and it concerns speed alone.
+**Fix** (5b7f636b). A node remembers the hashes of 4,096 recent shapes, and keeps a result of any size if it has a value and its shape was asked for before. The ten refreshes now compute 409 steps.
+Empty results, which [once filled the cache](../result-cache.md#tidewires-day-and-what-is-worth-keeping), and queries that are asked once still go by the old rule. A full cache with many fine panels was not measured.
 
 **Test.** The script of this name.

@@ -1,0 +1,71 @@
+# The tail of long reads, and the fixed cost of a scan
+
+## The problem
+
+A board of the fleet had a p99 of 9 to 13 s on 150 nodes, and of 31 s on the national day. Scripts showed three causes, each by itself: rules took 15 of 16 turns in the long lane, a silent GET was repeated only after 12 s, and [a moved region was cold](results-that-outlive-a-move.md).
+Nothing told an operator which one had struck.
+
+Each figure below is from one run on four cores of a busy machine, unless it says otherwise. **None is from 150 nodes.**
+
+## Turns in the long lane
+
+A board of four panels over 1.5M series, beside four rules of the fleet that run back to back:
+
+| Panels' share of the turns | The board alone, s | Beside the rules | A rule |
+| --- | --: | --: | --: |
+| 1 in 16 | 1.19 | 16.9 | 1.12 |
+| 1 in 4 | 0.97 | 4.09 | 1.25 |
+| **1 in 3** | 1.10 | 3.25 | 1.44 |
+
+A board may take twice as long as a rule, and has four panels. So it gets the largest share that still leaves rules most turns. Admission stays at 1 in 16, so under overload rules begin first.
+
+Beside a busy thread on every core the board still takes three to four times as long. That is what nice 10 is for. When two slices of the day shared the four cores, a scan of 25 points spent 224 ms in one slice, and boards of the fleet took 4 s.
+So **on a full machine no scheduling among scans meets the aims.** Only a cheaper day does.
+
+## A silent GET
+
+It is now repeated after a second. With one such GET after a move, a panel took 1.1 s in place of 12.2.
+
+A store that is slow for everyone would get twice the load, so a process may repeat 16 reads at once, and one in ten in the long run. The repeat after 12 s stays, and needs no budget: in an outage of a few seconds the early one goes into the same hole.
+
+## Who gives way to refused writes
+
+Since [the collapse](collapse.md), a gateway that refuses live writes also refuses 15 in 16 long panels, if CPU is short. Reading that rule again, it fired in three cases where it frees nothing.
+
+| Case | Why it fired |
+| --- | --- |
+| One sender floods one gateway | That gateway's own late timer counted as a lack of CPU |
+| One node is slow | So did an eighth of the slowest node's delay |
+| A zone is lost | A scan that waits for the store counted as long, so even a site's cold panel was refused |
+
+Now the read must be long by its work, and most of its own nodes must report a delay. That needs no memory of when a window was last delayed, which went. `AdmissionTest` holds the new rule to the three cases. The collapse itself was not run again.
+
+## Where the time went
+
+A scan is in one phase at a time, so its phases add up. A node logs those of slow scans, and `stats` gives users the sums. A list of events with their times was tried first: it was cut off at 600 characters, and could not be added up across nodes.
+
+## Fixed costs
+
+A profile of the full day had 2.1 of the storage nodes' 13.8 cores in what a scan costs apart from opening regions and reading series. Half was on the loop. The machine was saturated, so long scans were open for many seconds.
+
+| In that profile | Cores | Change |
+| --- | --: | --- |
+| Ending a slice and starting the next, without the switch of threads | 0.2 | A slice goes on for 32 ms if none wants its place, and a long one has 16 ms in place of 4 |
+| The timer that probes the loop every 20 ms | 0.09 | It does not run for scans that have left their gateway's window |
+| Answering gateways that ask after a scan | 0.07 | The question has only the scan's id |
+| Reminding other leaders of files in use | 0.06 | Not for a region that this node leads |
+| The cache's plan for each region, and its keys | 0.12 | Regions that lack the same steps share a plan, and plain panels are not compared |
+| A summary's hashes, through a stream | 0.03 | A loop |
+
+**The aim of half is missed.** Two calm slices of the day ran side by side, and these costs were 103 and 99 millicores, which is within the noise. Most of what went arises only while scans queue, which they do not on a calm slice. The changes were not timed apart.
+
+What is left is flat. The largest part is the switch between threads, at a sixth of the scan threads' fixed cost, and decoding the task is a tenth. The rest runs a few times a second on each node, in code that is not yet optimized and with cold caches.
+There a lambda that captures a value, or a record's `equals`, takes microseconds: all such calls were 0.5 of the 13.8 cores. Fewer and larger nodes, or fewer scans, would gain more than further trimming.
+
+The probe's first form stopped counting empty scans while a long one was open. In the simulator's storm of reads 6 of 258 runs then failed, against none before.
+
+## Idle cores for history
+
+[Giving long scans every core](long-scans.md#how-many-cores) had made a year a quarter quicker, and small reads slower. Now a scan of over four hours doubles its threads, but only while the loop waits for a core under 4% of the time, and no short scan's thread waits a millisecond.
+Either wait ends the loan for half a second. That needs no count of cores, and sees other processes. Rules of the fleet borrow nothing, since on 150 nodes they all start at once.
+
