@@ -39,6 +39,8 @@ One node of three was killed, with 24 regions, an hour in files and a store that
 
 The two changes were not timed apart. What is left is the newest file of each region, which the steps since the flush look back into. A store that is slow in bulk, as after a lost zone, was not run.
 
+With one storage node of nine killed in a slice of the day, and such a store, the longest rule took 2.4 s and the longest board 3.5 s, in one run on a busy machine. None failed.
+
 **The puts** were counted in one calm run of `tools/bench/day bin/skerry 0.06`. Its 720 regions had 335 objects after two minutes, with a median of 21 kB and 10.6 MB in all. Coding, storing and loading them took 4 of the cluster's 1,500 millicores.
 That is during the first round, in which every region stores once. The run had 132 flushes, and afterwards there is one put for each checkpoint.
 
